@@ -24,6 +24,9 @@ Curve = Callable[[float], float] | Sequence[tuple[float, float]]
 
 # A slope may fall by this fraction of the curve's steepest slope before the curve counts as not convex.
 CONVEXITY_TOLERANCE = 1e-4
+# One steep segment must not excuse the others. So the fall is also limited to the first of these fractions of
+# the slope itself, plus what the second one of the costs changes, as rounding to float32 can.
+_LOCAL_CONVEXITY_TOLERANCE, _COST_TOLERANCE = 0.01, 2**-21
 
 
 def tabulate_curves(spec: SessionSpec, curves: Mapping[str, Curve]) -> Submission:
@@ -87,7 +90,10 @@ def _tabulate_function(
         start, stop = max(price - step, lane.min), min(price + step, lane.max)
         return (function(stop) - function(start)) / (stop - start) if stop > start else 0.0
 
-    slopes = _require_rising(lane, grid, np.array([compute_slope(price) for price in grid.tolist()]))
+    slopes, costs = (
+        np.array(list(map(compute, grid.tolist())), np.float64) for compute in (compute_slope, function)
+    )
+    slopes = _require_rising(lane, grid, slopes, np.abs(costs) / (step or 1))
     lower, upper = lane.min, lane.max
     while upper - lower > resolution / 2:
         middle = (lower + upper) / 2
@@ -106,18 +112,27 @@ def _tabulate_points(
         raise InvalidInputError(f"lane {lane.lane!r}: a price or cost of the curve is not finite")
     for price in prices[1:][np.diff(prices) == 0][:1]:
         raise InvalidInputError(f"lane {lane.lane!r}: the curve has several points at price {price:g}")
-    secants = _require_rising(lane, prices[:-1], np.diff(costs) / np.diff(prices))
+    widths, magnitudes = np.diff(prices), np.maximum(np.abs(costs[:-1]), np.abs(costs[1:]))
+    secants = _require_rising(lane, prices[:-1], np.diff(costs) / widths, magnitudes / widths)
     left, right = (np.searchsorted(prices[1:-1], grid, side) for side in ("left", "right"))
     breakpoints = [-np.inf, *prices[1:-1], np.inf]
     return (secants[left] + secants[right]) / 2, breakpoints[np.count_nonzero(secants < 0)]
 
 
-def _require_rising(lane: LaneSpec, prices: FloatArray, slopes: FloatArray) -> FloatArray:
-    """Return `slopes` with rounding errors evened out, or raise if they show a curve that is not convex."""
+def _require_rising(
+    lane: LaneSpec, prices: FloatArray, slopes: FloatArray, error_scales: FloatArray
+) -> FloatArray:
+    """Return `slopes` with rounding errors evened out, or raise if they show a curve that is not convex.
+
+    `error_scales` are the magnitudes of the costs behind each slope, divided by the distance of their prices.
+    """
     for price in prices[~np.isfinite(slopes)][:1]:
         raise InvalidInputError(f"lane {lane.lane!r}: the curve is not finite near price {price:g}")
     rising = np.maximum.accumulate(slopes)
-    for index in np.flatnonzero(rising - slopes > CONVEXITY_TOLERANCE * np.abs(slopes).max())[:1]:
+    errors = _LOCAL_CONVEXITY_TOLERANCE / 2 * np.abs(slopes) + _COST_TOLERANCE * error_scales
+    is_falling = np.maximum.accumulate(slopes - errors) > slopes + errors
+    is_falling |= rising - slopes > CONVEXITY_TOLERANCE * np.abs(slopes).max()
+    for index in np.flatnonzero(is_falling)[:1]:
         raise InvalidInputError(
             f"lane {lane.lane!r}: the curve is not convex: its slope falls from {rising[index]:g} to "
             f"{slopes[index]:g} at price {prices[index]:g}"

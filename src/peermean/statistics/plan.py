@@ -51,7 +51,7 @@ class Plan:
         )
         if self.spec.mode == "exact":
             return ExactLayout(*arguments, bands.prices)
-        return ProtectedLayout(*arguments, bands, self._persistent_noise)
+        return ProtectedLayout(*arguments, bands, self._persistent_noise, self.format_version)
 
     def decode_lanes(self, totals: PassTotals, byzantine_bound: int, prices: bytes = b"") -> list[LaneResult]:
         return self.layout.decode_lanes(totals.total, totals.opened_groups, byzantine_bound, prices)

@@ -24,6 +24,7 @@ WithheldReason = Literal[
     "too_many_contributors",
     "exposing_coupling",
     "invalid_totals",
+    "coarse_grid",
 ]
 WITHHELD_DESCRIPTIONS: dict[WithheldReason, str] = {
     "too_few_contributors": "too few contributors",
@@ -32,6 +33,7 @@ WITHHELD_DESCRIPTIONS: dict[WithheldReason, str] = {
     "too_many_contributors": "far more contributors than its vector was sized for",
     "exposing_coupling": "its coupling would expose a few contributors",
     "invalid_totals": "no valid inputs give its totals",
+    "coarse_grid": "its range is too wide for the first session of so large a catalog",
 }
 
 

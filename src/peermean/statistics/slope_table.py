@@ -99,10 +99,15 @@ class SlopeTable:
         return below, np.where(self.is_opened & is_above, rows, len(rows)).min(axis=0)
 
 
+def create_table(prices: FloatArray, slopes: FloatArray) -> SlopeTable:
+    """Return the table of exactly known `slopes`."""
+    zeros = np.zeros(prices.shape[1])
+    return SlopeTable(prices, slopes, np.ones(slopes.shape, bool), zeros, zeros, zeros)
+
+
 def interpolate_slopes(grid: FloatArray, slopes: FloatArray, prices: FloatArray) -> FloatArray:
     """Return the slopes at `prices` of the curves that have `slopes` at `grid`."""
-    zeros = np.zeros(grid.shape[1])
-    return SlopeTable(grid, slopes, np.ones(slopes.shape, bool), zeros, zeros, zeros).evaluate_slopes(prices)
+    return create_table(grid, slopes).evaluate_slopes(prices)
 
 
 def _get_cells(table: FloatArray, rows: IntegerArray) -> FloatArray:

@@ -96,7 +96,10 @@ def split_contributions(
             item.sums.lane_class,
             1 if item.encoding.has_band else item.compute_weight_units("volume"),
         )
-        shifts = item.sums.get_shifts("volume"), item.sums.get_shifts("steepness")
+        shifts = (
+            item.sums.get_shifts("volume"),
+            item.sums.get_shifts("steepness") * lane_class.format.is_legacy,
+        )
         columns = np.broadcast_arrays(lane_class.min_magnitudes, units, *shifts)
         for index, knots, magnitude, *values in zip(item.lanes, lane_class.knots.T, *columns, strict=True):
             scales[index] = knots, magnitude, lane_class.format, *values

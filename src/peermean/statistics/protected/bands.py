@@ -81,11 +81,14 @@ def count_tiers(weight_range: tuple[float, float], is_folded: bool) -> int:
     return -(-int(weight_range[1] / weight_range[0]).bit_length() * 5 // (18 if is_folded else 12))
 
 
-def list_weight_ranges(spec: SessionSpec) -> dict[WeightName, tuple[float, float]]:
+def list_weight_ranges(spec: SessionSpec, is_legacy: bool = False) -> dict[WeightName, tuple[float, float]]:
     """Return the smallest and largest value of each kind of weight that `spec` uses."""
     ranges: dict[WeightName, tuple[float, float]] = {}
     if spec.needs_volumes:
         ranges["volume"] = 1, spec.max_volume or 1
     if spec.objective is not None and spec.objective.max_slope is not None:
-        ranges["steepness"] = spec.objective.max_slope / 2**20, spec.objective.max_slope
+        ranges["steepness"] = (
+            spec.objective.max_slope / 2 ** (20 if is_legacy else 35),
+            spec.objective.max_slope,
+        )
     return ranges

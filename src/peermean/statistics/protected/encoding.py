@@ -8,13 +8,22 @@ from peermean.statistics.protected.bands import Bands, WeightName, compute_power
 from peermean.statistics.protected.inputs import MemberInputs
 from peermean.statistics.protected.knots import LaneClass
 from peermean.statistics.protected.packing import SLOPE_STEPS, Levels
+from peermean.statistics.protected.shapes import (
+    SHAPE_OFFSETS,
+    SHAPE_SLOPES,
+    SHAPE_STEPS,
+    locate_shapes,
+    sum_slopes,
+)
 from peermean.statistics.randomness import LaneRandomness
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
 
 # The summed variance of a lane's fresh factors, and the most that one member has. Both include rounding.
 _LANE_VARIANCE, _MAX_MEMBER_VARIANCE = 0.0144, 0.0016
-# Stands in for the count of a lane without history.
-_TYPICAL_COUNT = 16.0
+# Stands in for the count of a lane without history in outcome format 3.
+_LEGACY_GRID_COUNT = 16.0
+# The least variance that rounding adds to noise of over one step, in squared steps.
+_MIN_ROUNDING_VARIANCE = 0.15
 
 # Omitting a cost near the center hides who serves the lane as well as any other, and barely moves the mean.
 _OMISSION_WINDOW, _DISTANT_OMISSION_SHARE = 0.1, 0.125
@@ -35,22 +44,47 @@ class ClassEncoding:
         self.has_band = bool(lane_class.format.core)
         lanes = lane_class.lanes
         self.centers = bands.centers[lanes] * self.has_band
+        self.weight_ranges = list_weight_ranges(spec, lane_class.format.is_legacy)
         self.caps = {
-            name: np.clip(bands.get_caps(name)[lanes], *ends)
-            for name, ends in list_weight_ranges(spec).items()
+            name: np.clip(bands.get_caps(name)[lanes], *ends) for name, ends in self.weight_ranges.items()
         }
-        self._counts = bands.counts[lanes] if self.has_band else np.full(len(lanes), _TYPICAL_COUNT)
+        grid_count = _LEGACY_GRID_COUNT if lane_class.format.is_legacy else 1.0
+        self._counts = bands.counts[lanes] if self.has_band else np.full(len(lanes), grid_count)
+        self._variances = np.minimum(_LANE_VARIANCE / self._counts, _MAX_MEMBER_VARIANCE)
         self.contributor_threshold = contributor_threshold
 
+    @property
+    def max_noise_amplitudes(self) -> FloatArray:
+        """The largest fraction by which a fresh factor changes any cost."""
+        return self._legacy_amplitudes if self.lane_class.format.is_legacy else np.sqrt(3 * self._variances)
+
+    def compute_noise_amplitudes(self, costs: FloatArray) -> FloatArray:
+        """Return the largest fraction by which a fresh factor changes `costs`.
+
+        It is 0 if rounding alone gives that cost the required variance. Otherwise it suffices for a cost on a
+        knot, with the finest step that the noise can reach.
+        """
+        lane_class, variances, magnitudes = self.lane_class, self._variances, np.maximum(np.abs(costs), 1)
+        if lane_class.format.is_legacy:
+            return self._legacy_amplitudes
+        knots, reaches = lane_class.knots, self.max_noise_amplitudes * magnitudes
+        is_reached = (
+            (knots[:-1] <= costs + reaches) & (knots[1:] >= costs - reaches) & (lane_class.widths > 0)
+        )
+        sizes = np.where(is_reached, lane_class.widths / lane_class.steps, np.inf).min(axis=0) / magnitudes
+        # Noise within one step of a knot has the variance `amplitude * size / 2` after the rounding.
+        wide_amplitudes = np.sqrt(3 * np.maximum(variances - _MIN_ROUNDING_VARIANCE * np.square(sizes), 0))
+        amplitudes = np.where(2 * variances <= np.square(sizes), 2 * variances / sizes, wide_amplitudes)
+        fractions = lane_class.locate_costs(costs) % 1
+        return np.where(fractions * (1 - fractions) < variances / np.square(sizes), amplitudes, 0)
+
     @cached_property
-    def noise_amplitudes(self) -> FloatArray:
-        """The largest fraction by which a fresh factor changes a cost."""
+    def _legacy_amplitudes(self) -> FloatArray:
         lane_class = self.lane_class
         row = len(lane_class.steps) // 2 if self.has_band else len(lane_class.steps) - 2
         start, stop = lane_class.prices[row : row + 2]
         steps = (stop - start) / (lane_class.steps[row] * lane_class.compute_magnitudes((start + stop) / 2))
-        variances = np.minimum(_LANE_VARIANCE / self._counts, _MAX_MEMBER_VARIANCE)
-        amplitudes: FloatArray = np.sqrt(3 * np.maximum(variances - np.square(steps) / 6, 0))
+        amplitudes: FloatArray = np.sqrt(3 * np.maximum(self._variances - np.square(steps) / 6, 0))
         return amplitudes
 
     def compute_levels(self, inputs: MemberInputs, randomness: LaneRandomness) -> Levels:
@@ -60,12 +94,15 @@ class ClassEncoding:
             return np.floor(values + randomness.draw_fractions(f"{label} rounding")[lanes]).astype(np.int64)
 
         costs = inputs.costs[lanes]
-        shifts = costs * self.noise_amplitudes * randomness.draw_offsets("cost")[lanes]
+        shifts = costs * self.compute_noise_amplitudes(costs) * randomness.draw_offsets("cost")[lanes]
         shifts += np.broadcast_to(randomness.draw_cost_noise(), self.spec.lane_count)[lanes]
         is_omitted = randomness.draw_fractions("omission")[lanes] < self._compute_omission_rates(costs)
         weights = {name: self._scale_weights(name, values[lanes]) for name, values in inputs.weights.items()}
         slopes = np.zeros((0, len(lanes)), np.int64)
-        if lane_class.format.has_slopes:
+        if lane_class.format.has_shapes:
+            prices = costs + SHAPE_OFFSETS * lane_class.compute_magnitudes(costs)
+            slopes = round_values("slope", locate_shapes(inputs.evaluate_curves(lanes, prices)))
+        elif lane_class.format.has_slopes:
             curves = np.clip(inputs.evaluate_curves(lanes, lane_class.prices - shifts), -1, 1)
             curves *= weights["steepness"] if self.has_band else 1
             slopes = round_values("slope", (curves + 1) / 2 * SLOPE_STEPS)
@@ -84,6 +121,11 @@ class ClassEncoding:
         lane_class, lane_format = self.lane_class, self.lane_class.format
         weight = round(weight_share * lane_format.weight_steps)
         slopes = SLOPE_STEPS * (lane_class.prices > costs)
+        if lane_format.has_shapes:  # A curve is flat toward a cost beyond the range.
+            is_steep = np.where(
+                SHAPE_OFFSETS < 0, costs >= lane_class.bounds[0], costs <= lane_class.bounds[1]
+            )
+            slopes = SHAPE_STEPS * is_steep
         return Levels(
             np.ones(len(costs), bool),
             np.rint(lane_class.locate_costs(costs)).astype(np.int64),
@@ -91,9 +133,20 @@ class ClassEncoding:
             slopes if lane_format.has_slopes else slopes[:0],
         )
 
+    def describe_slopes(self, levels: Levels, costs: FloatArray) -> FloatArray:
+        """Return the slopes at the knots of the curve with `levels`. Without a band, its steepness is 1."""
+        lane_class, caps = self.lane_class, self.caps["steepness"] if self.has_band else 1.0
+        if not lane_class.format.has_shapes:
+            return (2 * levels.slopes / SLOPE_STEPS - 1) * caps
+        minimizers, weights = costs[np.newaxis], np.ones((1, len(costs)))
+        if self.has_band:
+            weights = caps * levels.weights["steepness"] / lane_class.format.weight_steps
+        magnitudes = lane_class.compute_magnitudes(minimizers)
+        return sum_slopes(lane_class.prices, minimizers, magnitudes, weights, SHAPE_SLOPES[levels.slopes])
+
     def compute_tier_caps(self, name: WeightName, tiers: FloatArray) -> FloatArray:
         """Tier 0 has the smallest weight as its cap, so all members weigh the same. They do not send it."""
-        minimum, maximum = list_weight_ranges(self.spec)[name]
+        minimum, maximum = self.weight_ranges[name]
         exponents = tiers / dict(self.lane_class.format.cap_counts)[name]
         return minimum * compute_powers(np.full(tiers.shape, maximum / minimum), exponents)
 

@@ -6,6 +6,7 @@ statistics of the true inputs can lie anywhere in the range, because weights are
 many members omitted themselves, so the range is their interval.
 """
 
+from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
@@ -33,6 +34,7 @@ _OUTERMOST_EXCESS = 0.15
 _DOUBLING_SPREAD = 0.33
 # In that spread, a cost at the lowest knot counts as this logarithmic distance below it.
 _LOWEST_EXCESS = 0.5
+_BISECTION_STEP_COUNT = 32
 
 
 def compute_statistic_columns(encoding: ClassEncoding, sums: ClassSums, persistent_noise: float) -> Columns:
@@ -65,10 +67,15 @@ def compute_columns(
         "liar_bound": compute_distances(sums.means, [item.plain_means for item in without_liars]),
     }
     # The fraction by which the noise can have changed a cost.
-    amplitudes = (1 + MAX_PERSISTENT_DEVIATIONS * persistent_noise) * (1 + encoding.noise_amplitudes) - 1
+    amplitudes = (1 + MAX_PERSISTENT_DEVIATIONS * persistent_noise) * (1 + encoding.max_noise_amplitudes) - 1
     columns["lower"], columns["upper"] = _bound_true_means(
         encoding, sums, amplitudes, member_count, byzantine_bound
     )
+    if spec.needs_buckets and not sums.lane_class.format.is_legacy:
+        # A member also changes which others are winsorized.
+        variants = [_compute_rank_columns(encoding, item) for item in _list_sums_without_one(sums)]
+        for name in select_windows(spec):
+            columns[f"{name}_influence"] = compute_distances(columns[name], [item[name] for item in variants])
     if "weighted_mean" in spec.statistics:
         alternatives = [item.weighted_means for item in without_one]
         columns["weighted_mean_influence"] = compute_distances(sums.weighted_means, alternatives)
@@ -98,9 +105,24 @@ def _list_means_without_one(lowest: ClassSums, highest: ClassSums) -> list[Float
     return means
 
 
+def _list_sums_without_one(sums: ClassSums) -> Iterator[ClassSums]:
+    """Yield the sums without a member at each knot. A lane that has none there keeps its sums.
+
+    Every segment must have one step, and the format must not be folded.
+    """
+    members = -np.diff(sums.segments, axis=0, prepend=[sums.counts], append=0)
+    for level, is_removed in enumerate((members > 0) & (sums.counts > 1)):
+        if level == 0 or is_removed.any():
+            is_below = np.arange(len(sums.segments))[:, np.newaxis] < level
+            yield replace(
+                sums, counts=sums.counts - is_removed, segments=sums.segments - is_below * is_removed
+            )
+
+
 def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise: float) -> FloatArray:
     lane_class, counts, means = sums.lane_class, sums.counts, sums.means
-    factor_variances = persistent_noise * persistent_noise + np.square(encoding.noise_amplitudes) / 3
+    amplitudes = encoding.compute_noise_amplitudes(means)
+    factor_variances = persistent_noise * persistent_noise + np.square(amplitudes) / 3
     variances = (
         counts * (factor_variances + _OMISSION_VARIANCE) * np.square(lane_class.compute_magnitudes(means))
     )
@@ -118,6 +140,8 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
     variances += _DISTANT_OMISSION_RATE * add_rows(minorities * squares)
     # Errors in one direction offset those in the other, so the changes are added with their signs.
     changes, (lower, upper) = sums.plain_means - means, sums.segment_bounds
+    if encoding.spec.noise and not lane_class.format.is_legacy:
+        changes = _remove_noise_bias(encoding, sums.plain_means) - means
     if encoding.has_band:
         lowest, highest = lane_class.compute_magnitudes(lane_class.knots[[0, -1]])
         changes += (
@@ -141,6 +165,19 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
     errors = np.sqrt(variances) / counts
     margins: FloatArray = np.maximum(_DEVIATION_COUNT * errors + changes, _MIN_DEVIATION_COUNT * errors)
     return margins + encoding.has_band * _MOVE_SHARE * np.abs(means - encoding.centers)
+
+
+def _remove_noise_bias(encoding: ClassEncoding, means: FloatArray) -> FloatArray:
+    """Return the cost that averages `means` after the session's `noise`, which the outermost knots cut."""
+    lane_class = encoding.lane_class
+    amplitudes = np.maximum(encoding.spec.noise_amplitudes[lane_class.lanes], 1)
+    lower, upper = lowest, highest = lane_class.knots[[0, -1]]
+    for _ in range(_BISECTION_STEP_COUNT):
+        costs = (lower + upper) / 2
+        below, above = np.square(np.maximum(amplitudes - np.stack([costs - lowest, highest - costs]), 0))
+        is_low = costs + (below - above) / (4 * amplitudes) < means
+        lower, upper = np.where(is_low, costs, lower), np.where(is_low, upper, costs)
+    return costs
 
 
 def _estimate_tail_lengths(sums: ClassSums) -> FloatArray:

@@ -18,23 +18,29 @@ _MAX_PRICE = 2.0**53
 _RELATIVE_RESOLUTION = 2**-30
 # A slope may fall by this fraction of its magnitude, which rounding errors cause.
 _SLOPE_TOLERANCE = 1e-3
+# Relative to the price. A function in float32 needs this step, and only a minimizer's last digits a finer one.
+_COARSE_STEP = 2**-10
+_STEP_GROWTH = 16
 
 
 @np.errstate(all="ignore")
 def find_minimizer(lane: LaneSpec, function: Callable[[float], float]) -> float:
     """Return the minimizer, or the end of the range beyond which the function has none."""
     lower, upper, end = lane.min, lane.max, None
-    if _compute_slope(function, upper) < 0:
+    if _compute_slope(function, upper, _compute_step(upper)) < 0:
         lower, upper, end = upper, _MAX_PRICE, upper
-    elif _compute_slope(function, lower) >= 0:
+    elif _compute_slope(function, lower, _compute_step(lower)) >= 0:
         lower, upper, end = -_MAX_PRICE if lower < 0 else 0, lower, lower
     interval = lower, upper
     while upper - lower > _RELATIVE_RESOLUTION * max(abs(lower), 1):
         middle = (lower + upper) / 2
-        slope = _compute_slope(function, middle)
+        # The slope over this step locates the minimizer only up to the step. A narrow interval needs none.
+        reach = min((upper - lower) / 8, _compute_step(middle, _COARSE_STEP))
+        slope = _compute_slope(function, middle, max(reach, _compute_step(middle)))
+        reach *= reach > _compute_step(middle)
         # A price without a slope is farther from the range than the minimizer.
         is_below = not slope >= 0 if middle < lane.min else slope < 0
-        lower, upper = (middle, upper) if is_below else (lower, middle)
+        lower, upper = (middle - reach, upper) if is_below else (lower, middle + reach)
     is_at_limit = min(abs(lower - limit) for limit in interval) <= 2 * _compute_step(lower)
     return end if end is not None and is_at_limit else lower
 
@@ -43,7 +49,9 @@ def find_minimizer(lane: LaneSpec, function: Callable[[float], float]) -> float:
 def tabulate_slopes(lane: LaneSpec, function: Callable[[float], float], grid: FloatArray) -> FloatArray:
     """Return the slopes on `grid`, centered on the minimizer. Beyond the domain they continue linearly."""
     start = stop = middle = len(grid) // 2
-    slopes = np.array([_compute_slope(function, price, grid.item(middle)) for price in grid.tolist()])
+    magnitudes = np.maximum(np.abs(grid), abs(grid[middle])).tolist()
+    steps = (_compute_step(magnitude, _COARSE_STEP) for magnitude in magnitudes)
+    slopes = np.array([_compute_slope(function, *point) for point in zip(grid.tolist(), steps, strict=True)])
     if grid[middle] in (lane.min, lane.max):
         # `MemberInputs` recognizes a function without a minimizer by slopes that never change their sign.
         slopes[(grid < lane.min) | (grid > lane.max)] = np.nan
@@ -59,18 +67,33 @@ def tabulate_slopes(lane: LaneSpec, function: Callable[[float], float], grid: Fl
     return extended
 
 
-def _compute_step(price: float) -> float:
-    return DIFFERENCE_STEP * max(abs(price), 1)
+def _compute_step(price: float, fraction: float = DIFFERENCE_STEP) -> float:
+    return max(fraction * abs(price), DIFFERENCE_STEP)
 
 
-def _compute_slope(function: Callable[[float], float], price: float, minimizer: float = 0) -> float:
+def _compute_slope(function: Callable[[float], float], price: float, step: float) -> float:
     """Return a one-sided difference at an end of the domain, and NaN beyond it."""
-    step = max(_compute_step(price), _compute_step(minimizer))
     for start, stop in ((price - step, price + step), (price - step, price), (price, price + step)):
-        try:
-            slope = float((function(stop) - function(start)) / (stop - start))
-        except Exception:  # The member's code need not accept prices outside the range.
-            continue
+        slope = _compute_secant(function, start, stop)
         if math.isfinite(slope):
-            return slope
+            return slope or _find_hidden_slope(function, price, step)
     return math.nan
+
+
+def _find_hidden_slope(function: Callable[[float], float], price: float, step: float) -> float:
+    """Return the slope toward the nearest lower value, which rounding hides within `step`, or else 0."""
+    for direction in (1, -1):
+        distance, slope = step, 0.0
+        while slope == 0 and distance < _MAX_PRICE:
+            distance *= _STEP_GROWTH
+            slope = _compute_secant(function, price, price + direction * distance)
+        if direction * slope < 0:
+            return slope
+    return 0.0
+
+
+def _compute_secant(function: Callable[[float], float], start: float, stop: float) -> float:
+    try:
+        return float(function(stop) - function(start)) / (stop - start)
+    except Exception:  # The member's code need not accept prices outside the range.
+        return math.nan

@@ -43,9 +43,14 @@ class MemberInputs:
 
     @classmethod
     def from_submission(
-        cls, spec: SessionSpec, submission: Submission, member_secret: bytes, persistent_noise: float
+        cls,
+        spec: SessionSpec,
+        submission: Submission,
+        member_secret: bytes,
+        persistent_noise: float,
+        is_legacy: bool = False,
     ) -> Self:
-        present, ranges = submission.present, list_weight_ranges(spec)
+        present, ranges = submission.present, list_weight_ranges(spec, is_legacy)
         common_offsets, lane_offsets = derive_persistent_offsets(member_secret, spec, present)
         deviations = _COMMON_AMPLITUDE * common_offsets + _LANE_AMPLITUDE * lane_offsets
         cost_factors, volume_factors, steepness_factors = 1 + persistent_noise * deviations

@@ -46,10 +46,12 @@ _PENALTY_WIDTH_FACTOR = 0.88
 _GRID_RATIO = 1.18
 # The waves of `tiers` need a period that is wider than a lane's costs.
 _MIN_WEIGHTED_GRID_RATIO = 1.12
-_GRID_SIZES = (18, 24, 36, 54, 84, 162)
-# The largest ratio of a range's ends that each size but the last covers.
-_GRID_REACHES = np.cumprod(np.full(_GRID_SIZES[-1], _GRID_RATIO))[np.array(_GRID_SIZES[:-1]) - 3]
-_MAX_GRID_SEGMENTS, _MIN_LIMITED_GRID_SIZE = 84_000, 54
+# The last size covers every valid range.
+_GRID_SIZES, _LEGACY_GRID_SIZES = (18, 24, 36, 54, 72, 84, 108, 132, 180), (18, 24, 36, 54, 84, 162)
+# The segments of all wide lanes together, unless the minimum size gives more.
+_MAX_GRID_SEGMENTS, _LEGACY_MAX_GRID_SEGMENTS, _MIN_LIMITED_GRID_SIZE = 1_440_000, 84_000, 54
+# The caps of one kind of weight on all lanes with curves together. This keeps every dealing within a frame.
+_MAX_SHAPE_TIERS = 150_000
 
 
 @dataclass(frozen=True)
@@ -66,6 +68,13 @@ class LaneFormat:
     """Under how many caps a member sends each kind of weight."""
     has_slopes: bool
     is_folded: bool
+    is_legacy: bool = False
+    """Whether the session has outcome format 3."""
+
+    @property
+    def has_shapes(self) -> bool:
+        """Whether a curve is sent as a shape, and not as its slopes at the knots."""
+        return self.has_slopes and not self.is_legacy
 
     @property
     def has_public_count(self) -> bool:
@@ -77,8 +86,8 @@ class LaneFormat:
         return 7 if self.core else 3
 
     def count_products(self, name: WeightName) -> int:
-        """A weight multiplies a grid's two waves, or the core's segments. Slopes include their steepness."""
-        return len(self.core) * (name == "volume") if self.core else 2
+        """A weight multiplies a grid's two waves, or the core's segments. Legacy slopes include theirs."""
+        return len(self.core) * (name == "volume" or self.has_shapes) if self.core else 2
 
 
 @dataclass(frozen=True)
@@ -156,13 +165,13 @@ def add_rows(rows: FloatArray) -> FloatArray:
     return total
 
 
-def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands) -> list[LaneClass]:
+def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands, is_legacy: bool) -> list[LaneClass]:
     bounds, min_magnitudes = spec.bounds.astype(np.float64), compute_min_magnitudes(spec)
     has_penalty = spec.objective is not None and spec.objective.below_cost_penalty != 1
     width_factor = _PENALTY_WIDTH_FACTOR if has_penalty else 1
     half_widths = width_factor * compute_half_widths(bands.counts)
     is_signed, classes = _find_signed_ranges(bounds), []
-    for is_selected, ratios, lane_format in _list_band_formats(spec, member_count, bands):
+    for is_selected, ratios, lane_format in _list_band_formats(spec, member_count, bands, is_legacy):
         if len(lanes := np.flatnonzero(is_selected & bands.has_band)):
             columns = bands.centers[lanes], min_magnitudes[lanes], half_widths[lanes], is_signed[lanes]
             prices = compute_band_prices(*columns, np.array([1.0, *ratios]), len(lane_format.core))
@@ -171,16 +180,19 @@ def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands) -> list[L
                     lane_format, lanes, prices, bounds.take(lanes, 1), min_magnitudes[lanes], width_factor
                 )
             )
-    for lanes, even_size in _list_grid_sizes(bounds, np.flatnonzero(~bands.has_band)):
+    for lanes, even_size in _list_grid_sizes(bounds, np.flatnonzero(~bands.has_band), is_legacy):
         lane_bounds = bounds.take(lanes, 1)
         # Ranks need the exact segments. On a linear grid or a finer one, honest members would cancel.
         needs_exact_sums = spec.needs_buckets or _find_signed_ranges(lane_bounds).any()
         is_folded = spec.lane_count > _SMALL_LANE_COUNT and not needs_exact_sums
-        size, ranges = even_size - is_folded, list_weight_ranges(spec)
+        size, ranges = even_size - is_folded, list_weight_ranges(spec, is_legacy)
         min_ratio = _GRID_RATIO if is_folded else _MIN_WEIGHTED_GRID_RATIO if ranges else 1
-        cap_counts = tuple((name, count_tiers(ends, is_folded)) for name, ends in ranges.items())
+        max_count = _MAX_SHAPE_TIERS // spec.lane_count if spec.needs_curves and not is_legacy else size
+        cap_counts = tuple(
+            (name, min(count_tiers(ends, is_folded), max_count)) for name, ends in ranges.items()
+        )
         lane_format = LaneFormat(
-            (1,) * size, range(0), member_count, cap_counts, spec.needs_curves, is_folded
+            (1,) * size, range(0), member_count, cap_counts, spec.needs_curves, is_folded, is_legacy
         )
         prices = _compute_grid(lane_bounds, size, min_ratio)
         classes.append(
@@ -190,7 +202,7 @@ def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands) -> list[L
 
 
 def _list_band_formats(
-    spec: SessionSpec, member_count: int, bands: Bands
+    spec: SessionSpec, member_count: int, bands: Bands, is_legacy: bool
 ) -> Iterator[tuple[BooleanArray | bool, tuple[float, ...], LaneFormat]]:
     """Yield the lanes and the outer ratios of each format."""
     cap_counts = tuple((name, 1) for name in list_weight_ranges(spec))
@@ -202,7 +214,7 @@ def _list_band_formats(
     def create_format(core_steps: tuple[int, ...], capacity: int = member_count) -> LaneFormat:
         outer_steps, core = (1,) * len(ratios), range(len(ratios), len(ratios) + len(core_steps))
         steps = outer_steps + core_steps + outer_steps
-        return LaneFormat(steps, core, capacity, cap_counts, spec.needs_curves, is_folded)
+        return LaneFormat(steps, core, capacity, cap_counts, spec.needs_curves, is_folded, is_legacy)
 
     if is_folded:
         is_compact = (bands.peak_counts <= _MAX_COMPACT_PEAK_COUNT) | (member_count <= _COMPACT_CAPACITY)
@@ -220,18 +232,24 @@ def _find_signed_ranges(bounds: FloatArray) -> BooleanArray:
     return is_signed
 
 
-def _list_grid_sizes(bounds: FloatArray, lanes: IntegerArray) -> Iterator[tuple[IntegerArray, int]]:
+def _list_grid_sizes(
+    bounds: FloatArray, lanes: IntegerArray, is_legacy: bool
+) -> Iterator[tuple[IntegerArray, int]]:
     """Yield at most two classes, because each takes its own rows of the proof."""
     if not len(lanes):
         return
     minimums, maximums = bounds[:, lanes]
-    indexes = np.searchsorted(_GRID_REACHES, (maximums + MIN_MAGNITUDE) / (np.abs(minimums) + MIN_MAGNITUDE))
+    sizes = _LEGACY_GRID_SIZES if is_legacy else _GRID_SIZES
+    # The largest ratio of a range's ends that each size but the last covers.
+    reaches = np.cumprod(np.full(sizes[-1], _GRID_RATIO))[np.array(sizes[:-1]) - 3]
+    indexes = np.searchsorted(reaches, (maximums + MIN_MAGNITUDE) / (np.abs(minimums) + MIN_MAGNITUDE))
     indexes[_find_signed_ranges(bounds)[lanes]] = 2
     if (indexes == 0).any():
-        yield lanes[indexes == 0], _GRID_SIZES[0]
+        yield lanes[indexes == 0], sizes[0]
     if wide_count := int(np.count_nonzero(indexes)):
-        max_size = max(_MAX_GRID_SEGMENTS // wide_count, _MIN_LIMITED_GRID_SIZE)
-        yield lanes[indexes > 0], max(size for size in _GRID_SIZES[: indexes.max() + 1] if size <= max_size)
+        max_segments = _LEGACY_MAX_GRID_SEGMENTS if is_legacy else _MAX_GRID_SEGMENTS
+        max_size = max(max_segments // wide_count, _MIN_LIMITED_GRID_SIZE)
+        yield lanes[indexes > 0], max(size for size in sizes[: indexes.max() + 1] if size <= max_size)
 
 
 def _compute_grid(bounds: FloatArray, size: int, min_ratio: float) -> FloatArray:

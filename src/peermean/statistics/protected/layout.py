@@ -24,11 +24,12 @@ from peermean.statistics.protected.figures import (
 from peermean.statistics.protected.inputs import MemberInputs
 from peermean.statistics.protected.knots import classify_lanes
 from peermean.statistics.protected.opening import OpenedClass, compute_next_bands, merge_columns
-from peermean.statistics.protected.packing import SLOPE_STEPS, ClassVector, Levels
+from peermean.statistics.protected.packing import ClassVector, Levels
 from peermean.statistics.randomness import LaneRandomness
 from peermean.statistics.results import LaneResult
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.submission import Submission, limit_submission, list_changes
+from peermean.statistics.versions import LEGACY_FORMAT_VERSION
 
 
 class ProtectedLayout(Layout):
@@ -41,8 +42,11 @@ class ProtectedLayout(Layout):
         contributor_threshold: int,
         bands: Bands,
         persistent_noise: float,
+        format_version: int,
     ) -> None:
-        for name in list_weight_ranges(spec):
+        self._is_legacy = format_version == LEGACY_FORMAT_VERSION
+        self._weight_ranges = list_weight_ranges(spec, self._is_legacy)
+        for name in self._weight_ranges:
             bands = bands.remove_lanes(bands.get_caps(name) == 0)
         self.bands, self.persistent_noise = bands, persistent_noise
         self._member_count = member_count
@@ -50,7 +54,7 @@ class ProtectedLayout(Layout):
         self.encodings: list[ClassEncoding] = []
         self._vectors: list[ClassVector] = []
         offset = 0
-        for lane_class in classify_lanes(spec, member_count, bands):
+        for lane_class in classify_lanes(spec, member_count, bands, self._is_legacy):
             self.encodings.append(ClassEncoding(spec, lane_class, bands, contributor_threshold))
             self._vectors.append(ClassVector(lane_class, member_count, offset))
             offset = self._vectors[-1].end
@@ -90,9 +94,7 @@ class ProtectedLayout(Layout):
                     encoding.caps["volume"] * item.weights["volume"] / lane_class.format.weight_steps
                 )
             if lane_class.format.has_slopes:
-                rows = (2 * item.slopes / SLOPE_STEPS - 1) * (
-                    encoding.caps["steepness"] if encoding.has_band else 1
-                )
+                rows = encoding.describe_slopes(item, costs[lanes])
                 slopes |= dict(zip(lanes.tolist(), rows.T, strict=True))
                 prices |= dict(zip(lanes.tolist(), lane_class.prices.T, strict=True))
         caps = self.get_caps("volume") if self.spec.needs_volumes else None
@@ -119,7 +121,7 @@ class ProtectedLayout(Layout):
 
     def get_caps(self, name: WeightName) -> FloatArray:
         """Return NaN on a lane without a band."""
-        caps = np.clip(self.bands.get_caps(name), *list_weight_ranges(self.spec)[name])
+        caps = np.clip(self.bands.get_caps(name), *self._weight_ranges[name])
         return np.where(self.bands.has_band, caps, np.nan)
 
     def list_limits(self, submission: Submission, classes: Sequence[OpenedClass] = ()) -> list[Limit]:
@@ -130,7 +132,9 @@ class ProtectedLayout(Layout):
         if volumes is not None and spec.needs_volumes:
             volumes = np.fmin(volumes, np.ceil(self.get_caps("volume"))).astype(np.int64)
         if slopes is not None and spec.needs_curves:
-            steepness = MemberInputs.from_submission(spec, submission, b"", 0).weights["steepness"]
+            steepness = MemberInputs.from_submission(spec, submission, b"", 0, self._is_legacy).weights[
+                "steepness"
+            ]
             slopes = slopes * np.fmin(self.get_caps("steepness") / steepness, 1)[:, np.newaxis]
         return list_changes(spec, submission, Submission(submission.present, costs, volumes, slopes))
 
@@ -221,7 +225,9 @@ class ProtectedLayout(Layout):
     ) -> list[Levels]:
         if not member_secret:
             raise ValueError("a protected session needs a non-empty member_secret")
-        inputs = MemberInputs.from_submission(self.spec, submission, member_secret, self.persistent_noise)
+        inputs = MemberInputs.from_submission(
+            self.spec, submission, member_secret, self.persistent_noise, self._is_legacy
+        )
         randomness = LaneRandomness(random_seed, self.spec)
         return [encoding.compute_levels(inputs, randomness) for encoding in self.encodings]
 

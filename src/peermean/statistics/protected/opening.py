@@ -25,6 +25,11 @@ _LOST_SHARE = 0.6
 # In a grid step of a larger relative width, costs well inside the range are rounded to its end.
 _MAX_FINE_STEP = 0.25
 _MAX_CAP_CHANGE = 2
+# Steepness has the unit of cost, which can change by any factor. With the mean weight above this share of the
+# cap, the cap triples. If it should fall below this fraction, the lane gets a grid, which finds the next one.
+_SATURATED_FILL, _SATURATED_CAP_CHANGE, _MIN_CAP_FRACTION = 0.92, 3, 0.25
+# In a grid step of a larger relative width, the rounding decides a mean.
+_MAX_PUBLISHED_STEP = 0.5
 # The weight of the previous count in the next one, so that a few omissions do not give a lane a thin lane's
 # band. The lag is limited, because a count that is too high means too little noise.
 _COUNT_MEMORY, _MAX_COUNT_LAG = 0.7, 2
@@ -65,8 +70,10 @@ class OpenedClass:
             "outside_band": is_valid & is_outside,
             "contributors_lost": is_lost & ~is_opened,
             "too_few_contributors": ~is_opened,
+            "coarse_grid": is_valid & ~is_outside & self._find_coarse_lanes(),
         }
         self.is_published: BooleanArray = ~np.logical_or.reduce(list(self.withheld.values()))
+        self.has_center: BooleanArray = self.is_published | self.withheld["coarse_grid"]
 
     def find_lost_bands(self) -> BooleanArray:
         """Return the lanes that need a grid in the next session."""
@@ -78,6 +85,14 @@ class OpenedClass:
         is_split = distant_counts > np.maximum(_MAX_DISTANT_COUNT, _MAX_DISTANT_SHARE * sums.counts)
         is_lost: BooleanArray = self.withheld["outside_band"] | self.withheld["contributors_lost"]
         is_lost |= is_split & self.is_published
+        if self.encoding.has_band and sums.lane_class.format.has_shapes:
+            can_fall = (
+                self.encoding.caps["steepness"]
+                > _MAX_CAP_CHANGE * self.encoding.weight_ranges["steepness"][0]
+            )
+            is_lost |= (
+                self.is_published & can_fall & (self._compute_cap_changes("steepness") < _MIN_CAP_FRACTION)
+            )
         if not self.encoding.has_band:
             # Costs at an end of the range were limited or are lies, so they do not locate later contributors.
             widths = sums.lane_class.widths / sums.lane_class.compute_magnitudes(sums.lane_class.knots[:-1])
@@ -96,9 +111,29 @@ class OpenedClass:
         sums = self.sums
         if name in sums.tiers:
             return self.encoding.compute_tier_caps(name, sums.tiers[name].tiers)
-        changes = sums.weights[name][0, 0] / (sums.counts * compute_target_fills(sums.counts))
-        caps: FloatArray = self.encoding.caps[name] * np.clip(changes, 1 / _MAX_CAP_CHANGE, _MAX_CAP_CHANGE)
+        changes = np.clip(self._compute_cap_changes(name), 1 / _MAX_CAP_CHANGE, _MAX_CAP_CHANGE)
+        if name == "steepness" and sums.lane_class.format.has_shapes:
+            changes[sums.weights[name][0, 0] > _SATURATED_FILL * sums.counts] = _SATURATED_CAP_CHANGE
+        caps: FloatArray = self.encoding.caps[name] * changes
         return caps
+
+    def _compute_cap_changes(self, name: WeightName) -> FloatArray:
+        """Return the ratio of the mean capped weight to the intended one, on a band."""
+        counts = self.sums.counts
+        changes: FloatArray = self.sums.weights[name][0, 0] / (counts * compute_target_fills(counts))
+        return changes
+
+    def _find_coarse_lanes(self) -> BooleanArray | bool:
+        """Return the lanes whose mean is in a step that the size of a huge catalog's grid has widened."""
+        lane_class, means = self.sums.lane_class, self.sums.means
+        if self.encoding.has_band or lane_class.format.is_legacy:
+            return False
+        is_coarse = lane_class.widths > _MAX_PUBLISHED_STEP * lane_class.compute_magnitudes(
+            lane_class.knots[:-1]
+        )
+        has_mean = (lane_class.knots[:-1] <= means) & (means <= lane_class.knots[1:])
+        lanes: BooleanArray = np.logical_or.reduce(is_coarse & has_mean)
+        return lanes
 
 
 def merge_columns(
@@ -113,12 +148,12 @@ def merge_columns(
 
 def compute_next_bands(bands: Bands, classes: Sequence[OpenedClass], turnout: float) -> Bands:
     """`turnout` is the share of the members that had an input."""
-    is_published = merge_columns(classes, lambda item: item.is_published)
+    has_center = merge_columns(classes, lambda item: item.has_center)
     counts = merge_columns(classes, lambda item: item.counts)
     lags = bands.has_band * np.clip(_COUNT_MEMORY * (bands.counts - counts), -_MAX_COUNT_LAG, _MAX_COUNT_LAG)
     caps = {
         name: np.where(
-            is_published,
+            has_center,
             merge_columns(classes, methodcaller("compute_next_caps", name)),
             bands.get_caps(name),
         )
@@ -126,8 +161,8 @@ def compute_next_bands(bands: Bands, classes: Sequence[OpenedClass], turnout: fl
     }
     is_lost = merge_columns(classes, OpenedClass.find_lost_bands)
     return Bands(
-        np.where(is_published, np.rint(merge_columns(classes, lambda item: item.sums.means)), bands.centers),
-        np.where(is_published, counts + lags, bands.counts),
+        np.where(has_center, np.rint(merge_columns(classes, lambda item: item.sums.means)), bands.centers),
+        np.where(has_center, counts + lags, bands.counts),
         np.maximum(counts / turnout, np.floor(_PEAK_DECAY * bands.peak_counts)),
         bands.caps | caps,
         bands.prices,

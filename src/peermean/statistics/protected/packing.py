@@ -1,8 +1,8 @@
 """The vector of one class of lanes, and the constraints that make it one member's input.
 
-On each lane the witness has a bit `counted`, and binary digits for each segment, weight and slope. The proof
-shows that all digits are 0 unless the member is counted, and that a segment's digits are 0 unless the
-segment before it is full. A counted member therefore has exactly one level.
+On each lane the witness has a bit `counted`, and binary digits for each segment and weight, and unary ones for a
+shape. The proof shows that all digits are 0 unless the member is counted, and that a segment's digits are 0
+unless the segment before it is full. A counted member therefore has exactly one level.
 
 A lane's only public sum is its *counter*, which decides whether it opens. On a grid it counts all members, or
 an organizer could locate a lone member's cost by moving the range. It also does on a folded band
@@ -34,6 +34,7 @@ from peermean.statistics.layout import PUBLIC_GROUP
 from peermean.statistics.protected.bands import WeightName
 from peermean.statistics.protected.folding import fold_segments
 from peermean.statistics.protected.knots import LaneClass, LaneFormat
+from peermean.statistics.protected.shapes import SHAPE_OFFSETS, SHAPE_STEPS
 from peermean.statistics.protected.tiers import WAVE_AMPLITUDE, compute_waves
 from peermean.statistics.spec import BooleanArray, IntegerArray
 
@@ -47,7 +48,7 @@ FieldName = tuple[str, int]
 
 @dataclass(frozen=True, repr=False)
 class Levels:
-    """One member's integers on a class. A weight has a row per cap, and `slopes` one per knot."""
+    """One member's integers on a class. A weight has a row per cap, and `slopes` one per offset or knot."""
 
     is_counted: BooleanArray
     costs: IntegerArray
@@ -102,8 +103,13 @@ class _Statement:
                     for factor, limit in factors[: lane_format.count_products(name)]
                 ]
             fields += [((name, index), *value) for index, value in enumerate(values)]
-        for index in range(len(segments) + 1) if lane_format.has_slopes else ():
-            fields.append((("slope", index), self._add_integer(SLOPE_STEPS, counted), SLOPE_STEPS))
+        if lane_format.has_shapes:
+            for index in range(len(SHAPE_OFFSETS) * SHAPE_STEPS):
+                previous = self._add_integer(1, previous if index % SHAPE_STEPS else counted)
+                fields.append((("slope", index), previous, 1))
+        elif lane_format.has_slopes:
+            for index in range(len(segments) + 1):
+                fields.append((("slope", index), self._add_integer(SLOPE_STEPS, counted), SLOPE_STEPS))
         for field in sorted(fields, key=lambda field: -field[2]):
             self._add_field(*field)
         starts, levels = np.cumsum((0, *lane_format.steps)), np.arange(sum(lane_format.steps) + 1)
@@ -181,7 +187,10 @@ class ClassVector:
             products = np.zeros((self._format.count_products(name), len(self._lanes)), np.uint32)
             for weights in levels.weights[name]:
                 rows += [_split_digits(weights, self._format.weight_steps), products]
-        rows += [_split_digits(slopes, SLOPE_STEPS) for slopes in levels.slopes]
+        if self._format.has_shapes:
+            rows += [(np.arange(SHAPE_STEPS)[:, np.newaxis] < row).astype(np.uint32) for row in levels.slopes]
+        else:
+            rows += [_split_digits(slopes, SLOPE_STEPS) for slopes in levels.slopes]
         witness = np.concatenate(rows) * levels.is_counted.astype(np.uint32)
         return [witness[:, lanes] for lanes in self._blocks]
 

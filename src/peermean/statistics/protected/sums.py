@@ -18,6 +18,7 @@ from peermean.statistics.protected.folding import bound_band_segments, unfold_ba
 from peermean.statistics.protected.geometry import clip_value
 from peermean.statistics.protected.knots import LaneClass
 from peermean.statistics.protected.packing import SLOPE_STEPS, FieldName
+from peermean.statistics.protected.shapes import SHAPE_STEPS
 from peermean.statistics.protected.tiers import TierEstimate
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
 
@@ -42,7 +43,8 @@ class ClassSums:
 
     `ambiguous_counts` has the members that unfolding cannot locate.
     Each of `weights` has a matrix per cap: a row for the sum of the shares of that cap, then one for each of
-    their products. A contributor adds from -1 to 1 to each of `slopes`. `tiers` is empty unless it is a grid.
+    their products. `slopes` has the sums of `shapes`; in outcome format 3, a contributor adds from -1 to 1 at
+    each knot. `tiers` is empty unless it is a grid.
     """
 
     lane_class: LaneClass
@@ -65,7 +67,12 @@ class ClassSums:
             return np.array(rows, np.float64).reshape(-1, len(is_read)) * is_read
 
         (counts,) = read_rows("count")
-        counts, slopes = np.maximum(counts, 1), read_rows("slope") * (2 / SLOPE_STEPS) - counts
+        slopes = read_rows("slope")
+        if lane_format.has_shapes:
+            slopes = slopes.reshape(-1, SHAPE_STEPS, len(counts))
+        else:
+            slopes = slopes * (2 / SLOPE_STEPS) - counts
+        counts = np.maximum(counts, 1)
         segments, ambiguous_counts = read_rows("segment"), np.zeros_like(counts)
         if not lane_format.is_folded:
             segments /= lane_class.steps
@@ -81,13 +88,13 @@ class ClassSums:
             rows = sums.weights[name] = rows.reshape(-1, 1 + lane_format.count_products(name), len(counts))
             if not lane_format.core:
                 sums.tiers[name] = TierEstimate.from_sums(lane_class, sums.counts, segments, sums.means, rows)
-            elif name == "volume":
+            elif lane_format.count_products(name):
                 rows[0, 1:] /= lane_class.steps[lane_class.core_rows]
         return sums
 
-    @property
-    def has_weighted_core(self) -> bool:
-        return "volume" in self.weights and bool(self.lane_class.format.core)
+    def has_weighted_core(self, name: WeightName) -> bool:
+        lane_format = self.lane_class.format
+        return name in self.weights and bool(lane_format.core and lane_format.count_products(name))
 
     @property
     def cancelled_counts(self) -> FloatArray | float:
@@ -98,8 +105,8 @@ class ClassSums:
         """Whether segments fill in order, and the core's products are within both of their factors."""
         is_consistent: BooleanArray = np.logical_and.reduce(np.ceil(self.segments[1:]) <= self.segments[:-1])
         is_consistent &= self.ambiguous_counts >= 0
-        if self.has_weighted_core:
-            (rows,) = self.weights["volume"]
+        for name in filter(self.has_weighted_core, self.weights):
+            (rows,) = self.weights[name]
             limits = np.minimum(self.segments[self.lane_class.core_rows], rows[0])
             is_consistent &= (rows[1:] <= limits + 1e-9).all(axis=0)
         return is_consistent
@@ -149,23 +156,49 @@ class ClassSums:
     def plain_means(self) -> FloatArray:
         return self.lane_class.integrate_shares(self.segments / self.counts)
 
-    @cached_property
-    def total_weights(self) -> FloatArray:
-        """The divisor of `weighted_shares`, in caps or in members."""
-        if not self.has_weighted_core:
+    def compute_total_weights(self, name: WeightName) -> FloatArray:
+        """Return the divisor of `compute_weighted_shares`, in caps or in members."""
+        if not self.has_weighted_core(name):
             return self.counts
         min_weights = _MIN_WEIGHT_SHARE * self.counts * compute_target_fills(self.counts)
-        weights: FloatArray = np.maximum(self.weights["volume"][0, 0], min_weights)
+        weights: FloatArray = np.maximum(self.weights[name][0, 0], min_weights)
         return weights
+
+    def compute_weighted_shares(self, name: WeightName) -> FloatArray:
+        """Return the mean share of each segment. Only the core is weighted."""
+        shares = self.winsorized / self.counts
+        if self.has_weighted_core(name):
+            core, (rows,), totals = (
+                self.lane_class.core_rows,
+                self.weights[name],
+                self.compute_total_weights(name),
+            )
+            shares[core] = (rows[1:] + (totals - rows[0]) * shares[core]) / totals
+        return shares
+
+    def get_contributed_weights(self, name: WeightName) -> FloatArray:
+        """Return the contributors' own part of `compute_total_weights`."""
+        return self.weights[name][0, 0] if self.has_weighted_core(name) else self.counts
+
+    def bound_contributed_shares(self, name: WeightName) -> Interval:
+        """Bound the weighted mean share of each segment before winsorizing, and without added weights."""
+        (lower, upper), totals = self.segment_bounds, self.get_contributed_weights(name)
+        if not self.has_weighted_core(name):
+            return lower / totals, upper / totals
+        # A member weighs at most 1. If none weighs anything, all shares are 0 / 0 and unknown.
+        divisors, core = np.maximum(totals, 1e-9), self.lane_class.core_rows
+        lower, upper = np.maximum(1 - (self.counts - lower) / divisors, 0), np.minimum(upper / divisors, 1)
+        for shares in (lower, upper):
+            shares[core] = np.where(totals > 0, self.weights[name][0, 1:] / divisors, shares[core])
+        return np.maximum.accumulate(lower[::-1])[::-1], np.minimum.accumulate(upper)
+
+    @cached_property
+    def total_weights(self) -> FloatArray:
+        return self.compute_total_weights("volume")
 
     @cached_property
     def weighted_shares(self) -> FloatArray:
-        """The mean share of each segment. Only the core is weighted by volume."""
-        shares = self.winsorized / self.counts
-        if self.has_weighted_core:
-            core, (rows,) = self.lane_class.core_rows, self.weights["volume"]
-            shares[core] = (rows[1:] + (self.total_weights - rows[0]) * shares[core]) / self.total_weights
-        return shares
+        return self.compute_weighted_shares("volume")
 
     @cached_property
     def weighted_means(self) -> FloatArray:
@@ -188,9 +221,13 @@ class ClassSums:
             name: replace(item, shifts=item.shifts - signed * item.influences)
             for name, item in self.tiers.items()
         }
-        return replace(
-            self, counts=counts, segments=segments, weights=weights, slopes=self.slopes + signed, tiers=tiers
-        )
+        slopes = self.slopes + signed
+        if self.lane_class.format.has_shapes:  # Steep falling slopes raise a price, and rising ones lower it.
+            flattest, steepest = np.maximum(self.slopes - removed, 0), np.minimum(self.slopes, counts)
+            slopes = np.concatenate(
+                [flattest[:2], steepest[2:]] if are_highest else [steepest[:2], flattest[2:]]
+            )
+        return replace(self, counts=counts, segments=segments, weights=weights, slopes=slopes, tiers=tiers)
 
 
 @compile_kernel(INPUT_FLOATS, INPUT_FLOAT_MATRIX, INPUT_FLOAT_MATRIX, INTEGER, INTEGER)

@@ -1,0 +1,190 @@
+"""The summed slopes of curves or of a penalty on one class of lanes, and the price at which they are zero.
+
+Curves are summed as the lane's shape at each winsorized minimizer. A cost that is far steeper on one side has
+its minimum near the most extreme member, which may be a liar. The minimizers are therefore winsorized again,
+at limits that follow from their quartiles, and the table is shifted if rounding takes its root beyond those.
+"""
+
+import numpy as np
+
+from peermean.statistics.protected.bands import BASE_HALF_WIDTH, WeightName, compute_half_widths
+from peermean.statistics.protected.knots import LaneClass
+from peermean.statistics.protected.shapes import (
+    NEAR_OFFSET,
+    SHAPE_OFFSETS,
+    average_shapes,
+    bound_shapes,
+    sum_slopes,
+)
+from peermean.statistics.protected.sums import ClassSums
+from peermean.statistics.slope_table import create_table, interpolate_slopes
+from peermean.statistics.spec import FloatArray, Objective
+
+# The largest distance from the median to a price, in interquartile ranges, on a lane with 10 to 20 members.
+_MAX_SPREAD_COUNT = 0.9
+# A quartile is the mean cost of this share of the members around it, so that it moves continuously.
+_QUARTILE_WINDOW = 0.3
+_BISECTION_STEP_COUNT = 16
+
+
+class ClassTable:
+    """Slopes are in weight units, and `minimizers` has the price of each variant.
+
+    The first *variant* has all members. With `has_bounds`, two more have the lowest and the highest price
+    without one member.
+    """
+
+    def __init__(self, objective: Objective, sums: ClassSums, row_count: int, has_bounds: bool) -> None:
+        self._objective, self._sums, self._row_count = objective, sums, row_count
+        self.weight_name: WeightName = "steepness" if objective.type == "curve" else "volume"
+        self._variants = [sums]
+        self._variants += [sums.remove_members(1, are_highest) for are_highest in (True, False) if has_bounds]
+        self._shifts = np.array(
+            [item.get_shifts(self.weight_name) + 0 * sums.counts for item in self._variants]
+        )
+        self._shares = np.array([item.compute_weighted_shares(self.weight_name) for item in self._variants])
+        self._is_legacy = sums.lane_class.format.is_legacy
+        if not self._is_legacy:
+            limits, prices = self._compute_limits(), self._extend_knots(0.0)
+            knots, widths = sums.lane_class.knots, sums.lane_class.widths
+            lower, upper = np.clip((limits[:, :, np.newaxis] - knots[:-1]) / np.maximum(widths, 1e-9), 0, 1)
+            self._shares = lower + (upper - lower) * self._shares
+            tables = (create_table(prices, slopes) for slopes in self._tabulate_variants(prices))
+            roots = np.array([table.estimate_minimizers() for table in tables])
+            self.minimizers = np.clip(roots, *limits) + self._shifts
+            self._shifts = self.minimizers - roots
+        self.prices = self._extend_knots(self._shifts[0])
+
+    def tabulate_slopes(self) -> FloatArray:
+        """Return the slopes of each variant at `prices`."""
+        unshifted = self.prices - self._shifts[0]
+        tables = self._tabulate_variants(unshifted)
+        if self.weight_name in self._sums.tiers or not self._is_legacy:
+            for index in range(1, len(tables)):
+                tables[index] = interpolate_slopes(
+                    unshifted + self._shifts[index], tables[index], self.prices
+                )
+        return np.array(tables)
+
+    def bound_slopes(self) -> FloatArray:
+        """Return the lowest and the highest summed slope of the contributed costs at `prices`."""
+        return np.array([sum_slopes(self.prices, *curves) for curves in self._bound_curves()])
+
+    def bound_minimizers(self) -> FloatArray:
+        """Return the ends of the interval with the minimizer of the contributed costs."""
+        ends = []
+        for index, curves in enumerate(self._bound_curves()[::-1]):
+            interval = self._sums.lane_class.knots[[0, -1]]
+            for _ in range(_BISECTION_STEP_COUNT):
+                middles = (interval[:1] + interval[1:]) / 2
+                slopes = sum_slopes(middles, *curves)[0]
+                is_below = slopes <= 0 if index else slopes < 0
+                interval = np.where([is_below, ~is_below], middles, interval)
+            ends.append(interval[index])
+        return np.array(ends)
+
+    def _extend_knots(self, shifts: FloatArray | float) -> FloatArray:
+        """Return `row_count` prices: the shifted knots, and further ones that reach past the range."""
+        knots, (minimums, maximums) = self._sums.lane_class.prices + shifts, self._sums.lane_class.bounds
+        padding_count = self._row_count - len(knots) - 1
+        fractions = np.arange(1, padding_count + 1)[:, np.newaxis] / padding_count
+        padding = knots[-1] + fractions * (np.maximum(maximums - knots[-1], 0) + 1)
+        return np.vstack([np.minimum(knots[0], minimums) - 1, knots, padding])
+
+    def _tabulate_variants(self, prices: FloatArray) -> list[FloatArray]:
+        """`prices` are the result of `_extend_knots` minus its shifts."""
+        lane_class, tables = self._sums.lane_class, []
+        for sums, shares in zip(self._variants, self._shares, strict=True):
+            totals, slopes = sums.compute_total_weights(self.weight_name), sums.slopes
+            if self._objective.type != "curve":
+                tables.append(
+                    totals * _tabulate_penalty(lane_class, shares, prices, self._objective.below_cost_penalty)
+                )
+                continue
+            if lane_class.format.has_shapes:
+                curves = (
+                    lane_class.knots,
+                    lane_class.compute_magnitudes(lane_class.knots),
+                    totals * _weigh_knots(shares),
+                )
+                slopes = sum_slopes(lane_class.prices, *curves, average_shapes(slopes, sums.counts))
+            tables.append(_extend_curves(lane_class.prices, slopes, prices))
+        return tables
+
+    def _compute_limits(self) -> FloatArray:
+        """Return the lowest and the highest price of each variant, before the shift of a grid's weights."""
+        lane_class = self._sums.lane_class
+        firsts, medians, thirds = np.array(list(map(_estimate_quartiles, self._variants))).swapaxes(0, 1)
+        counts = np.array([item.counts for item in self._variants])
+        factors = _MAX_SPREAD_COUNT * compute_half_widths(np.maximum(counts, 10)) / BASE_HALF_WIDTH
+        # A variant's limit is at its extreme if the opposite quartile comes from the opposite variant.
+        others = [0, 2, 1][: len(counts)]
+        lower, upper = (
+            medians - factors * (thirds[others] - firsts),
+            medians + factors * (thirds - firsts[others]),
+        )
+        # Costs spread by factors, so a distance toward 0 is shorter.
+        magnitudes = lane_class.compute_magnitudes(medians)
+        lower = medians - (medians - lower) / (1 + (medians > 0) * np.abs(medians - lower) / magnitudes)
+        means = np.array([item.means for item in self._variants])
+        weight_shifts = np.array(list(map(lane_class.integrate_shares, self._shares))) - means
+        limits: FloatArray = np.array([np.minimum(lower, means), np.maximum(upper, means)]) + weight_shifts
+        return limits
+
+    def _bound_curves(self) -> list[tuple[FloatArray, ...]]:
+        """Return arguments of `sum_slopes` that give at most, and at least, the contributed slopes."""
+        sums, lane_class = self._sums, self._sums.lane_class
+        (lower, upper), steps = sums.bound_contributed_shares(self.weight_name), lane_class.steps
+        # A member within a segment moves to its end. It has filled the one before, and not entered the next.
+        highest = np.minimum(steps * upper, np.vstack([np.ones_like(upper[0]), upper[:-1]]))
+        lowest = np.maximum(1 - steps * (1 - lower), np.vstack([lower[1:], np.zeros_like(lower[0])]))
+        if self._objective.type == "curve":
+            magnitudes = lane_class.compute_magnitudes(lane_class.knots)
+            shapes = bound_shapes(sums.slopes, sums.counts)
+        else:  # With these magnitudes, every price is within the linear part of the shape.
+            span = self.prices[-1] - self.prices[0] + lane_class.bounds[1] - lane_class.bounds[0]
+            magnitudes = np.tile(span / NEAR_OFFSET, (len(lane_class.knots), 1))
+            shape = (
+                magnitudes[0]
+                * SHAPE_OFFSETS
+                * np.where(SHAPE_OFFSETS < 0, -self._objective.below_cost_penalty, 1)
+            )
+            shapes = shape, shape
+        totals = sums.get_contributed_weights(self.weight_name)
+        return [
+            (lane_class.knots, magnitudes, totals * _weigh_knots(shares), shape)
+            for shares, shape in zip((highest, lowest), shapes, strict=True)
+        ]
+
+
+def _weigh_knots(shares: FloatArray) -> FloatArray:
+    """Return the share of the weight at each knot, given that above each segment."""
+    weights: FloatArray = -np.diff(shares, axis=0, prepend=1, append=0)
+    return weights
+
+
+def _estimate_quartiles(sums: ClassSums) -> list[FloatArray]:
+    shares = sums.winsorized / sums.counts
+    return [
+        sums.lane_class.integrate_shares(np.clip((shares - share_above) / _QUARTILE_WINDOW + 0.5, 0, 1))
+        for share_above in (0.75, 0.5, 0.25)
+    ]
+
+
+def _tabulate_penalty(
+    lane_class: LaneClass, shares: FloatArray, prices: FloatArray, penalty: float
+) -> FloatArray:
+    """The segments above a knot add up to the mean excess of the costs over it."""
+    means, excesses = lane_class.integrate_shares(shares), np.zeros_like(prices)
+    parts = lane_class.widths * shares
+    excesses[1 : len(parts) + 1] = np.add.accumulate(parts[::-1])[::-1]
+    slopes: FloatArray = prices - means - (penalty - 1) * np.maximum(excesses, means - prices)
+    return slopes
+
+
+def _extend_curves(knots: FloatArray, slopes: FloatArray, prices: FloatArray) -> FloatArray:
+    """Continue the slopes in a straight line beyond the knots. Liars can break their order."""
+    slopes = np.maximum.accumulate(slopes)
+    curvatures = np.maximum(slopes[-1] - slopes[0], 1) / (knots[-1] - knots[0])
+    above = slopes[-1] + curvatures * (prices[len(knots) + 1 :] - knots[-1])
+    return np.vstack([slopes[0] + curvatures * (prices[0] - knots[0]), slopes, above])
