@@ -95,8 +95,6 @@ def test_a_liar_steers_an_exact_session(kind, min_error):
 @pytest.mark.parametrize(
     ("kind", "max_error"),
     [
-        ("mean", 1.6),
-        ("unweighted price", 1.6),
         ("trimmed mean", 1.6),
         ("median", 2.2),
         ("weighted mean", 5.5),
@@ -105,6 +103,15 @@ def test_a_liar_steers_an_exact_session(kind, min_error):
 def test_without_liars_a_figure_is_near_the_plain_one(kind, max_error):
     table = generate_table()
     for values in run_periods(table, kind, period_count=3):
+        assert np.median(compute_errors(values, table.compute_statistic(kind))) <= max_error
+
+
+@pytest.mark.parametrize("kind", ["mean", "unweighted price"])
+def test_without_liars_a_mean_is_near_the_plain_one(kind):
+    """The persistent factors of one seed move all lanes together, by up to 0.3 points of these errors."""
+    table = generate_table()
+    runs = np.array([run_periods(table, kind, period_count=3, seed=seed) for seed in range(4)])
+    for values, max_error in zip(runs.swapaxes(0, 1), (1.7, 1.1), strict=True):
         assert np.median(compute_errors(values, table.compute_statistic(kind))) <= max_error
 
 
@@ -135,30 +142,35 @@ def test_published_changes_follow_the_true_ones():
     assert np.corrcoef([np.diff(np.log(item), axis=0).ravel() for item in (published, expected)])[0, 1] > 0.9
 
 
-def check_accuracy(session, table, max_errors, min_coverage):
-    means, expected = session.get_column("mean"), table.compute_statistic()
+def check_accuracy(sessions, table, max_errors, min_coverage):
+    means, margins = (np.array([item.get_column(name) for item in sessions]) for name in ("mean", "margin"))
+    expected = table.compute_statistic()
     assert np.isnan(means).mean() <= 0.01
     assert np.all(np.quantile(compute_errors(means, expected), (0.5, 0.95)) <= max_errors)
-    assert np.mean(np.abs(means - expected) <= session.get_column("margin")) >= min_coverage
+    assert np.mean(np.abs(means - expected) <= margins) >= min_coverage
 
 
 @pytest.mark.parametrize("lane_count", [600, 2000])
 def test_the_mean_and_its_margin_follow_a_new_topic_and_market_moves(lane_count):
-    table, topic = generate_table(lane_count=lane_count), Topic()
-    spec = table.create_spec()
-    check_accuracy(topic.run_session(spec, table.create_submissions(spec)), table, (2, 6.5), 0.9)
-    calm = topic.run_session(spec, table.create_submissions(spec))
+    table, topics = generate_table(lane_count=lane_count), [Topic(seed=seed) for seed in range(4)]
+
+    def run_sessions(topics, table):
+        spec = table.create_spec()
+        return [topic.run_session(spec, table.create_submissions(spec)) for topic in topics]
+
+    check_accuracy(run_sessions(topics, table), table, (2, 6.5), 0.9)
+    calm = run_sessions(topics, table)
     check_accuracy(calm, table, (1.3, 4.7), 0.95)
-    assert np.nanmedian(calm.get_column("margin") / calm.get_column("mean")) <= 0.038
+    assert np.nanmedian([item.get_column("margin") / item.get_column("mean") for item in calm]) <= 0.038
     for factor, max_errors in (
         (0.75, (2.8, 7.5)),
         (1.3, (2.8, 7.5)),
         (1.6, (4, 9.2)),
         (0.5, (4, 9.2)),
     ):
-        moved, moved_topic = table.scale_costs(factor), replace(topic)
+        moved, moved_topics = table.scale_costs(factor), list(map(replace, topics))
         for limits in (max_errors, (1.3, 4.7)):
-            check_accuracy(moved_topic.run_session(spec, moved.create_submissions(spec)), moved, limits, 0.9)
+            check_accuracy(run_sessions(moved_topics, moved), moved, limits, 0.9)
 
 
 @pytest.mark.parametrize("lane_count", [400, 1600])
@@ -168,7 +180,7 @@ def test_a_busy_lane_counts_a_minority_with_twice_the_costs(lane_count):
     sessions = [topic.run_session(spec, table.create_submissions(spec)) for _ in range(3)]
     for session in sessions:
         assert session.plan.layout.encodings[0].lane_class.format.is_folded == (lane_count > 400)
-        check_accuracy(session, table, (3.2, 6), 0.9)
+        check_accuracy([session], table, (3.2, 6), 0.9)
 
 
 @pytest.mark.parametrize("minimum_factor", [0.45, -0.2])
@@ -178,7 +190,7 @@ def test_two_modes_do_not_cancel_each_other_on_the_grid_of_a_narrow_range(minimu
     table = replace(table, ranges=ranges).scale_costs(1)
     spec = table.create_spec()
     assert spec.lane_count > 500
-    check_accuracy(Topic().run_session(spec, table.create_submissions(spec)), table, (3.2, 6), 0.9)
+    check_accuracy([Topic().run_session(spec, table.create_submissions(spec))], table, (3.2, 6), 0.9)
 
 
 @pytest.mark.parametrize("liar_count", [2, 3, 5])

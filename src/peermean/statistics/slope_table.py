@@ -53,6 +53,12 @@ class SlopeTable:
         starts, stops = _get_cells(self.prices, cells), _get_cells(self.prices, cells + 1)
         return np.where(upper == 1, stops, starts + lower * (stops - starts))
 
+    def find_linear_roots(self) -> FloatArray:
+        """Return the minimizers if the slopes are linear between the grid prices."""
+        rows = np.array(self.find_bracket())
+        (starts, stops), (first, last) = _get_cells(self.prices, rows), _get_cells(self.slopes, rows)
+        return starts + (stops - starts) * first / np.where(first < last, first - last, 1)
+
     def bound_slopes(self, liar_counts: IntegerArray) -> Interval:
         """Bound the honest members' exact summed slope at each grid price."""
         return (

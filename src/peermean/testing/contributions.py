@@ -19,7 +19,7 @@ from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.spec import FloatArray, SessionSpec
 from peermean.testing.lane_checks import ROUNDING_TOLERANCE, Failure, find_published_lanes
 from peermean.testing.levels import estimate_levels
-from peermean.testing.winsorizing import WinsorizedLane
+from peermean.testing.winsorizing import WinsorizedLane, find_root
 
 _QUANTILES = {"first_quartile": 0.25, "median": 0.5, "third_quartile": 0.75}
 
@@ -34,6 +34,8 @@ class LaneContributions:
     volume_cap: float
     slope_prices: FloatArray | None
     slopes: FloatArray
+    shapes: FloatArray
+    steepness: FloatArray
     knots: FloatArray
     min_magnitude: float
     format: LaneFormat | None
@@ -45,15 +47,18 @@ class LaneContributions:
         """Return every statistic without constraints in fixed-point units, and the lane's `weight`."""
         costs, volumes = self.costs, self.volumes
         penalty = spec.objective.below_cost_penalty if spec.objective else 1
+        figures = {"mean": costs.mean(), "weight": volumes.sum()}
+        prices = np.sort(costs)
+        margins = prices[:, np.newaxis] - costs
+        figures["price"] = find_root(
+            prices, (volumes * margins * np.where(margins < 0, penalty, 1)).sum(axis=1)
+        )
+        if self.slope_prices is not None:
+            figures["price"] = find_root(self.slope_prices, self.slopes)
         if self.format is None:
-            figures = {
-                "mean": costs.mean(),
-                "weighted_mean": volumes @ costs / volumes.sum(),
-                "weight": volumes.sum(),
-            }
-            prices = np.sort(costs)
-            margins = prices[:, np.newaxis] - costs
-            slopes = (volumes * margins * np.where(margins < 0, penalty, 1)).sum(axis=1)
+            figures["weighted_mean"] = volumes @ costs / volumes.sum()
+            if penalty == 1 and not spec.needs_curves:
+                figures["price"] = figures["weighted_mean"]
         else:
             levels = np.array(estimate_levels(self.format, self.levels))
             knot_levels = np.cumsum((0, *self.format.steps))
@@ -61,16 +66,19 @@ class LaneContributions:
             lane = WinsorizedLane(
                 self.knots, self.min_magnitude, self.format.core, costs, volumes, self.volume_cap, penalty
             )
-            figures = {"mean": lane.mean, "weighted_mean": lane.weighted_mean, "weight": lane.weight}
-            prices, slopes = self.knots, lane.compute_slopes()
-        figures["price"] = figures["weighted_mean"] if penalty == 1 else _find_root(prices, slopes)
-        if self.slope_prices is not None:
-            figures["price"] = _find_root(self.slope_prices, self.slopes)
-        figures["weight"] *= self.weight_unit
-        figures["weighted_mean"] += self.volume_shift
-        figures["price"] += self.steepness_shift if spec.needs_curves else self.volume_shift
-        if self.format is not None:
-            figures["weighted_mean"] = np.clip(figures["weighted_mean"], self.knots[0], self.knots[-1])
+            price, error = (lane.weighted_mean, 0.0) if penalty == 1 else lane.compute_penalty_price()
+            if self.slope_prices is not None:
+                price = lane.compute_curve_price(self.slope_prices, self.shapes, self.steepness)
+            figures |= {
+                "mean": lane.mean,
+                "weighted_mean": np.clip(
+                    lane.weighted_mean + self.volume_shift, self.knots[0], self.knots[-1]
+                ),
+                "weight": lane.weight * self.weight_unit,
+                "winsorized_price": price
+                + (self.steepness_shift if spec.needs_curves else self.volume_shift),
+                "interpolation_error": error,
+            }
         if spec.needs_buckets:
             ranked = np.sort(np.clip(costs, self.knots[0], self.knots[-1]))
             trim_count = min(spec.trim_count, (len(ranked) - 1) // 2)
@@ -98,7 +106,7 @@ def split_contributions(
         )
         shifts = (
             item.sums.get_shifts("volume"),
-            item.sums.get_shifts("steepness") * lane_class.format.is_legacy,
+            item.sums.get_shifts("steepness"),
         )
         columns = np.broadcast_arrays(lane_class.min_magnitudes, units, *shifts)
         for index, knots, magnitude, *values in zip(item.lanes, lane_class.knots.T, *columns, strict=True):
@@ -111,9 +119,20 @@ def split_contributions(
         prices = None if first.slope_prices is None else first.slope_prices[index]
         rows = (contributions[member].levels for member in members.tolist())
         levels = [int(row[index]) for row in rows if row is not None]
+        items = [contributions[member] for member in members.tolist()]
+        shapes = np.array([item.shapes[:, index] for item in items if item.shapes is not None])
+        steepness = np.array([item.steepness[index] for item in items if item.steepness is not None])
         lanes.append(
             LaneContributions(
-                costs[members, index], levels, volumes[members, index], cap, prices, slopes, *scales[index]
+                costs[members, index],
+                levels,
+                volumes[members, index],
+                cap,
+                prices,
+                slopes,
+                shapes,
+                steepness,
+                *scales[index],
             )
         )
     return lanes
@@ -124,8 +143,8 @@ def check_contributions(
 ) -> Iterator[Failure]:
     """Yield a failure for each published figure that does not follow from `contributions`.
 
-    Means and quadratic prices must match up to rounding, and the other figures within their tolerance. Prices
-    on lanes that constraints link are not checked.
+    Means must match up to rounding, and the other figures within their tolerance. A protected price must also
+    be that of the winsorized contributions. Prices on lanes that constraints link are not checked.
     """
     constraints = PriceConstraints(spec)
     names = {name for item in spec.statistics for name in (_QUANTILES if item == "quartiles" else [item])}
@@ -134,17 +153,18 @@ def check_contributions(
         lane, count = lanes[index], len(contributions[index].costs)
         margin = ROUNDING_TOLERANCE * max(np.abs(spec.bounds[:, index]).max() / spec.scale, 1)
         expected: dict[str, float] = {"count": count}
+        checks = []
         if count:
             figures = contributions[index].compute_figures(spec)
             expected |= {name: figures[name] / spec.scale for name in sorted(names)}
             if spec.objective is not None and not constraints.is_linked[index]:
                 bounds = constraints.min_prices[index], constraints.max_prices[index]
-                expected["price"] = np.clip(figures["price"], *bounds) / spec.scale
-        for name, value in expected.items():
-            tolerance = lane.get(f"{name}_tolerance") or 0
+                if contributions[index].volumes.any():
+                    expected["price"] = np.clip(figures["price"], *bounds) / spec.scale
+                if spec.mode == "protected":
+                    price = np.clip(figures["winsorized_price"], *bounds) / spec.scale
+                    checks.append(("price", price, figures["interpolation_error"] / spec.scale))
+        checks += [(name, value, lane.get(f"{name}_tolerance") or 0) for name, value in expected.items()]
+        for name, value, tolerance in checks:
             if lane.get(name) is None or not abs(lane[name] - value) <= tolerance + margin:
                 yield "exactness", f"{name} is not {value}, that of the contributions, in {lane}"
-
-
-def _find_root(prices: FloatArray, slopes: FloatArray) -> float:
-    return float(np.interp(0, np.maximum.accumulate(slopes), prices))

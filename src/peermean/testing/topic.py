@@ -17,6 +17,7 @@ from peermean.statistics.plan import PassTotals, Plan
 from peermean.statistics.results import LaneResult
 from peermean.statistics.spec import FloatArray, SessionSpec
 from peermean.statistics.submission import Submission
+from peermean.statistics.versions import FORMAT_VERSION
 
 Liar = Callable[[Layout], Witness]
 """Chooses a witness for a session."""
@@ -65,6 +66,7 @@ class Topic:
     seed: int = 0
     persistent_noise: float = SessionPolicy().persistent_noise
     history: bytes = b""
+    format_version: int = FORMAT_VERSION
     session_count: int = field(default=0, repr=False)
 
     def derive_secrets(self, member: int) -> tuple[bytes, bytes]:
@@ -73,7 +75,8 @@ class Topic:
         return random_seed, compute_digest("test secret", self.seed, member)
 
     def create_plan(self, spec: SessionSpec) -> Plan:
-        return Plan(spec, self.member_count, self.contributor_threshold, self.history, self.persistent_noise)
+        arguments = self.member_count, self.contributor_threshold, self.history, self.persistent_noise
+        return Plan(spec, *arguments, self.format_version)
 
     def run_session(
         self, spec: SessionSpec, submissions: Sequence[Submission | None], liars: Sequence[Liar] = ()

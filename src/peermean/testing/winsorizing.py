@@ -23,6 +23,7 @@ class WinsorizedLane:
         self._knots, self._widths, self._core, self._count = knots, np.diff(knots), core, len(costs)
         fills = np.clip((costs[:, np.newaxis] - knots[:-1]) / np.maximum(self._widths, 1e-9), 0, 1)
         self._sums, self._penalty = fills.sum(axis=0).tolist(), penalty
+        self._fills, self._min_magnitude = fills, min_magnitude
         preliminary = self._integrate(self._winsorize([0.48 * self._count] * len(self._widths)))
         midpoints = knots[:-1] + self._widths / 2
         magnitudes = np.maximum(np.abs(midpoints), min_magnitude) + max(abs(preliminary), min_magnitude)
@@ -35,7 +36,8 @@ class WinsorizedLane:
         removed_counts = np.interp(
             distances, (0.86, 1.24, 2, 2.5), (0, near_count, near_count, 0.49 * self._count)
         )
-        shares = self._shares = self._winsorize(removed_counts.tolist())
+        self._unweighted_shares = self._winsorize(removed_counts.tolist())
+        shares = self._shares = self._unweighted_shares.copy()
         self.mean, self.weight = self._integrate(shares), volumes.sum()
         if not math.isnan(volume_cap):
             self.weight = max(
@@ -45,11 +47,46 @@ class WinsorizedLane:
             shares[core] = weights @ fills[:, core] / self.weight
         self.weighted_mean = self._integrate(shares)
 
-    def compute_slopes(self) -> FloatArray:
-        """Return the slope of the weighted cost at each knot, up to a factor."""
-        excesses = np.append(np.cumsum((self._widths * self._shares)[::-1])[::-1], 0)
-        slopes: FloatArray = self._knots - self.weighted_mean - (self._penalty - 1) * excesses
-        return slopes
+    def compute_penalty_price(self) -> tuple[float, float]:
+        """Return the price, and the width of its segment, within which the interpolation is not specified."""
+        weights, limits = self._limit_knots(self._shares)
+        margins = self._knots[:, np.newaxis] - self._knots
+        root = find_root(self._knots, (margins * np.where(margins < 0, self._penalty, 1)) @ weights)
+        is_enclosing = (self._knots[:-1] <= root) & (root <= self._knots[1:])
+        return float(np.clip(root, *limits)), float(self._widths[is_enclosing].max())
+
+    def compute_curve_price(self, prices: FloatArray, shapes: FloatArray, steepness: FloatArray) -> float:
+        """`prices` are the knots before the range cuts them. `shapes` has a row per member."""
+        shares, count = self._unweighted_shares.copy(), self._count
+        total = max(steepness.sum(), 0.6 * np.clip(14, 0.3 * count, 0.8 * count))
+        deviations = self._fills[:, self._core] - shares[self._core]
+        shares[self._core] += steepness.sum() / total * (steepness @ deviations) / total
+        weights, limits = self._limit_knots(shares)
+        trimmed_count = min(0.2 * count, 12)
+        kept_shares = np.diff(np.clip(np.arange(count + 1), trimmed_count, count - trimmed_count))
+        shape = np.average(np.sort(shapes, axis=0), axis=0, weights=kept_shares) * (-1, -1, 1, 1)
+        offsets = (prices[:, np.newaxis] - self._knots) / np.maximum(np.abs(self._knots), self._min_magnitude)
+        slopes = np.interp(offsets, (-0.3, -0.1, 0, 0.1, 0.3), np.insert(shape, 2, 0)) @ weights
+        return float(np.clip(find_root(prices, slopes), *limits))
+
+    def _limit_knots(self, shares: FloatArray) -> tuple[FloatArray, tuple[float, float]]:
+        """Return the weight of each knot after winsorizing at the limits of a price, and those limits."""
+        first, median, third = (
+            self._integrate(np.interp(item, (above - 0.15, above + 0.15), (0, 1)))
+            for item, above in (
+                (self._unweighted_shares, 0.75),
+                (shares, 0.5),
+                (self._unweighted_shares, 0.25),
+            )
+        )
+        distance = 0.9 * (third - first) * np.clip(math.sqrt(self._count / 20), 1, 7 / 3)
+        shortened = distance / (1 + (median > 0) * abs(distance) / max(median, self._min_magnitude))
+        mean = self._integrate(shares)
+        limits = min(median - shortened, mean), max(median + distance, mean)
+        lower, upper = (
+            np.clip((limit - self._knots[:-1]) / np.maximum(self._widths, 1e-9), 0, 1) for limit in limits
+        )
+        return -np.diff([1, *(lower + (upper - lower) * shares), 0]), limits
 
     def _integrate(self, shares: FloatArray) -> float:
         return float(self._knots[0] + self._widths @ shares)
@@ -62,3 +99,7 @@ class WinsorizedLane:
                 minority = min(minority, max(minority - removed, 0) * max(2, count / (count - 2 * removed)))
             shares.append(minority / count if total < count / 2 else 1 - minority / count)
         return np.array(shares)
+
+
+def find_root(prices: FloatArray, slopes: FloatArray) -> float:
+    return float(np.interp(0, np.maximum.accumulate(slopes), prices))

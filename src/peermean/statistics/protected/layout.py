@@ -25,6 +25,7 @@ from peermean.statistics.protected.inputs import MemberInputs
 from peermean.statistics.protected.knots import classify_lanes
 from peermean.statistics.protected.opening import OpenedClass, compute_next_bands, merge_columns
 from peermean.statistics.protected.packing import ClassVector, Levels
+from peermean.statistics.protected.shapes import SHAPE_OFFSETS, SHAPE_SLOPES
 from peermean.statistics.randomness import LaneRandomness
 from peermean.statistics.results import LaneResult
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
@@ -82,7 +83,8 @@ class ProtectedLayout(Layout):
         return witness
 
     def describe_levels(self, levels: Sequence[Levels], is_present: BooleanArray) -> Contribution:
-        counts, costs, volumes, cost_levels = np.ones((4, self.spec.lane_count))
+        counts, costs, volumes, cost_levels, steepness = np.ones((5, self.spec.lane_count))
+        shapes = np.ones((len(SHAPE_OFFSETS), self.spec.lane_count))
         slopes: dict[int, FloatArray] = {}
         prices: dict[int, FloatArray] = {}
         for encoding, item in zip(self.encodings, levels, strict=True):
@@ -93,13 +95,25 @@ class ProtectedLayout(Layout):
                 volumes[lanes] = (
                     encoding.caps["volume"] * item.weights["volume"] / lane_class.format.weight_steps
                 )
+            if lane_class.format.has_shapes:
+                shapes[:, lanes] = SHAPE_SLOPES[item.slopes]
+                steepness[lanes] = item.weights["steepness"][0] / lane_class.format.weight_steps
             if lane_class.format.has_slopes:
                 rows = encoding.describe_slopes(item, costs[lanes])
                 slopes |= dict(zip(lanes.tolist(), rows.T, strict=True))
                 prices |= dict(zip(lanes.tolist(), lane_class.prices.T, strict=True))
         caps = self.get_caps("volume") if self.spec.needs_volumes else None
         return Contribution(
-            is_present, counts, costs, volumes, slopes or None, prices or None, caps, cost_levels
+            is_present,
+            counts,
+            costs,
+            volumes,
+            slopes or None,
+            prices or None,
+            caps,
+            cost_levels,
+            shapes,
+            steepness,
         )
 
     def create_extreme_witness(self) -> Witness:

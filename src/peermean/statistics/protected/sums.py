@@ -173,6 +173,10 @@ class ClassSums:
                 self.weights[name],
                 self.compute_total_weights(name),
             )
+            if (
+                name == "steepness"
+            ):  # After a change of unit, a liar can have nearly all of the contributed weight.
+                rows = rows * (rows[0] / totals)
             shares[core] = (rows[1:] + (totals - rows[0]) * shares[core]) / totals
         return shares
 

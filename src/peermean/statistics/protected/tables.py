@@ -5,6 +5,8 @@ its minimum near the most extreme member, which may be a liar. The minimizers ar
 at limits that follow from their quartiles, and the table is shifted if rounding takes its root beyond those.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from peermean.statistics.protected.bands import BASE_HALF_WIDTH, WeightName, compute_half_widths
@@ -45,14 +47,7 @@ class ClassTable:
         self._shares = np.array([item.compute_weighted_shares(self.weight_name) for item in self._variants])
         self._is_legacy = sums.lane_class.format.is_legacy
         if not self._is_legacy:
-            limits, prices = self._compute_limits(), self._extend_knots(0.0)
-            knots, widths = sums.lane_class.knots, sums.lane_class.widths
-            lower, upper = np.clip((limits[:, :, np.newaxis] - knots[:-1]) / np.maximum(widths, 1e-9), 0, 1)
-            self._shares = lower + (upper - lower) * self._shares
-            tables = (create_table(prices, slopes) for slopes in self._tabulate_variants(prices))
-            roots = np.array([table.estimate_minimizers() for table in tables])
-            self.minimizers = np.clip(roots, *limits) + self._shifts
-            self._shifts = self.minimizers - roots
+            self.minimizers = self._limit_variants()
         self.prices = self._extend_knots(self._shifts[0])
 
     def tabulate_slopes(self) -> FloatArray:
@@ -81,7 +76,36 @@ class ClassTable:
                 is_below = slopes <= 0 if index else slopes < 0
                 interval = np.where([is_below, ~is_below], middles, interval)
             ends.append(interval[index])
-        return np.array(ends)
+        if self._objective.type != "curve":
+            return np.array(ends)
+        # A contribution report has a curve only at the knots.
+        knots = self._sums.lane_class.prices
+        below, above = (
+            np.where(knots <= ends[0], knots, knots[0]),
+            np.where(knots >= ends[1], knots, knots[-1]),
+        )
+        return np.array([below.max(axis=0), above.min(axis=0)])
+
+    def _limit_variants(self) -> FloatArray:
+        """Winsorize the shares at the limits, shift each root to its price, and return those prices."""
+        sums, lane_class = self._sums, self._sums.lane_class
+        if len(self._variants) > 1:  # A member without weight still changes how much equal weight is added.
+            unchanged = (replace(item, weights=sums.weights) for item in self._variants[1:])
+            shares = np.array(
+                [*self._shares, *(item.compute_weighted_shares(self.weight_name) for item in unchanged)]
+            )
+            self._shares[1:] = shares.min(axis=0), shares.max(axis=0)
+        limits, prices = self._compute_limits(), self._extend_knots(0.0)
+        offsets = limits[:, :, np.newaxis] - lane_class.knots[:-1]
+        lower, upper = np.clip(offsets / np.maximum(lane_class.widths, 1e-9), 0, 1)
+        self._shares = lower + (upper - lower) * self._shares
+        tables = [create_table(prices, slopes) for slopes in self._tabulate_variants(prices)]
+        estimates = roots = np.array([table.estimate_minimizers() for table in tables])
+        if self._objective.type == "curve":  # At a corner, a higher slope can raise the root of a cubic.
+            estimates = np.array([table.find_linear_roots() for table in tables])
+        minimizers: FloatArray = np.clip(estimates, *limits) + self._shifts
+        self._shifts = minimizers - roots
+        return minimizers
 
     def _extend_knots(self, shifts: FloatArray | float) -> FloatArray:
         """Return `row_count` prices: the shifted knots, and further ones that reach past the range."""
@@ -114,7 +138,14 @@ class ClassTable:
     def _compute_limits(self) -> FloatArray:
         """Return the lowest and the highest price of each variant, before the shift of a grid's weights."""
         lane_class = self._sums.lane_class
-        firsts, medians, thirds = np.array(list(map(_estimate_quartiles, self._variants))).swapaxes(0, 1)
+
+        def estimate_quantiles(shares: FloatArray, share_above: float) -> FloatArray:
+            windows = np.clip((shares - share_above) / _QUARTILE_WINDOW + 0.5, 0, 1)
+            return np.array(list(map(lane_class.integrate_shares, windows)))
+
+        unweighted = np.array([item.winsorized / item.counts for item in self._variants])
+        firsts, thirds = estimate_quantiles(unweighted, 0.75), estimate_quantiles(unweighted, 0.25)
+        medians = estimate_quantiles(self._shares, 0.5)
         counts = np.array([item.counts for item in self._variants])
         factors = _MAX_SPREAD_COUNT * compute_half_widths(np.maximum(counts, 10)) / BASE_HALF_WIDTH
         # A variant's limit is at its extreme if the opposite quartile comes from the opposite variant.
@@ -126,10 +157,8 @@ class ClassTable:
         # Costs spread by factors, so a distance toward 0 is shorter.
         magnitudes = lane_class.compute_magnitudes(medians)
         lower = medians - (medians - lower) / (1 + (medians > 0) * np.abs(medians - lower) / magnitudes)
-        means = np.array([item.means for item in self._variants])
-        weight_shifts = np.array(list(map(lane_class.integrate_shares, self._shares))) - means
-        limits: FloatArray = np.array([np.minimum(lower, means), np.maximum(upper, means)]) + weight_shifts
-        return limits
+        means = np.array(list(map(lane_class.integrate_shares, self._shares)))
+        return np.array([np.minimum(lower, means), np.maximum(upper, means)])
 
     def _bound_curves(self) -> list[tuple[FloatArray, ...]]:
         """Return arguments of `sum_slopes` that give at most, and at least, the contributed slopes."""
@@ -161,14 +190,6 @@ def _weigh_knots(shares: FloatArray) -> FloatArray:
     """Return the share of the weight at each knot, given that above each segment."""
     weights: FloatArray = -np.diff(shares, axis=0, prepend=1, append=0)
     return weights
-
-
-def _estimate_quartiles(sums: ClassSums) -> list[FloatArray]:
-    shares = sums.winsorized / sums.counts
-    return [
-        sums.lane_class.integrate_shares(np.clip((shares - share_above) / _QUARTILE_WINDOW + 0.5, 0, 1))
-        for share_above in (0.75, 0.5, 0.25)
-    ]
 
 
 def _tabulate_penalty(

@@ -1,0 +1,54 @@
+"""Each cost has the promised fresh noise, and no field of a curve reveals the cost without it."""
+
+import numpy as np
+import pytest
+
+from peermean.statistics.curves import tabulate_curves
+from peermean.statistics.spec import Objective
+from peermean.testing.topic import Topic
+from tests.statistics.support import create_spec, create_submissions
+
+LANE_COUNT, SAMPLE_COUNT = 120, 1500
+COSTS = np.geomspace(1450, 2400, LANE_COUNT)
+
+
+@pytest.mark.parametrize("carrier_count", [0, 7, 16, 90])
+@pytest.mark.parametrize("bounds", [(400, 4700), (1200, 3000), (-1000, 5000)])
+def test_every_cost_has_the_minimum_fresh_noise(bounds, carrier_count):
+    spec, topic = create_spec([bounds] * LANE_COUNT, mode="protected"), Topic(persistent_noise=0)
+    topic.run_session(spec, create_submissions(np.full((carrier_count, LANE_COUNT), 190_000)))
+    layout, (submission,) = topic.create_plan(spec).layout, create_submissions([100 * COSTS])
+    costs = [
+        layout.compute_contribution(submission, seed.to_bytes(32), b"secret").costs
+        for seed in range(SAMPLE_COUNT)
+    ]
+    expected = np.minimum(0.04, 0.12 / np.sqrt(np.maximum(layout.bands.counts, 1)))
+    ratios = np.std(costs, axis=0) / submission.costs / expected
+    assert ratios.min() >= 0.82  # A cost on a knot has its variance from one sample in 20.
+    assert np.quantile(ratios, 0.1) >= 0.95
+    assert np.mean(costs, axis=0) == pytest.approx(submission.costs, rel=0.01)
+
+
+@pytest.mark.parametrize("history_session_count", [0, 2])
+@pytest.mark.parametrize("shape", [np.square, np.abs])
+def test_the_slope_fields_of_a_curve_do_not_depend_on_its_minimizer(shape, history_session_count):
+    spec = create_spec(
+        [(400, 6000)] * LANE_COUNT, mode="protected", objective=Objective("curve", max_slope=99)
+    )
+
+    def create_submission(costs):
+        curves = (lambda price, cost=cost: cost * shape(price / cost - 1) for cost in costs)
+        return tabulate_curves(spec, dict(zip(spec.lane_names, curves, strict=True)))
+
+    def read_slope_fields(submission):
+        total = layout.circuit.compute_output(layout.build_witness(submission, bytes(32), b"secret"))
+        classes = layout.open_classes(total, np.ones(LANE_COUNT, bool))
+        return np.hstack([item.sums.slopes[..., item.counts > 0].mean(axis=-1).ravel() for item in classes])
+
+    topic = Topic()
+    for _ in range(history_session_count):
+        topic.run_session(spec, [create_submission(np.full(LANE_COUNT, 1900))] * 7)
+    layout = topic.create_plan(spec).layout
+    first, second = (read_slope_fields(create_submission([cost] * LANE_COUNT)) for cost in (1500, 2300))
+    assert first.any()
+    assert first == pytest.approx(second, abs=0.02)
