@@ -10,6 +10,7 @@ from numpy.typing import ArrayLike
 from peermean.decoding import check_value_count
 from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.membership.policy import MAX_GRACE_SECONDS
+from peermean.statistics.catalog import is_printable
 from peermean.statistics.constraints import PriceConstraints
 from peermean.statistics.ranks import list_edge_elements
 from peermean.statistics.spec import (
@@ -23,6 +24,8 @@ from peermean.statistics.spec import (
 
 MAX_LANE_COUNT = 50_000
 MAX_NAME_LENGTH = 200
+MAX_ENCODED_SPEC_BYTES = 128 * 2**20
+"""Admits the most lanes, attributes and constraint terms with the longest names in any script."""
 MAX_DECIMALS = 9
 MAX_MAGNITUDE_UNITS = 2**44
 MAX_VOLUME = 10**7
@@ -30,6 +33,9 @@ MAX_MEMBER_COUNT = 100_000
 MAX_TABLE_SIZE = 64
 # A lane-mask dealing has about 90 bytes per group and must fit in one frame of 16 MiB.
 MAX_GROUP_COUNT = 120_000
+LARGE_ROSTER_MEMBER_COUNT = 8000
+MAX_LARGE_ROSTER_CURVE_LANE_COUNT = 20_000
+"""The sums of a larger roster are wider, and the dealing of a protected curve must fit in one frame."""
 MAX_PENALTY = 100
 MAX_TERM_COUNT = 100_000
 MAX_COEFFICIENT = 1e6
@@ -56,10 +62,15 @@ def validate_spec(spec: SessionSpec, member_count: int) -> None:
         _check_exposure(spec, spec.objective)
         _check_price_bounds(spec)
     _check_group_count(spec, member_count)
+    _check_curve_lane_count(spec, member_count)
 
 
 def verify_encoded_spec(data: bytes, member_count: int) -> SessionSpec:
     """Decode `data` and apply `validate_spec`. Raise ValueError if it is malformed or not canonical."""
+    if len(data) > MAX_ENCODED_SPEC_BYTES:
+        raise LimitExceededError(
+            f"the encoded session has {len(data):,} bytes, and the limit is {MAX_ENCODED_SPEC_BYTES:,}"
+        )
     try:
         check_value_count(data, _MAX_VALUES_PER_TERM * MAX_TERM_COUNT)
         spec = decode_encoded_spec(data)
@@ -72,7 +83,7 @@ def verify_encoded_spec(data: bytes, member_count: int) -> SessionSpec:
 
 
 def _check_name(field: str, name: str) -> None:
-    if not name.strip() or not name.isprintable():
+    if not name.strip() or not is_printable(name):
         raise InvalidInputError(f"{field} {name[:MAX_NAME_LENGTH]!r} is empty or has unprintable characters")
     if len(name) > MAX_NAME_LENGTH:
         raise LimitExceededError(f"{field} {name[:40]!r}... is longer than {MAX_NAME_LENGTH} characters")
@@ -110,10 +121,12 @@ def _check_ranges(spec: SessionSpec) -> None:
     if (is_invalid := (np.abs(bounds) > limit).any(axis=0)).any():
         raise LimitExceededError(f"{describe_first(is_invalid)} exceeds {limit} at {spec.decimals} decimals")
     units = bounds * spec.scale
-    if (is_invalid := (np.abs(units - np.rint(units)) > 1e-6 + 1e-15 * np.abs(units)).any(axis=0)).any():
+    tolerances = 1e-6 + 1e-15 * np.abs(units)
+    if (is_invalid := (np.abs(units - np.rint(units)) > tolerances).any(axis=0)).any():
         raise InvalidInputError(f"{describe_first(is_invalid)} has more than {spec.decimals} decimals")
     prices = spec.catalog.default_prices
-    if (is_invalid := (prices < bounds[0]) | (prices > bounds[1])).any():
+    margins = 2 * tolerances / spec.scale  # The encoding rounds a range, but not a price at its end.
+    if (is_invalid := (prices < bounds[0] - margins[0]) | (prices > bounds[1] + margins[1])).any():
         raise InvalidInputError(
             f"{describe_first(is_invalid)} excludes default_price {prices[is_invalid][0]}"
         )
@@ -161,6 +174,15 @@ def _check_group_count(spec: SessionSpec, member_count: int) -> None:
         raise LimitExceededError(
             f"{spec.lane_count} lanes with these statistics have {group_count} separately opened sums, "
             f"and the limit is {MAX_GROUP_COUNT}; split the catalog, or reduce grid_size or bucket_count"
+        )
+
+
+def _check_curve_lane_count(spec: SessionSpec, member_count: int) -> None:
+    is_limited = spec.needs_curves and spec.mode == "protected" and member_count > LARGE_ROSTER_MEMBER_COUNT
+    if is_limited and spec.lane_count > MAX_LARGE_ROSTER_CURVE_LANE_COUNT:
+        raise LimitExceededError(
+            f"with over {LARGE_ROSTER_MEMBER_COUNT} members, a protected curve session has at most "
+            f"{MAX_LARGE_ROSTER_CURVE_LANE_COUNT} lanes, not {spec.lane_count}; split the catalog"
         )
 
 

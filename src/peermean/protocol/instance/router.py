@@ -120,7 +120,11 @@ class FrameRouter:
             self._record_dropped_frame(sender, frame)
             return
         try:
-            endpoint.handle_frame(sender, frame)
+            self._services.host.job_guard.run_job(
+                partial(endpoint.handle_frame, sender, frame),
+                endpoint.context.scope,
+                ("instance frames", self._services.roster.members[sender].name),
+            )
         except ProtocolViolationError as error:
             self._services.counters["protocol_violations"] += 1
             endpoint.context.record_observation(sender, str(error))
