@@ -43,6 +43,7 @@ from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.statistics.differencing import summarize_submission
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec, decode_spec, encode_spec
 from peermean.statistics.submission import Submission
+from peermean.statistics.versions import FORMAT_VERSION
 from peermean.storage.archive_file import SERIES_LENGTH
 from peermean.storage.compression import Codec
 from peermean.storage.migrations import open_database
@@ -184,7 +185,11 @@ class PastWriter:
         summary = summarize_submission(spec, submission)
         self._submissions._write_lock(record, summary, allow_repeat=False)
         history = history_id * bool(period.previous_history), period.previous_history, sequence // TOPIC_COUNT
-        return record, announcement, SessionProgress(record.session_id, *history, period.opening)
+        return (
+            record,
+            announcement,
+            SessionProgress(record.session_id, *history, period.opening, None, FORMAT_VERSION),
+        )
 
     def _sign_statement(self, digest):
         signature = aggregate_signatures(identity.sign_vote(digest) for identity in self._identities)

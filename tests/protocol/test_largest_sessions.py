@@ -44,7 +44,7 @@ def create_longest_spec(fields, minimum, member_count):
     return replace(spec, lanes=lanes[: lane_counts[bisect_left(lane_counts, True, key=is_rejected) - 1]])
 
 
-@pytest.mark.parametrize("member_count", [validation.LARGE_ROSTER_MEMBER_COUNT, MAX_MEMBER_COUNT])
+@pytest.mark.parametrize("member_count", [8000, MAX_MEMBER_COUNT])
 @pytest.mark.parametrize("minimum", [-1.7e11, 0])
 @pytest.mark.parametrize(
     "fields",

@@ -1,4 +1,4 @@
-"""Compares every figure and bound of random protected sessions with a computation from the members' values."""
+"""Compares the figures and bounds of random protected sessions with independent computations."""
 
 from dataclasses import dataclass, replace
 

@@ -71,6 +71,11 @@ def review_draft(draft: RosterDraft, previous: Roster | None) -> None:
             f"the draft of version {draft.version} needs roster version {draft.version - 1}"
         )
     verify_draft(draft, previous)
+    noise = previous.policy.session_policy.persistent_noise if previous else 0
+    if noise and draft.policy.session_policy.persistent_noise != noise:
+        raise InvalidInputError(
+            f"persistent_noise must stay {noise}: sessions with two values would reveal each member's factor"
+        )
     address_counts = Counter(member.address for member in draft.members)
     for member in draft.members:
         if member.address is not None:

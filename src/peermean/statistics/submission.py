@@ -13,8 +13,8 @@ from peermean.statistics.grids import RELATIVE_GRID_SIZES
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 
 MAX_SUBMITTED_VOLUME = 10**18
-# More than any valid session has; it bounds what a malformed encoding can allocate.
-_MAX_VALUE_COUNT = 3_000_000
+# At least `MAX_LANE_COUNT` times the largest table; it bounds what a malformed encoding can allocate.
+_MAX_VALUE_COUNT = 50_000 * RELATIVE_GRID_SIZES.stop
 _Count = Annotated[int, msgspec.Meta(ge=0, le=_MAX_VALUE_COUNT)]
 
 

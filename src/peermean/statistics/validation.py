@@ -33,9 +33,6 @@ MAX_MEMBER_COUNT = 100_000
 MAX_TABLE_SIZE = 64
 # A lane-mask dealing has about 90 bytes per group and must fit in one frame of 16 MiB.
 MAX_GROUP_COUNT = 120_000
-LARGE_ROSTER_MEMBER_COUNT = 8000
-MAX_LARGE_ROSTER_CURVE_LANE_COUNT = 20_000
-"""The sums of a larger roster are wider, and the dealing of a protected curve must fit in one frame."""
 MAX_PENALTY = 100
 MAX_TERM_COUNT = 100_000
 MAX_COEFFICIENT = 1e6
@@ -62,7 +59,6 @@ def validate_spec(spec: SessionSpec, member_count: int) -> None:
         _check_exposure(spec, spec.objective)
         _check_price_bounds(spec)
     _check_group_count(spec, member_count)
-    _check_curve_lane_count(spec, member_count)
 
 
 def verify_encoded_spec(data: bytes, member_count: int) -> SessionSpec:
@@ -174,15 +170,6 @@ def _check_group_count(spec: SessionSpec, member_count: int) -> None:
         raise LimitExceededError(
             f"{spec.lane_count} lanes with these statistics have {group_count} separately opened sums, "
             f"and the limit is {MAX_GROUP_COUNT}; split the catalog, or reduce grid_size or bucket_count"
-        )
-
-
-def _check_curve_lane_count(spec: SessionSpec, member_count: int) -> None:
-    is_limited = spec.needs_curves and spec.mode == "protected" and member_count > LARGE_ROSTER_MEMBER_COUNT
-    if is_limited and spec.lane_count > MAX_LARGE_ROSTER_CURVE_LANE_COUNT:
-        raise LimitExceededError(
-            f"with over {LARGE_ROSTER_MEMBER_COUNT} members, a protected curve session has at most "
-            f"{MAX_LARGE_ROSTER_CURVE_LANE_COUNT} lanes, not {spec.lane_count}; split the catalog"
         )
 
 

@@ -234,9 +234,12 @@ class Slot(Endpoint):
         submissions = self._environment.submissions
         record = self._environment.registry.read_required_record(session_id)
         conflict = submissions.find_late_conflict(record)
-        if conflict is None:
-            return submissions.read_submission(record)
         description = f"withheld its submission, because session {conflict} has the same topic and period"
+        if conflict is None:
+            try:
+                return submissions.read_submission(record)
+            except ValueError as error:
+                description = f"withheld its submission to session {session_id.hex()}: {error}"
         self.context.record_observation(self.context.own_index, description)
         return None
 

@@ -18,7 +18,7 @@ _MAX_PRICE = 2.0**53
 _RELATIVE_RESOLUTION = 2**-30
 # A slope may fall by this fraction of its magnitude, which rounding errors cause.
 _SLOPE_TOLERANCE = 1e-3
-# Relative to the price. A function in float32 needs this step, and only a minimizer's last digits a finer one.
+# Relative to the price. A function in float32 needs it. Only a minimizer's last digits need a finer step.
 _COARSE_STEP = 2**-10
 _STEP_GROWTH = 16
 

@@ -1,6 +1,6 @@
 """The vector of one class of lanes, and the constraints that make it one member's input.
 
-On each lane the witness has a bit `counted`, and binary digits for each segment and weight, and unary ones for a
+On each lane the witness has a bit `counted`, binary digits for each segment and weight, and unary ones for a
 shape. The proof shows that all digits are 0 unless the member is counted, and that a segment's digits are 0
 unless the segment before it is full. A counted member therefore has exactly one level.
 
