@@ -118,7 +118,9 @@ def verify_result(
         _verify_history(verified, previous_file, roster_path)
     document = msgspec.json.decode(render_result(roster, outcome))
     if result_file is not None and not is_export_of(read_file(result_file), document):
-        raise VerificationError(f"{result_file} differs from the certified result")
+        raise VerificationError(
+            f"{result_file} differs from the certified result, or another program saved it after the export"
+        )
     if as_json:
         print_json(document)
         return

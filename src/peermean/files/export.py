@@ -28,25 +28,6 @@ def export_tables(tables: Mapping[str, Table], file_format: str) -> bytes:
     raise InvalidInputError(f"format {file_format!r} is not supported; use csv or xlsx")
 
 
-def read_exported_cells(data: bytes) -> dict[str, dict[str, object]]:
-    """Return a workbook's non-empty cells by worksheet and coordinate. A formula stays a formula."""
-    from openpyxl import load_workbook
-
-    cells: dict[str, dict[str, object]] = {}
-    try:
-        for worksheet in load_workbook(io.BytesIO(data), read_only=True).worksheets:
-            worksheet.reset_dimensions()  # They could omit rows.
-            cells[worksheet.title] = {
-                cell.coordinate: (cell.data_type, cell.value)
-                for row in worksheet.iter_rows()
-                for cell in row
-                if cell.value is not None
-            }
-    except Exception as error:  # A corrupt workbook surfaces as any of openpyxl's, zlib's or expat's errors.
-        raise InvalidInputError(f"the file is not a readable xlsx workbook ({error})") from error
-    return cells
-
-
 def _export_csv(table: Table) -> bytes:
     stream = io.StringIO()
     csv.writer(stream).writerows([_escape_formula(value) for value in row] for row in table)

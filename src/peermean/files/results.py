@@ -1,12 +1,13 @@
 """Exports a session's result document as CSV, xlsx, JSON or a pandas DataFrame."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import msgspec
 
 from peermean.errors import InvalidInputError
-from peermean.files.export import MEDIA_TYPES, Table, export_tables, read_exported_cells
+from peermean.files.equivalence import is_same_json, is_same_workbook
+from peermean.files.export import MEDIA_TYPES, Table, export_tables
 
 if TYPE_CHECKING:
     import pandas
@@ -26,6 +27,9 @@ _PROTECTION_DESCRIPTIONS = {
 _VERSION_2_DESCRIPTIONS = _PROTECTION_DESCRIPTIONS | {
     "has_random_weights": "Members added secret noise, so figures and member counts are estimates.",
 }
+_RANDOM_WEIGHTS_DESCRIPTION_OF_0_2 = (
+    "Members had secret random weights, so figures and member counts are estimates."
+)
 
 
 def export_result(document: ResultDocument, file_format: str) -> bytes:
@@ -38,18 +42,30 @@ def export_result(document: ResultDocument, file_format: str) -> bytes:
 
 
 def is_export_of(data: bytes, document: ResultDocument) -> bool:
-    """Return whether `data` is a JSON, CSV or xlsx export of `document` with no value changed."""
-    documents = [document]
-    if document.get("protections", {}).get("mode") == "exact":
-        # Version 0.1.0 ran only exact sessions, and its exports have no `protections`.
-        documents.append({name: value for name, value in document.items() if name != "protections"})
+    """Return whether `data` is an unmodified JSON, CSV or xlsx export of `document`, by any release."""
     if data.startswith(b"PK"):
-        cells = read_exported_cells(data)
-        return any(cells == read_exported_cells(export_result(item, "xlsx")) for item in documents)
-    try:
-        return msgspec.json.decode(data) in documents
-    except (msgspec.DecodeError, UnicodeDecodeError):
-        return any(data.splitlines() == export_result(item, "csv").splitlines() for item in documents)
+        return any(is_same_workbook(data, workbook) for workbook in _export_released_workbooks(document))
+    return any(
+        is_same_json(data, export_result(item, "json"))
+        or data.splitlines() == export_result(item, "csv").splitlines()
+        for item in _list_released_documents(document)
+    )
+
+
+def _list_released_documents(document: ResultDocument) -> list[ResultDocument]:
+    """Version 0.1.0 ran only exact sessions, and its results have no `protections` or `history_session`."""
+    if document.get("protections", {}).get("mode") != "exact" or "history_session" in document:
+        return [document]
+    return [document, {name: value for name, value in document.items() if name != "protections"}]
+
+
+def _export_released_workbooks(document: ResultDocument) -> Iterator[bytes]:
+    for item in _list_released_documents(document):
+        yield export_result(item, "xlsx")
+    sentences, sentence = describe_protections(document), _VERSION_2_DESCRIPTIONS["has_random_weights"]
+    if sentence in sentences:
+        sentences[sentences.index(sentence)] = _RANDOM_WEIGHTS_DESCRIPTION_OF_0_2
+        yield export_tables(_tabulate_result(document) | {"Protections": _tabulate_notes(sentences)}, "xlsx")
 
 
 def describe_protections(document: ResultDocument) -> list[str]:
@@ -112,10 +128,14 @@ def _tabulate_result(document: ResultDocument) -> dict[str, Table]:
     if label := label_protections(document):
         header, *rows = tables["Lanes"]
         tables["Lanes"] = [[*header, "protections"], *([*row, label] for row in rows)]
-        tables["Protections"] = [["protection"], *([text] for text in describe_protections(document))]
+        tables["Protections"] = _tabulate_notes(describe_protections(document))
     if prices := document.get("protections", {}).get("substitute_prices"):
         tables["Substitute prices"] = [["lane", "price"], *prices.items()]
     return tables
+
+
+def _tabulate_notes(sentences: Sequence[str]) -> Table:
+    return [["protection"], *([sentence] for sentence in sentences)]
 
 
 def _abbreviate_list(names: Sequence[str]) -> str:
