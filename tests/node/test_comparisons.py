@@ -24,11 +24,12 @@ from tests.node.test_database_damage import flip_bit, read_index
 def compare_after_restart(directory, spec, period_lanes, query, software_version="1"):
     """Return the history of `spec.topic`, and the number of results that were derived for it."""
     rows = [
-        SessionRow(1, index, bytes([index] * 32), spec.topic, str(index), "done", index, "")
+        SessionRow(1, index, bytes([index] * 32), spec.topic, str(index), "done", index, str(index))
         for index in range(len(period_lanes))
     ]
     sessions = mock.create_autospec(SessionService, instance=True)
     sessions.find_periods.side_effect = lambda query: query.sort_and_limit(rows)
+    sessions.find_rows.side_effect = lambda query: list(filter(query.is_match, rows))
     sessions.get_spec.return_value, sessions.get_outcome.side_effect = spec, bytes.fromhex
 
     def derive_figures(_roster, outcome):

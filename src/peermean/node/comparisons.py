@@ -7,6 +7,7 @@ import operator
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cache
 from itertools import repeat
 from typing import Any, cast
 
@@ -58,20 +59,47 @@ class ComparisonService:
 
     async def compare_session(self, session_id: str, query: ComparisonQuery) -> Comparison:
         """Compare one done session with the period before it."""
+        row = await self._find_result_row(session_id)
+        return await self._compare_periods(
+            self._list_period_results(PeriodRange(row.topic, 2, row)), 1, query
+        )
+
+    async def compare_topic(
+        self, topic: str, period_count: int, query: ComparisonQuery, last_session_id: str | None = None
+    ) -> Comparison:
+        """Compare `period_count` periods of `topic`: the latest, or those up to `last_session_id`."""
+        last = None if last_session_id is None else await self._find_result_row(last_session_id)
+        if last is not None and last.topic != topic:
+            raise InvalidInputError(f"last_session has the topic {last.topic!r}, not {topic!r}")
+        history = self._list_period_results(PeriodRange(topic, period_count + 1, last))
+        if not history:
+            raise NotFoundError(f"topic {topic!r} has no result on this node")
+        return await self._compare_periods(history, period_count, query)
+
+    async def _find_result_row(self, session_id: str) -> SessionRow:
         session = self._sessions.get_session(session_id)
         if session.status != "done":
             await self._sessions.compute_result(session.id)  # Raises the reason why it has none.
         (row,) = self._sessions.find_rows(SessionFilter(id_prefix=session.id))
-        return await self._compare_periods(
-            self._sessions.find_periods(PeriodRange(row.topic, 2, row)), 1, query
-        )
+        return row
 
-    async def compare_topic(self, topic: str, period_count: int, query: ComparisonQuery) -> Comparison:
-        """Compare the latest `period_count` done sessions of `topic`."""
-        history = self._sessions.find_periods(PeriodRange(topic, period_count + 1))
-        if not history:
-            raise NotFoundError(f"topic {topic!r} has no result on this node")
-        return await self._compare_periods(history, period_count, query)
+    def _list_period_results(self, query: PeriodRange) -> list[SessionRow]:
+        """Return one result per period: `query.last`, or the latest. A period sorts by its first result."""
+
+        @cache
+        def list_results(normalized_name: str) -> list[SessionRow]:
+            rows = self._sessions.find_rows(SessionFilter(normalized_name=normalized_name))
+            return [row for row in rows if row.topic == query.topic and row.status == "done"]
+
+        window = query._replace(last=query.last and list_results(query.last.normalized_name)[0])
+        while True:
+            rows = self._sessions.find_periods(window)
+            first_rows = [row for row in rows if row.id == list_results(row.normalized_name)[0].id]
+            if len(first_rows) >= query.result_count or len(rows) < window.result_count:
+                break
+            window = window._replace(result_count=2 * window.result_count)
+        results = [list_results(row.normalized_name)[-1] for row in first_rows[-query.result_count :]]
+        return results if query.last is None else [*results[:-1], query.last]
 
     async def _compare_periods(
         self, history: Sequence[SessionRow], period_count: int, query: ComparisonQuery

@@ -31,6 +31,8 @@ MAX_STORED_RESULTS = 64 * STORED_PERIOD_COUNT
 """Each checkpoint of the store rewrites their keys."""
 FIGURES_PREFIX = "node/figures/"
 _WITHHELD_REASONS = (None, *get_args(WithheldReason))
+_IMPLIED_STATISTICS = ("mean", "median")
+"""A protected result has the mean, and one with quartiles has the median, even if they were not requested."""
 
 
 class ResultFigures(msgspec.Struct, frozen=True):
@@ -142,15 +144,18 @@ def extract_figures(result: SessionResult, spec: SessionSpec) -> ResultFigures:
     lanes = (document := msgspec.to_builtins(result))["lanes"]
     columns = {
         name: np.array([lane.get(name) for lane in lanes], float)
-        for name in ("margin", *_list_statistics(spec))
+        for name in ("margin", *_list_requested_statistics(spec))
     }
+    for name in _IMPLIED_STATISTICS:
+        if any(lane.get(name) is not None for lane in lanes):
+            columns[name] = np.array([lane.get(name) for lane in lanes], float)
     counts, reasons = ([lane.get(name) for lane in lanes] for name in ("count", "withheld_reason"))
     return _encode_figures(
         spec, LaneColumns(np.array(counts), np.ones(len(lanes), bool), columns, reasons), document
     )
 
 
-def _list_statistics(spec: SessionSpec) -> list[str]:
+def _list_requested_statistics(spec: SessionSpec) -> list[str]:
     statistics = ["price"] if spec.objective is not None else []
     for name in spec.statistics:
         statistics += ["first_quartile", "third_quartile"] if name == "quartiles" else [name]
@@ -159,7 +164,8 @@ def _list_statistics(spec: SessionSpec) -> list[str]:
 
 def _encode_figures(spec: SessionSpec, lanes: LaneColumns, document: ResultDocument) -> ResultFigures:
     """`document` needs only the result's protections and the fields of its first lane."""
-    statistics = _list_statistics(spec)
+    statistics = _list_requested_statistics(spec)
+    statistics += [name for name in _IMPLIED_STATISTICS if name in lanes.columns and name not in statistics]
     columns = {
         name: np.where(lanes.is_published, lanes.columns.get(name, np.nan) + 0.0, np.nan)
         .astype("<f8")

@@ -5,7 +5,7 @@ import sqlite3
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from peermean.files.periods import compute_period_key, sort_period_indexes
+from peermean.files.periods import compute_period_key, compute_sort_key, sort_period_indexes
 from peermean.storage import search_blocks
 
 SCHEMA = (
@@ -153,6 +153,9 @@ def select_period_rows(connection: sqlite3.Connection, query: PeriodRange) -> li
     All periods have one format if those with the lowest and the highest key do. Rows may be repeated.
     """
     results: list[_Condition] = [("topic = ? AND status = 'done'", (query.topic,))]
+    lowest_rows = _execute_selection(connection, results, "period_key", 1)
+    if any(compute_sort_key(row.period) != compute_period_key(row.period) for row in lowest_rows):
+        return _execute_selection(connection, results, _POSITION_ORDER, None)  # The index lacks their order.
     by_position, by_date = list(results), list(results)
     if (last := query.last) is not None:
         by_position.append((f"({_POSITION_COLUMNS}) <= (?, ?, ?)", last.position))
@@ -161,7 +164,7 @@ def select_period_rows(connection: sqlite3.Connection, query: PeriodRange) -> li
     return [
         *_execute_selection(connection, by_position, _POSITION_ORDER, query.result_count),
         *_execute_selection(connection, by_date, f"period_key DESC, {_POSITION_ORDER}", query.result_count),
-        *_execute_selection(connection, results, "period_key", 1),
+        *lowest_rows,
         *_execute_selection(connection, results, "period_key DESC", 1),
     ]
 
