@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from peermean.errors import InvalidInputError
 from peermean.statistics.ranges import propose_ranges
@@ -25,6 +26,14 @@ def test_ranges_cover_every_period_and_are_rounded_outward(periods, expected):
     validate_spec(proposal, 1000)
     assert [(lane.min, lane.max) for lane in proposal.lanes] == [expected, (-5, 5)]
     assert proposal.closes_at is None
+
+
+@pytest.mark.parametrize(("default_price", "expected"), [(500.5, (500, 4000)), (9001.0, (1000, 9010))])
+def test_range_includes_the_default_price(default_price, expected):
+    spec = create_spec([(0, 80_000)])
+    spec = replace(spec, lanes=[replace(spec.lanes[0], default_price=default_price)])
+    proposal = propose_ranges(spec, [{"lanes": [{"lane": "L0", "mean": 2000.0}]}])
+    assert (proposal.lanes[0].min, proposal.lanes[0].max) == expected
 
 
 @pytest.mark.parametrize(("results", "ratio"), [([{}], 2), ([{"lanes": [1]}], 2), ([], 1)])

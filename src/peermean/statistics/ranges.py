@@ -29,7 +29,8 @@ def propose_ranges(
     """Return `spec` with ranges that extend by the factor `ratio` around each lane's figures in `results`.
 
     `results` are result documents. A lane keeps its range if none of them has a positive figure for it, or
-    if its minimum is negative. `closes_at` is cleared; the caller sets the new period.
+    if its minimum is negative. A range includes the lane's `default_price`. `closes_at` is cleared; the
+    caller sets the new period.
     """
     if not 1 < ratio <= 1000:
         raise InvalidInputError(f"ratio must be above 1 and at most 1000, not {ratio}")
@@ -60,6 +61,8 @@ def _list_covered_costs(figures: Mapping[str, Any], ratio: float) -> list[float]
 def _propose_lane(lane: LaneSpec, costs: list[float], decimals: int) -> LaneSpec:
     if not costs or lane.min < 0:
         return lane
+    if lane.default_price is not None:
+        costs = [*costs, lane.default_price]
     return msgspec.structs.replace(
         lane,
         min=_round_bound(min(costs), decimals, ROUND_FLOOR),
