@@ -8,6 +8,18 @@ const OBJECTIVES = { none: "None", quadratic: "From costs and volumes", curve: "
 const OBJECTIVE_PARAMETERS = { quadratic: "below_cost_penalty", curve: "max_slope" };
 const MODES = { protected: "Protected", exact: "Exact" };
 const DECIMAL_INPUT = { type: "number", step: "any" };
+const DEFAULT_VALUES = {
+  topic: "",
+  period: "",
+  closes_at: "",
+  max_volume: "",
+  objective: "none",
+  below_cost_penalty: "",
+  max_slope: "",
+  decimals: "",
+  mode: "protected",
+  grace_seconds: "",
+};
 
 function createField(control, description, label) {
   control.ariaLabel = registerControl(control.name, label);
@@ -53,6 +65,7 @@ function createMainFields(statisticsField) {
     }),
     createInputField("max_volume", "The cap on a volume. Weights the weighted mean and the prices.", {
       type: "number",
+      placeholder: 1,
     }),
     statisticsField,
     createField(
@@ -78,7 +91,10 @@ function createRareFields() {
     { class: "options" },
     createInputField("decimals", "Decimal places of a cost.", { type: "number", placeholder: 2 }),
     createField(createSelect("mode", MODES), "Exact figures can reveal costs, so a policy may forbid them."),
-    createInputField("grace_seconds", "How long the close waits for an absent node.", DECIMAL_INPUT),
+    createInputField("grace_seconds", "How long the close waits for an absent node.", {
+      ...DECIMAL_INPUT,
+      placeholder: 0,
+    }),
     createInputField("attributes", "Columns to publish, with commas.", {
       placeholder: "miles, km, equipment",
     }),
@@ -115,35 +131,50 @@ export function createAnnouncementForm() {
   const statisticsField = createElement("div");
   const form = createElement("form", {}, createMainFields(statisticsField), createRareFields());
   const { elements } = form;
+  const editedNames = new Set();
+  const filledNumberNames = new Set(); // Those that the session document has.
 
   function showObjectiveParameters() {
     for (const [type, name] of Object.entries(OBJECTIVE_PARAMETERS))
       elements[name].disabled = elements[name].parentElement.hidden = elements.objective.value !== type;
   }
 
+  /** A field that `spec` lacks keeps what the organizer has entered, and otherwise gets its default. */
   function fillFields(spec) {
-    for (const name of ["topic", "period", "decimals", "max_volume", "grace_seconds"])
-      elements[name].value = spec[name] ?? "";
-    for (const name of Object.values(OBJECTIVE_PARAMETERS))
-      elements[name].value = spec.objective?.[name] ?? "";
-    elements.objective.value = spec.objective?.type ?? "none";
-    elements.mode.value = spec.mode ?? "protected";
-    elements.closes_at.value = spec.closes_at ? formatLocalTime(spec.closes_at) : "";
-    statisticsField.replaceChildren("Statistics", ...createStatisticCheckboxes(spec.statistics ?? ["mean"]));
+    const { type, ...parameters } = spec.objective ?? {};
+    const closesAt = spec.closes_at && formatLocalTime(spec.closes_at);
+    const values = { ...spec, ...parameters, objective: type, closes_at: closesAt };
+    filledNumberNames.clear();
+    for (const [name, defaultValue] of Object.entries(DEFAULT_VALUES)) {
+      if (values[name] == null && editedNames.has(name)) continue;
+      editedNames.delete(name);
+      elements[name].value = values[name] ?? defaultValue;
+      if (values[name] != null && elements[name].type === "number") filledNumberNames.add(name);
+    }
+    if (spec.statistics != null) editedNames.delete("statistics");
+    if (!editedNames.has("statistics"))
+      statisticsField.replaceChildren("Statistics", ...createStatisticCheckboxes(spec.statistics ?? ["mean"]));
     showObjectiveParameters();
+  }
+
+  /** Without a parameter, the node would take the value of the document instead of the shown default. */
+  function getSentValue(name, value) {
+    return value === "" && filledNumberNames.has(name) ? elements[name].placeholder : value;
   }
 
   function readQuery() {
     validateFields(form);
     const data = new FormData(form);
+    const entries = [...data].map(([name, value]) => [name, getSentValue(name, value)]);
     return {
-      ...Object.fromEntries([...data].filter(([, value]) => value !== "")),
+      ...Object.fromEntries(entries.filter(([, value]) => value !== "")),
       statistics: data.getAll("statistics").join(),
       closes_at: data.get("closes_at") && new Date(data.get("closes_at")).toISOString(),
     };
   }
 
   elements.objective.addEventListener("change", showObjectiveParameters);
+  form.addEventListener("input", ({ target }) => editedNames.add(target.name));
   fillFields({});
   return { element: form, fillFields, readQuery };
 }

@@ -2,7 +2,7 @@
 
 import { createAnnouncementForm } from "./announcement-form.js";
 import { announceSession, findActiveSession, getSpec, requestJson } from "./api.js";
-import { formatStatistics } from "./catalog.js";
+import { formatStatistics, listAttributeNames } from "./catalog.js";
 import {
   createActionButton,
   createAsyncContainer,
@@ -13,8 +13,10 @@ import {
   createToolbar,
   formatCount,
   replaceChildren,
+  showNotice,
 } from "./dom.js";
 import { formatSessionLabel } from "./guidance.js";
+import { showAnnouncedSession } from "./organizing.js";
 import { suggestNextPeriod } from "./periods.js";
 import { COPY_ROUTE, SESSION_ROUTE } from "./routes.js";
 import { readSelectedFile } from "./upload.js";
@@ -62,16 +64,20 @@ async function createAnnouncementCard(sourceId) {
   /** Show the fields of a session document, so that the organizer sees and can change them. */
   async function loadDocument() {
     output.replaceChildren();
+    const [file] = fileInput.files;
     try {
-      if (!sourceId) form.fillFields(JSON.parse(await fileInput.files[0].text()));
+      const spec = JSON.parse(await file.text());
+      if (!sourceId && file === fileInput.files[0]) form.fillFields(spec);
     } catch {
       // A spreadsheet has no fields, and the node reports what is wrong with any other file.
     }
   }
 
   async function offerCopy({ target }) {
+    const topic = target.value.trim();
     // The page's header reports a node that does not answer.
-    replaceChildren(copyOffer, await createCopyOffer(target.value.trim()).catch(() => null));
+    const offer = await createCopyOffer(topic).catch(() => null);
+    if (topic === target.value.trim()) replaceChildren(copyOffer, offer);
   }
 
   async function submitForm() {
@@ -82,20 +88,23 @@ async function createAnnouncementCard(sourceId) {
     if (existing) {
       const link = createElement("a", { href: SESSION_ROUTE + existing.id }, formatSessionLabel(existing));
       const text = ` was already announced and is ${existing.status}. Enter a new “Period”.`;
+      if (!output.isConnected) return showNotice("error", link, text);
       return output.replaceChildren(createMessage("error", link, text));
     }
-    location.hash = SESSION_ROUTE + (await announceSession(query, body));
+    showAnnouncedSession(output, await announceSession(query, body), formatSessionLabel(query));
   }
 
-  if (sourceSpec)
+  if (sourceSpec) {
     form.fillFields({ ...sourceSpec, period: suggestNextPeriod(sourceSpec.period), closes_at: null });
-  else form.element.elements.topic.addEventListener("change", offerCopy);
+    form.element.elements.attributes.value = listAttributeNames(sourceSpec.lanes).join(", ");
+  } else form.element.elements.topic.addEventListener("change", offerCopy);
+  const buttonAttributes = { class: "primary", subject: "a new session" };
   return createCard(
     sourceSpec ? "Announce the next period" : "Announce a session",
     createIntroduction(sourceSpec),
     createToolbar(fileInput),
     form.element,
-    createToolbar(createActionButton("Announce", output, submitForm, { class: "primary" })),
+    createToolbar(createActionButton("Announce", output, submitForm, buttonAttributes)),
     copyOffer,
     output,
   );

@@ -98,9 +98,9 @@ export async function findSession(sessionId, options) {
   }
 }
 
-/** Return the session of `topic` and `period` that has or can still get a result. */
+/** Return the session of `topic` and `period`, in any spelling, that has or can still get a result. */
 export async function findActiveSession({ topic, period }) {
-  const { sessions } = await requestJson("/sessions", { query: { topic, period } });
+  const { sessions } = await requestJson("/sessions", { query: { topic, period, normalize: true } });
   return sessions.findLast(({ status }) => status !== "refused");
 }
 

@@ -125,7 +125,7 @@ async function pollState() {
 function signOut() {
   clearToken();
   state = view = pollError = lastContactTime = null;
-  for (const element of document.querySelectorAll("#node-summary, #open-session, #links, main"))
+  for (const element of document.querySelectorAll("#node-summary, #open-session, #notices, #links, main"))
     element.replaceChildren();
   renderPage();
 }

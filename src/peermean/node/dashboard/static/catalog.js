@@ -13,18 +13,26 @@ import { PagedTable } from "./table.js";
 const PAGE_SIZE = 10;
 const listFormat = new Intl.ListFormat("en");
 
-/** Return the result's lane fields that hold a statistic of `spec`. */
-export function listStatistics(spec) {
+/**
+ * Return the result's lane fields that hold a statistic of `spec`, the requested ones first. A protected session
+ * also publishes the mean, and one with quartiles the median. The lanes of an earlier result may lack those.
+ */
+export function listStatistics(spec, resultLanes) {
   const fields = spec.statistics.flatMap((name) =>
     name === "quartiles" ? ["first_quartile", "third_quartile"] : name,
   );
-  return spec.objective ? ["price", ...fields] : fields;
+  const implied = [spec.mode === "protected" && "mean", spec.statistics.includes("quartiles") && "median"];
+  const isPublished = (name) => name && (resultLanes?.some((lane) => lane[name] != null) ?? true);
+  return [...new Set([...(spec.objective ? ["price"] : []), ...fields, ...implied.filter(isPublished)])];
+}
+
+export function listAttributeNames(lanes) {
+  return [...new Set(lanes.flatMap(({ attributes = {} }) => Object.keys(attributes)))];
 }
 
 /** Return the columns for the attributes of `lanes`. A row has the attribute NAME under `attribute:NAME`. */
 function createAttributeColumns(lanes) {
-  const names = new Set(lanes.flatMap(({ attributes = {} }) => Object.keys(attributes)));
-  return [...names].map((name) => ({
+  return listAttributeNames(lanes).map((name) => ({
     title: name,
     key: `attribute:${name}`,
     isText: lanes.some(({ attributes }) => typeof attributes?.[name] === "string"),
@@ -81,16 +89,20 @@ function describeProtection({ mode, noise }) {
     : text;
 }
 
+function describePrices({ type, below_cost_penalty: penalty = 1, max_slope: maxSlope, constraints = [] }) {
+  const parameter = type === "curve" ? `Max slope ${maxSlope}.` : `Below cost penalty ${penalty}.`;
+  if (constraints.length === 0) return parameter;
+  return `${parameter} Subject to ${formatCount(constraints.length, "constraint")} of the organizer.`;
+}
+
 export function createCatalogCard(spec) {
-  const constraintCount = spec.objective?.constraints?.length ?? 0;
   const facts = {
     Needs: describeInput(spec),
     Publishes: describeOutput(spec),
     Protection: describeProtection(spec),
-    ...(constraintCount > 0 && {
-      Prices: `Subject to ${formatCount(constraintCount, "constraint")} of the organizer.`,
-    }),
+    ...(spec.objective && { Prices: describePrices(spec.objective) }),
     Closes: spec.closes_at ? formatTime(spec.closes_at) : "When the organizer closes it.",
+    ...(spec.grace_seconds > 0 && { Grace: `The close waits ${spec.grace_seconds} s for an absent node.` }),
   };
   const summary = createElement("summary", {}, `Ranges of ${formatCount(spec.lanes.length, "lane")}`);
   const details = createElement("details", {}, summary);

@@ -55,8 +55,18 @@ export function createMessage(severity, ...children) {
   return createElement("div", { class: `message ${severity}` }, ...children);
 }
 
-/** A button that is disabled while `action` runs, and that shows a failure in `output`. */
-export function createActionButton(label, output, action, attributes = {}) {
+/** Show a message above every view until it is dismissed, for an answer whose own view is gone. */
+export function showNotice(severity, ...children) {
+  const dismissButton = createElement("button", { class: "link", onclick: () => notice.remove() }, "Dismiss");
+  const notice = createMessage(severity, ...children, " ", dismissButton);
+  document.querySelector("#notices").append(notice);
+}
+
+/**
+ * A button that is disabled while `action` runs, and that shows a failure in `output`. If `output` has left
+ * the page by then and the button has a `subject`, a notice names that and the failure.
+ */
+export function createActionButton(label, output, action, { subject, ...attributes } = {}) {
   const button = createElement("button", { type: "button", ...attributes }, label);
   button.addEventListener("click", async () => {
     button.disabled = true;
@@ -65,6 +75,7 @@ export function createActionButton(label, output, action, attributes = {}) {
       await action();
     } catch (error) {
       output.replaceChildren(createMessage("error", error.message));
+      if (subject && !output.isConnected) showNotice("error", `“${label}” for ${subject}: ${error.message}`);
     } finally {
       output.firstElementChild?.scrollIntoView({ block: "nearest" });
       button.disabled = false;

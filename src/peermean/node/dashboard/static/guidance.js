@@ -91,18 +91,34 @@ export function createCancellationGuidance({ reason }) {
   return createGuidance("warning", "Cancellation pending.", text, reason);
 }
 
-function describeStoredInput(hasInput) {
-  return hasInput ? "Your earlier submission still counts." : "You have no submission.";
+/** Say nothing if the session has, or will have, no result that counts the stored submission. */
+function describeStoredInput({ has_input, status, is_counted, is_cancellation_pending }) {
+  if (status === "refused" || is_cancellation_pending || (has_input && is_counted === false)) return "";
+  return has_input ? "Your earlier submission still counts." : "You have no submission.";
 }
 
 /** After a lost connection or a server error, the node may have stored the file. */
-export function createRejectionGuidance({ fileName, error }, hasInput) {
-  const isUncertain = error.status === 0 || error.status >= 500;
-  const consequence = isUncertain
+function isUncertain(error) {
+  return error.status === 0 || error.status >= 500;
+}
+
+function describeFailure({ fileName, error }) {
+  return `${fileName} was not ${isUncertain(error) ? "confirmed" : "submitted"}.`;
+}
+
+export function createRejectionGuidance(failure, session) {
+  const consequence = isUncertain(failure.error)
     ? "Check “Your submission” for the one that counts."
-    : describeStoredInput(hasInput);
-  const title = `${fileName} was not ${isUncertain ? "confirmed" : "submitted"}.`;
-  return createGuidance("error", title, `${consequence}\n${error.message}`);
+    : describeStoredInput(session);
+  return createGuidance("error", describeFailure(failure), `${consequence}\n${failure.error.message}`);
+}
+
+/** Return a text that stays true whatever happens to `session` afterwards. */
+export function describeLateRejection(failure, session) {
+  const consequence = isUncertain(failure.error)
+    ? "Check that session's “Your submission”."
+    : "It replaced no earlier submission.";
+  return `${formatSessionLabel(session)}: ${describeFailure(failure)} ${consequence}\n${failure.error.message}`;
 }
 
 /** `nextStep` says how to get a result for the period. */

@@ -1,6 +1,6 @@
 // An organizer's actions on a session: count, close, cancel, and announce a period from it.
 
-import { announceSession, findActiveSession, requestJson } from "./api.js";
+import { announceSession, findActiveSession, getSpec, requestJson } from "./api.js";
 import {
   createActionButton,
   createCard,
@@ -8,8 +8,17 @@ import {
   createNote,
   createToolbar,
   replaceChildren,
+  showNotice,
 } from "./dom.js";
+import { formatSessionLabel } from "./guidance.js";
 import { COPY_ROUTE, SESSION_ROUTE } from "./routes.js";
+
+/** Open the announced session, unless the organizer has left the view of `origin` in the meantime. */
+export function showAnnouncedSession(origin, sessionId, label) {
+  const href = SESSION_ROUTE + sessionId;
+  if (origin.isConnected) location.hash = href;
+  else showNotice("success", createElement("a", { href }, label), " was announced.");
+}
 
 function createTurnoutButton(session, output) {
   return createActionButton("Count submissions", output, async () => {
@@ -23,11 +32,14 @@ function createTurnoutButton(session, output) {
 
 export function createOrganizerCard(session) {
   const output = createElement("div");
-  const createButton = (label, resource, question) =>
-    createActionButton(label, output, async () => {
-      if (confirm(`${question} This cannot be undone.`))
+  const subject = formatSessionLabel(session);
+  function createButton(label, resource, question) {
+    async function sendAction() {
+      if (confirm(`${subject}: ${question} This cannot be undone.`))
         await requestJson(`/sessions/${session.id}/${resource}`, { method: "POST" });
-    });
+    }
+    return createActionButton(label, output, sendAction, { subject });
+  }
   const toolbar = createToolbar(
     session.status === "open" && [
       createTurnoutButton(session, output),
@@ -55,9 +67,14 @@ export function createNextPeriodButton(session) {
 /** Return the element that says how a refused session's period gets a result, and `refresh()`. */
 export function createStepAfterRefusal(session, isOrganizer) {
   const output = createElement("div");
+  const subject = formatSessionLabel(session);
   async function announceAgain() {
-    location.hash =
-      SESSION_ROUTE + (await announceSession({ copy_from: session.id, period: session.period }));
+    const { closes_at: closesAt } = await getSpec(session);
+    const query = { copy_from: session.id, period: session.period };
+    if (1000 * closesAt > Date.now()) query.closes_at = new Date(1000 * closesAt).toISOString();
+    else if (closesAt && !confirm(`The closing time of ${subject} has passed. Announce it without one?`))
+      return;
+    showAnnouncedSession(element, await announceSession(query), subject);
   }
   const element = createElement(
     "span",
@@ -65,7 +82,7 @@ export function createStepAfterRefusal(session, isOrganizer) {
     isOrganizer
       ? [
           "Members can submit their files to a new session. ",
-          createActionButton("Announce this period again", output, announceAgain),
+          createActionButton("Announce this period again", output, announceAgain, { subject }),
           output,
         ]
       : "Ask the organizer to announce this period again, then submit your file there.",

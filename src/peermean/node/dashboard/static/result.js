@@ -7,7 +7,6 @@ import {
   createCard,
   createElement,
   createMessage,
-  createNumberFormatter,
   formatCount,
   formatIdentifier,
   formatInteger,
@@ -66,13 +65,13 @@ function createSummary(result, { statistic, periods, lanes }, isCounted) {
 }
 
 export async function createResultCards(session, spec, memberName) {
-  const statistics = listStatistics(spec);
   const getComparison = (statistic) =>
     requestJson(`/sessions/${session.id}/comparison`, { query: { statistic } });
   const [result, firstComparison] = await Promise.all([
     getImmutableJson(`/sessions/${session.id}/result`),
-    getComparison(statistics[0]),
+    getComparison(listStatistics(spec)[0]),
   ]);
+  const statistics = listStatistics(spec, result.lanes);
   const statisticSelect = createElement(
     "select",
     { "aria-label": "Statistic", onchange: changeStatistic },
@@ -87,9 +86,8 @@ export async function createResultCards(session, spec, memberName) {
 
   function showHistory(onLoad) {
     const [lane, statistic] = [selectedLane, shownStatistic];
-    const formatCost = createNumberFormatter(spec.decimals);
     const history = createAsyncContainer(
-      () => createLaneHistory(session, lane, statistic, formatCost),
+      () => createLaneHistory(session, lane, statistic, spec.decimals),
       onLoad,
     );
     historyContainer.replaceChildren(createCard(`History of ${lane}`, history));

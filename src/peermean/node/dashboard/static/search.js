@@ -5,9 +5,10 @@ const normalizedTextsByRow = new WeakMap();
 function normalizeText(text) {
   return String(text ?? "")
     .normalize("NFKD")
-    .replace(/\p{M}/gu, "")
+    .replace(/[\u0300-\u036f]/g, "") // Other marks, such as the dakuten of kana, distinguish letters.
+    .normalize("NFC")
     .toLowerCase()
-    .replace(/[^\p{L}\p{N}]+/gu, " ")
+    .replace(/[^\p{L}\p{M}\p{N}]+/gu, " ")
     .replaceAll(" to ", " ")
     .trim();
 }
@@ -18,7 +19,11 @@ function normalizeText(text) {
  */
 export function searchRows(rows, query, listTexts) {
   const phrase = normalizeText(query);
-  if (phrase === "") return rows;
+  if (phrase === "") {
+    const symbols = (query ?? "").trim();
+    if (symbols === "") return rows;
+    return rows.filter((row) => listTexts(row).some((text) => String(text ?? "").includes(symbols)));
+  }
   function containsText(row, text) {
     if (!normalizedTextsByRow.has(row))
       normalizedTextsByRow.set(row, listTexts(row).map(normalizeText).join("\n"));

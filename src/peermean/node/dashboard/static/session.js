@@ -11,6 +11,7 @@ import {
   formatIdentifier,
   formatTime,
   replaceChildren,
+  showNotice,
 } from "./dom.js";
 import { createEvidenceCard } from "./evidence.js";
 import {
@@ -19,6 +20,7 @@ import {
   createRefusalGuidance,
   createRejectionGuidance,
   createSessionBadge,
+  describeLateRejection,
   formatSessionLabel,
   translateError,
 } from "./guidance.js";
@@ -82,7 +84,7 @@ function getBodyKey({ status, is_cancellation_pending, has_input }) {
 
 export function createSessionView(sessionId) {
   const [header, rejection, body] = Array.from({ length: 3 }, () => createElement("div"));
-  const submission = createSubmissionCard(sessionId, handleSubmissionChange);
+  let submission = null;
   let renderedSession = null;
   let uploadCard = null;
   let stepAfterRefusal = null;
@@ -96,7 +98,7 @@ export function createSessionView(sessionId) {
     uploadCard = session.status === "open" ? await createUploadCard(session, spec, handleAttempt) : null;
     // A body that was replaced while it loaded must not take the submission card from its successor.
     if (getBodyKey(session) !== getBodyKey(renderedSession)) return null;
-    const organizerCard = node.is_organizer && createOrganizerCard(session);
+    const organizerCard = session.organizer === node.name && createOrganizerCard(session);
     if (session.status !== "open")
       return [
         createNote("Submissions are closed. The result will appear here."),
@@ -109,23 +111,21 @@ export function createSessionView(sessionId) {
   /** The upload form shows its own error while the session is open. This one outlasts the form. */
   function renderRejection() {
     const isVisible = failedAttempt !== null && renderedSession.status !== "open";
-    replaceChildren(
-      rejection,
-      isVisible && createRejectionGuidance(failedAttempt, renderedSession.has_input),
-    );
+    replaceChildren(rejection, isVisible && createRejectionGuidance(failedAttempt, renderedSession));
   }
 
   function handleSubmissionChange() {
     failedAttempt = null;
-    uploadCard?.clearOutput();
+    uploadCard?.handleSubmissionChange();
   }
 
   async function handleAttempt(failure) {
     // A second request to a node that does not answer would only delay the error.
-    const hasInput = failure?.error.status === 0 ? renderedSession.has_input : await submission.refresh();
+    const hasInput = failure?.error.status === 0 ? undefined : await submission.refresh();
     failedAttempt = failure;
     renderRejection();
-    return hasInput;
+    if (failure && !element.isConnected) showNotice("error", describeLateRejection(failure, renderedSession));
+    return { ...renderedSession, has_input: hasInput ?? (failure === null || renderedSession.has_input) };
   }
 
   function poll() {
@@ -136,6 +136,7 @@ export function createSessionView(sessionId) {
   function update({ node, session, sessionId: polledSessionId }) {
     if (polledSessionId !== sessionId) return;
     if (!session) return replaceChildren(header, createNote("The node does not know this session yet."));
+    submission ??= createSubmissionCard(session, handleSubmissionChange);
     if (session.status === "refused") stepAfterRefusal ??= createStepAfterRefusal(session, node.is_organizer);
     const wasDetailsOpen = header.querySelector("details")?.open;
     replaceChildren(

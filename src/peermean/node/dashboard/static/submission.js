@@ -10,6 +10,7 @@ import {
   createToolbar,
   formatInteger,
 } from "./dom.js";
+import { formatSessionLabel } from "./guidance.js";
 import { PagedTable } from "./table.js";
 
 const PAGE_SIZE = 10;
@@ -25,38 +26,51 @@ export function createLaneTable(spec, lanes) {
 
 /**
  * Return the element, `setOpen(isOpen)`, `poll()`, and `refresh()`, which resolves to whether the node holds
- * a submission. `onChange` is called when a submission that the card has shown, or its absence, is outdated.
+ * a submission, or to undefined if it did not say. `onChange` is called when a submission that the card has
+ * shown, or its absence, is outdated.
  */
-export function createSubmissionCard(sessionId, onChange) {
-  const path = `/sessions/${sessionId}/input`;
+export function createSubmissionCard(session, onChange) {
+  const path = `/sessions/${session.id}/input`;
+  const subject = formatSessionLabel(session);
+  // The node stops showing a submission before its withdrawal is confirmed, and a retry needs the button.
+  const unconfirmedWithdrawalKey = `peermean-withdrawal-${session.id}`;
   const content = createElement("div", {}, createNote("Loading…"));
   const output = createElement("div");
-  const withdrawButton = createActionButton("Withdraw", output, withdrawSubmission, { hidden: true });
+  const withdrawButton = createActionButton("Withdraw", output, withdrawSubmission, {
+    hidden: true,
+    subject,
+  });
   const toolbar = createToolbar(withdrawButton);
   let etag; // Undefined before the first answer, and null without a submission.
+  let showsError = false;
   let pendingLoad = null;
 
   async function withdrawSubmission() {
-    if (!confirm("Withdraw your submission? You are not counted unless you submit again.")) return;
+    if (!confirm(`Withdraw your submission to ${subject}? You are not counted unless you submit again.`))
+      return;
+    sessionStorage.setItem(unconfirmedWithdrawalKey, "true");
     await requestJson(path, { method: "DELETE" });
+    sessionStorage.removeItem(unconfirmedWithdrawalKey);
     await refresh();
   }
 
   function showVersion(newEtag, element) {
     if (etag !== undefined && etag !== newEtag) onChange();
-    etag = newEtag;
-    withdrawButton.hidden = etag === null;
+    [etag, showsError] = [newEtag, false];
+    withdrawButton.hidden = etag === null && sessionStorage.getItem(unconfirmedWithdrawalKey) === null;
     content.replaceChildren(element);
   }
 
   async function loadSubmission() {
     try {
-      const change = await requestChangedJson(path, etag);
+      const change = await requestChangedJson(path, showsError ? null : etag);
       if (change === null) return;
-      showVersion(change.etag, createLaneTable(await getSpec({ id: sessionId }), change.document.lanes));
+      showVersion(change.etag, createLaneTable(await getSpec(session), change.document.lanes));
     } catch (error) {
       if (error.status === 0) return; // The page's header reports a node that does not answer.
-      showVersion(null, createNote(error.status === 404 ? "You have submitted nothing." : error.message));
+      if (error.status === 404) return showVersion(null, createNote("You have submitted nothing."));
+      showsError = true;
+      content.replaceChildren(createNote(error.message));
     }
   }
 
@@ -67,7 +81,7 @@ export function createSubmissionCard(sessionId, onChange) {
   async function refresh() {
     await pendingLoad; // Its answer may predate the caller's write.
     await poll();
-    return Boolean(etag);
+    return showsError || etag === undefined ? undefined : etag !== null;
   }
 
   const setOpen = (isOpen) => (toolbar.hidden = !isOpen);

@@ -29,14 +29,14 @@ export async function readSelectedFile(fileInput) {
 }
 
 /**
- * Return the element, and `clearOutput()` for when the stored submission changes. `onSubmit(failure)` follows
- * each attempt with `{fileName, error}` or null, and resolves to whether the node then holds a submission.
+ * Return the element, and `handleSubmissionChange()` for when the stored submission changes. `onSubmit(failure)`
+ * follows each attempt with `{fileName, error}` or null, and resolves to the session's status after it.
  */
 export async function createUploadCard(session, spec, onSubmit) {
   const fileInput = createElement("input", {
     type: "file",
     "aria-label": "Cost file",
-    onchange: resetConsent,
+    onchange: handleFileChange,
   });
   const repeatCheckbox = createElement("input", { type: "checkbox" });
   const repeatLabel = createElement(
@@ -47,48 +47,78 @@ export async function createUploadCard(session, spec, onSubmit) {
   );
   const output = createElement("div", { role: "status" });
   const readOptions = await createReadOptions();
+  let previewNumber = 0; // A dry run is shown only while its number is the latest.
+  let changeCount = 0;
 
   /** The consent to repeat data holds for one submission of one file. */
   function resetConsent() {
     repeatCheckbox.checked = false;
     repeatLabel.hidden = true;
+  }
+
+  function handleFileChange() {
+    previewNumber++;
+    resetConsent();
+    output.replaceChildren();
+  }
+
+  function handleSubmissionChange() {
+    changeCount++;
     output.replaceChildren();
   }
 
   async function sendFile(method, resource) {
     const query = [...readOptions.listOptions(), ...(repeatCheckbox.checked ? [["allow_repeat", true]] : [])];
+    const [file] = fileInput.files;
     const body = await readSelectedFile(fileInput);
     try {
       return await requestJson(`/sessions/${session.id}/${resource}`, { method, query, body });
     } catch (error) {
-      repeatLabel.hidden &&= !error.message.includes("Allow repeated data");
+      if (file === fileInput.files[0]) repeatLabel.hidden &&= !error.message.includes("Allow repeated data");
       throw error;
     }
   }
 
   async function previewFile() {
-    const preview = await sendFile("POST", "preview");
-    const lanes = formatCount(preview.lanes.length, "lane");
+    const [number, fileName] = [++previewNumber, fileInput.files[0]?.name];
+    const [{ value: preview, reason: error }] = await Promise.allSettled([sendFile("POST", "preview")]);
+    if (number !== previewNumber) return;
+    if (error) throw error;
+    const summary = `${formatCount(preview.lanes.length, "lane")} ${describeRows(preview)} of ${fileName}`;
     replaceChildren(
       output,
-      createMessage("info", `Dry run: ${lanes} ${describeRows(preview)}. Nothing was submitted.`),
+      createMessage("info", `Dry run: ${summary}. Nothing was submitted.`),
       createReadReport(spec, preview),
       createLaneTable(spec, preview.lanes),
     );
   }
 
+  /** The file itself accounts for at most one change of the stored submission while the request waited. */
+  function createConfirmation(fileName, receipt, hasInput, concurrentChangeCount) {
+    if (!hasInput) return createMessage("warning", `${fileName} was stored, but has been withdrawn since.`);
+    if (concurrentChangeCount > 1) {
+      const text = `${fileName} was stored, but so was another change. Check “Your submission”.`;
+      return createMessage("warning", text);
+    }
+    const summary = `${formatCount(receipt.lane_count, "lane")} ${describeRows(receipt)} of ${fileName}`;
+    return [createMessage("success", `Submitted ${summary}.`), createReadReport(spec, receipt)];
+  }
+
   async function submitFile() {
-    const fileName = fileInput.files[0]?.name;
+    const [[file], initialChangeCount] = [fileInput.files, changeCount];
+    previewNumber++;
     try {
       const receipt = await sendFile("PUT", "input");
-      await onSubmit(null);
-      resetConsent();
-      const message = `Submitted ${formatCount(receipt.lane_count, "lane")} ${describeRows(receipt)}.`;
-      replaceChildren(output, createMessage("success", message), createReadReport(spec, receipt));
+      const { has_input: hasInput } = await onSubmit(null);
+      if (file === fileInput.files[0]) resetConsent();
+      const confirmation = createConfirmation(file.name, receipt, hasInput, changeCount - initialChangeCount);
+      replaceChildren(output, confirmation);
     } catch (error) {
-      if (fileName === undefined) throw error;
-      const failure = { fileName, error };
+      if (file === undefined) throw error;
+      const failure = { fileName: file.name, error };
       replaceChildren(output, createRejectionGuidance(failure, await onSubmit(failure)));
+    } finally {
+      previewNumber++;
     }
   }
 
@@ -113,5 +143,5 @@ export async function createUploadCard(session, spec, onSubmit) {
     output,
     readOptions.element,
   );
-  return { element, clearOutput: () => output.replaceChildren() };
+  return { element, handleSubmissionChange };
 }
