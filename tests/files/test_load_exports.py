@@ -48,8 +48,9 @@ def save_options(data=LOADS, spec=None, **options):
         ({}, {OREGON: (980, 5), MAINE: (7000, 1)}),
         ({"duplicates": "max"}, {OREGON: (1300, 5), MAINE: (7000, 1)}),
         ({"date_column": "Shipped", **REEFER}, {OREGON: (1050, 2), MAINE: (7000, 1)}),
-        ({"date_column": "Shipped", "date_from": "2027-03-31"}, {OREGON: (1200, 2)}),
-        ({"date_column": "Shipped", "date_to": "2027-03-01"}, {OREGON: (950, 2)}),
+        ({"date_column": "Shipped", "date_from": "2027-03-31"}, {OREGON: (1100, 1)}),
+        ({"date_column": "Shipped", "date_to": "2027-03-01"}, {OREGON: (1000, 1)}),
+        ({"date_column": "Shipped", "date_from": "2027-03-31", "date_to": "2027-04-30"}, {OREGON: (1200, 2)}),
         ({"filter_column": ("Equipment", "O State"), "filter_value": ("Reefer", "OR")}, {OREGON: (1075, 4)}),
         ({"filter_column": ("Month", "Month"), "filter_value": ("Feb", "Apr")}, {OREGON: (1100, 2)}),
     ],
@@ -180,9 +181,9 @@ def test_saved_options_follow_the_period(dates):
     ("february", "march", "message"),
     [
         (
-            {"date_column": "Shipped", "date_to": "2027-02-28"},
+            {"date_column": "Shipped", "date_from": "2027-02-01", "date_to": "2027-02-28"},
             {"date_from": "2027-03-01", "date_to": "2027-03-31"},
-            "had date_to 2027-02-28; set date_from and date_to for period '2027-04'",
+            "had date_from 2027-02-01 and date_to 2027-02-28; set date_from and date_to for period '2027-04'",
         ),
         (
             {"filter_column": "Month", "filter_value": "Feb"},

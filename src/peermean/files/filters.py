@@ -1,11 +1,13 @@
 """Selects the rows of a table by the options' filters and date range."""
 
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from datetime import date
 
 from peermean.errors import InvalidInputError
 from peermean.files.cells import Cell, normalize_text
 from peermean.files.dates import DateParser, parse_period
+from peermean.files.findings import Findings
 from peermean.files.options import ReadOptions
 from peermean.files.tables import Table
 
@@ -25,6 +27,7 @@ class RowFilter:
         for index, value in self._filters:
             self._values.setdefault(index, set()).add(value)
         self._unmatched = set(self._filters)
+        self.seen_values: set[str] = set()
         self.date_index = date_index = indexes[options.date_column] if options.date_column else None
         self._date_range = _select_date_range(options, period)
         date_cells = (
@@ -43,8 +46,12 @@ class RowFilter:
         for index, values in self._values.items():
             value = normalize_text(str(cells[index]))
             self._unmatched.discard((index, value))
+            self.seen_values.add(value)
             is_match = is_match and value in values
         return is_match
+
+    def matches_cell(self, index: int, text: str) -> bool:
+        return normalize_text(text) in self._values[index]
 
     def matches_date(self, cells: Sequence[Cell]) -> bool:
         """Raise DateFormatError if the row's date cannot be read."""
@@ -69,11 +76,78 @@ class RowFilter:
         return InvalidInputError(f"no row has {' and '.join(conditions)}")
 
 
+class FilterGapChecker:
+    """Detects rows that an empty filter cell excludes, although it may stand for the value of another row.
+
+    That is so within one load, and in an outline, which never has one value on two adjacent rows. A column
+    with a single recurring value is a flag, whose empty cells mean what they say.
+    """
+
+    def __init__(self, table: Table, row_filter: RowFilter, load_index: int | None) -> None:
+        self._table = table
+        self._filter = row_filter
+        self._load_index = load_index
+        self._previous_texts: Sequence[str] = []
+        self._last_values: dict[int, str] = {}
+        self._value_counts: dict[int, Counter[str]] = defaultdict(Counter)
+        self._outline_indexes = row_filter.column_indexes
+        self._outline_gaps: dict[int, int] = {}
+        self._load_gaps: dict[str, tuple[int, int]] = {}
+        self._selected_loads: set[str] = set()
+
+    def add_row(self, row_number: int, texts: Sequence[str], is_selected: bool) -> None:
+        """Take the next row that has a catalog lane and a cost."""
+        indexes = self._filter.column_indexes
+        for index in indexes:
+            # An outline starts with a value, and does not repeat it.
+            is_repeated = bool(self._previous_texts) and texts[index] == self._previous_texts[index]
+            if is_repeated if texts[index] else not self._previous_texts:
+                self._outline_indexes.discard(index)
+            if texts[index] and index in self._outline_indexes:
+                self._last_values[index] = texts[index]
+                self._value_counts[index][texts[index]] += 1
+        self._previous_texts = texts
+        load_id = "" if self._load_index is None else texts[self._load_index]
+        if is_selected:
+            self._selected_loads.add(load_id)
+            return
+        gaps = [index for index in indexes if not self._filter.matches_cell(index, texts[index])]
+        if any(texts[index] for index in gaps):
+            return
+        if load_id:
+            self._load_gaps.setdefault(load_id, (gaps[0], row_number))
+        if all(self._filter.matches_cell(index, self._last_values.get(index, "")) for index in gaps):
+            self._outline_gaps.setdefault(gaps[0], row_number)
+
+    def report_suspects(self, findings: Findings) -> None:
+        gaps = {gap for load_id, gap in self._load_gaps.items() if load_id in self._selected_loads}
+        for index, row_number in self._outline_gaps.items():
+            counts = self._value_counts[index]
+            if index in self._outline_indexes and (len(counts) > 1 or counts.total() == 1):
+                gaps.add((index, row_number))
+        for index, row_number in sorted(gaps):
+            findings.add_error(
+                f"row {row_number}: filter_column {self._table.names[index]!r} is empty, and may stand for "
+                "the value of its load or of the rows above; give each row its own value"
+            )
+
+
 def _select_date_range(options: ReadOptions, period: str) -> tuple[date, date]:
     has_range = bool(options.date_from or options.date_to)
     if has_range and not options.date_column:
         raise InvalidInputError("date_from and date_to need date_column")
-    date_range = parse_period(period) if options.date_column and not has_range else options.date_range
-    if date_range is None:
-        raise InvalidInputError(f"period {period!r} is not a calendar period; set date_from and date_to")
-    return date_range
+    if not options.date_column or (options.date_from and options.date_to):
+        return options.date_range
+    period_range = parse_period(period)
+    if period_range is None:
+        if not has_range:
+            raise InvalidInputError(f"period {period!r} is not a calendar period; set date_from and date_to")
+        return options.date_range
+    first_date = options.date_range[0] if options.date_from else period_range[0]
+    last_date = options.date_range[1] if options.date_to else period_range[1]
+    if first_date > last_date:
+        raise InvalidInputError(
+            f"the date range from {first_date} to {last_date} is empty, because one end defaults to that of "
+            f"period {period!r}; set both date_from and date_to"
+        )
+    return first_date, last_date

@@ -102,6 +102,11 @@ class Chain:
         return len(self.slots) > 1 or self.is_head_active
 
     @property
+    def unfinished_slot_number(self) -> int:
+        """That of the first slot that is undecided, or has an unfinished session."""
+        return min(number for number, slot in self.slots.items() if not self._is_slot_finished(slot))
+
+    @property
     def has_reached_lost_slot(self) -> bool:
         """Whether every slot is decided in which this member may have dealt before it lost its state.
 
@@ -219,7 +224,7 @@ class Chain:
         for record in self._registry.unfinished.values():
             self._update_lock(record)
         for slot in list(self.slots.values()):
-            if slot.decided and all(map(self._registry.is_finished, slot.session_ids)):
+            if self._is_slot_finished(slot):
                 self._end_slot_after_lingering(slot)
             else:
                 self._services.host.job_guard.run_job(slot.update_state, slot.context.scope)
@@ -231,6 +236,9 @@ class Chain:
             )
         if self.is_active:
             self._services.clock.set_active(True)
+
+    def _is_slot_finished(self, slot: Slot) -> bool:
+        return slot.decided is not None and all(map(self._registry.is_finished, slot.session_ids))
 
     def _update_lock(self, record: SessionRecord) -> None:
         submissions, is_skipped = self._environment.submissions, self._lacks_decision(record.session_id)
