@@ -43,6 +43,8 @@ class SessionInfo(SessionStatus, frozen=True, kw_only=True):
     """One node's view of a session. Only the statuses `done` and `refused` are final."""
 
     roster_version: int
+    organizer: str | None = None
+    """None for a result of a roster version that does not list this member."""
 
 
 class SessionList(msgspec.Struct, frozen=True):
@@ -219,6 +221,9 @@ class SessionListQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     id_prefix: Annotated[str, Meta(max_length=64, description="Only sessions whose id starts with this.")] = (
         ""
     )
+    normalize: Annotated[
+        bool, Meta(description="With topic and period, ignore case, separators and leading zeros.")
+    ] = False
 
 
 class ScheduleQuery(msgspec.Struct, frozen=True):
@@ -268,6 +273,7 @@ class HistoryQuery(msgspec.Struct, frozen=True):
     periods: Annotated[int, Meta(ge=1, le=120, description="Number of latest periods.")] = (
         DEFAULT_PERIOD_COUNT
     )
+    last_session: Annotated[str | None, Meta(description="The ID of the session to end with.")] = None
 
 
 class TemplateQuery(msgspec.Struct, frozen=True):

@@ -18,7 +18,7 @@ def sort_period_indexes(periods: Sequence[str]) -> list[int]:
     They are sorted by date only if all have one unambiguous format with a year. `Dec` can precede or follow
     `Jan`, so any other periods stay in announcement order.
     """
-    keys = list(map(compute_period_key, periods))
+    keys = list(map(compute_sort_key, periods))
     if len({key[:_FORMAT_DIGEST_SIZE] for key in keys}) > 1:
         return list(range(len(periods)))
     return sorted(range(len(periods)), key=keys.__getitem__)
@@ -46,3 +46,15 @@ def _parse_date(period: str) -> tuple[int, ...]:
     if len(components) == 2 and re.fullmatch(r"(19|20)[0-9]{2}", components[1]):
         return numbers[1], numbers[0]
     return ()
+
+
+def compute_sort_key(period: str) -> bytes:
+    """Like `compute_period_key`, but also for `15 Jan 2027` and `Jan 15, 2027`, whose stored key is empty."""
+    components = _COMPONENT_PATTERN.findall(text := period.casefold())
+    if (key := compute_period_key(period)) or len(components) != 3:
+        return key
+    day, month = sorted(components[:2])  # Digits sort before letters.
+    if not (day.isdigit() and month.isalpha() and len(components[2]) == 4):
+        return key
+    reordered = iter((components[2], month, day))
+    return compute_period_key(_COMPONENT_PATTERN.sub(lambda _: next(reordered), text))

@@ -237,7 +237,9 @@ class _Handlers:
 
     async def get_history(self, request: web.Request) -> web.Response:
         history, query = _parse_query(request, HistoryQuery), _parse_query(request, ComparisonQuery, "filter")
-        comparison = await self._comparisons.compare_topic(history.topic, history.periods, query)
+        comparison = await self._comparisons.compare_topic(
+            history.topic, history.periods, query, history.last_session
+        )
         return await self._encode_comparison(request, comparison)
 
     async def _encode_comparison(self, request: web.Request, comparison: Comparison) -> web.Response:

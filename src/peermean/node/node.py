@@ -60,7 +60,7 @@ class Node:
             self.engines, self.sessions, identity.name, lambda: roster_watcher.rosters
         )
         self.webhooks = [
-            WebhookSender(webhook, identity.name, self.sessions, self.store, self.engines.status_listeners)
+            WebhookSender(webhook, identity.name, self.sessions, self.store, self.engines)
             for webhook in config.webhooks
         ]
         self._database = database

@@ -44,6 +44,7 @@ from peermean.protocol.status import SessionStatus
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.differencing import summarize_submission
 from peermean.statistics.exposure_report import ExposureReport
+from peermean.statistics.names import normalize_session_name
 from peermean.statistics.projection import find_unchanged_lanes, project_submission
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import FloatArray, SessionSpec, decode_encoded_spec
@@ -442,6 +443,9 @@ class SessionService:
             before = rows[0].position
         limit = min(query.limit or _LIST_BATCH_SIZE, _LIST_BATCH_SIZE) + 1
         words = tuple(set(query.search.casefold().split()))
+        if query.normalize and query.topic is not None and query.period is not None:
+            name = normalize_session_name(query.topic, query.period)
+            return SessionFilter(limit, before, query.id_prefix, normalized_name=name, words=words)
         return SessionFilter(limit, before, query.id_prefix, query.topic, query.period, words=words)
 
     def _find_version(self, session_id: str) -> RosterEngine:
@@ -487,4 +491,8 @@ class SessionService:
 
 
 def _describe_session(version: RosterEngine, status: SessionStatus) -> SessionInfo:
-    return SessionInfo(*msgspec.structs.astuple(status), roster_version=version.roster.version)
+    return SessionInfo(
+        *msgspec.structs.astuple(status),
+        roster_version=version.roster.version,
+        organizer=version.engine.owner.get_organizer(status.id),
+    )
