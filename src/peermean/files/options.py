@@ -100,7 +100,7 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     ] = None
     date_from: Annotated[
         str | None,
-        Meta(description="First day, as YYYY-MM-DD. Without a range, the session's period applies."),
+        Meta(description="First day, as YYYY-MM-DD. Each end defaults to the session's period."),
     ] = None
     date_to: Annotated[str | None, Meta(description="Last day, as YYYY-MM-DD.")] = None
     date_order: Annotated[

@@ -127,6 +127,11 @@ class CatchUp:
     def is_fetching(self) -> bool:
         return bool(self._announcement_fetches or self._outcome_fetches or self._registry.skipped)
 
+    @property
+    def peer_inventories(self) -> dict[int, Inventory]:
+        """The latest inventory of each neighbor that has sent one since this process started."""
+        return self._peer_inventories
+
     def has_all_announcements(self, organizer: int) -> bool:
         """Return whether most neighbors have reported, and at most F of them have more announcements.
 
