@@ -57,7 +57,8 @@ class SlopeTable:
         """Return the minimizers if the slopes are linear between the grid prices."""
         rows = np.array(self.find_bracket())
         (starts, stops), (first, last) = _get_cells(self.prices, rows), _get_cells(self.slopes, rows)
-        return starts + (stops - starts) * first / np.where(first < last, first - last, 1)
+        roots: FloatArray = starts + (stops - starts) * first / np.where(first < last, first - last, 1)
+        return roots
 
     def bound_slopes(self, liar_counts: IntegerArray) -> Interval:
         """Bound the honest members' exact summed slope at each grid price."""

@@ -63,7 +63,9 @@ class WinsorizedLane:
         shares[self._core] += steepness.sum() / total * (steepness @ deviations) / total
         weights, limits = self._limit_knots(shares)
         trimmed_count = min(0.2 * count, 12)
-        kept_shares = np.diff(np.clip(np.arange(count + 1), trimmed_count, count - trimmed_count))
+        kept_shares: FloatArray = np.diff(
+            np.clip(np.arange(count + 1.0), trimmed_count, count - trimmed_count)
+        )
         shape = np.average(np.sort(shapes, axis=0), axis=0, weights=kept_shares) * (-1, -1, 1, 1)
         offsets = (prices[:, np.newaxis] - self._knots) / np.maximum(np.abs(self._knots), self._min_magnitude)
         slopes = np.interp(offsets, (-0.3, -0.1, 0, 0.1, 0.3), np.insert(shape, 2, 0)) @ weights

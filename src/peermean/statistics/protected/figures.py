@@ -173,7 +173,7 @@ def _remove_noise_bias(encoding: ClassEncoding, means: FloatArray) -> FloatArray
     amplitudes = np.maximum(encoding.spec.noise_amplitudes[lane_class.lanes], 1)
     lower, upper = lowest, highest = lane_class.knots[[0, -1]]
     for _ in range(_BISECTION_STEP_COUNT):
-        costs = (lower + upper) / 2
+        costs: FloatArray = (lower + upper) / 2
         below, above = np.square(np.maximum(amplitudes - np.stack([costs - lowest, highest - costs]), 0))
         is_low = costs + (below - above) / (4 * amplitudes) < means
         lower, upper = np.where(is_low, costs, lower), np.where(is_low, upper, costs)

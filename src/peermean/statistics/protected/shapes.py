@@ -26,13 +26,15 @@ def locate_shapes(slopes: FloatArray) -> FloatArray:
     slopes /= slopes.max(axis=0)
     levels = np.searchsorted(SHAPE_SLOPES[1:-1], slopes)
     fractions: FloatArray = (slopes - SHAPE_SLOPES[levels]) / np.diff(SHAPE_SLOPES)[levels]
-    return levels + np.maximum(fractions, 0)
+    fractional_levels: FloatArray = levels + np.maximum(fractions, 0)
+    return fractional_levels
 
 
 def average_shapes(sums: FloatArray, counts: FloatArray) -> FloatArray:
     """Return the trimmed mean. `sums` counts the members above each level, by offset, level and lane."""
     trimmed_counts = np.minimum(_TRIMMED_SHARE * counts, _MAX_TRIMMED_COUNT)
-    return _integrate_levels(np.clip((sums - trimmed_counts) / (counts - 2 * trimmed_counts), 0, 1))
+    shares: FloatArray = np.clip((sums - trimmed_counts) / (counts - 2 * trimmed_counts), 0, 1)
+    return _integrate_levels(shares)
 
 
 def bound_shapes(sums: FloatArray, counts: FloatArray) -> tuple[FloatArray, FloatArray]:
