@@ -116,8 +116,8 @@ class _WinsorizedAverage:
                 self._classes, lambda item: item.sums.get_contributed_weights("volume")
             )
             weights = self.weights - self._units * own_weights
-        weights = np.minimum(weights, self.weights * (1 - 2**-20))
-        return weights
+        limited_weights: FloatArray = np.minimum(weights, self.weights * (1 - 2**-20))
+        return limited_weights
 
     def compute_liar_gradients(self, liar_counts: IntegerArray) -> FloatArray:
         (lower, upper), values = self.compute_interval(liar_counts), self._values

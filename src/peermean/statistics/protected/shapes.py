@@ -39,7 +39,7 @@ def average_shapes(sums: FloatArray, counts: FloatArray) -> FloatArray:
 
 def bound_shapes(sums: FloatArray, counts: FloatArray) -> tuple[FloatArray, FloatArray]:
     """Return convex shapes whose signed slopes are at most, and at least, those of every contributor."""
-    flattest, steepest = _integrate_levels(1.0 * (sums >= counts)), _integrate_levels(1.0 * (sums > 0))
+    flattest, steepest = (_integrate_levels(np.where(item, 1.0, 0.0)) for item in (sums >= counts, sums > 0))
     flattest[1:3], steepest[::3] = (
         np.minimum(flattest[1:3], flattest[::3]),
         np.maximum(steepest[1:3], steepest[::3]),

@@ -1,0 +1,69 @@
+"""Open bugs in what an organizer or colluders learn, and in the rules on repeats."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from peermean.errors import ConflictError, RepeatedDataError
+from peermean.membership.policy import SessionPolicy
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation
+from peermean.testing.topic import Topic
+from tests.faults.test_recovery import replace_disk
+from tests.open_bugs.test_statistics import RANGE, expect_failure
+from tests.protocol.test_exposure import COSTS, Member
+from tests.statistics.support import create_spec, create_submissions
+
+
+def is_rejected(error_class, submit, *arguments):
+    try:
+        submit(*arguments)
+    except error_class:
+        return True
+    return False
+
+
+@expect_failure("the budget connects costs only by lane name")
+def test_renamed_lanes_share_one_exposure_budget():
+    cost_sets = [{f"{name}/{index}": cost for name, cost in COSTS.items()} for index in range(70)]
+    assert Member().count_accepted(cost_sets) <= 60
+
+
+@expect_failure("the summaries of earlier inputs are only on the member's own disk")
+def test_exact_repeat_is_recognized_after_a_lost_disk():
+    simulation = Simulation(9, seed=1)
+    session = FreightSession(simulation, dense=True)
+    session.close()
+    session.wait_for_result(range(9))
+    replace_disk(simulation, 5, {})
+    simulation.wait_until_final(session.id, [5])
+    repeat_id = simulation.announce(replace(session.spec, period="another"))
+    assert is_rejected(RepeatedDataError, simulation.submit, 5, repeat_id, session.market.get_submission(5))
+
+
+@expect_failure("a topic without history needs only minimum_inputs")
+def test_organizer_cannot_close_a_new_topic_after_five_inputs():
+    simulation = Simulation(40, seed=1)
+    session = FreightSession(simulation, submitters=range(5), mode="protected")
+    session.close()
+    simulation.wait_until_final(session.id, [0])
+    assert simulation.get_status(0, session.id) == "refused"
+
+
+@expect_failure("a changed range replaces the lane's band by a grid")
+def test_organizer_cannot_force_a_grid_by_changing_a_range():
+    topic, inputs = Topic(), create_submissions(np.full((12, 10), 180_000))
+    topic.run_session(create_spec([RANGE] * 10, mode="protected"), inputs)
+    assert topic.create_plan(create_spec([(400, 6001)] * 10, mode="protected")).layout.bands.has_band.all()
+
+
+@expect_failure("min_period_hours has no slack for an announcement that is a second late")
+def test_period_that_equals_min_period_hours_accepts_the_next_submission():
+    member, records = Member(), []
+    member.store._policy = SessionPolicy(min_period_hours=24)
+    for period, announced_at in (("1", 1.5), ("2", 86_400.0)):
+        records.append(
+            replace(member.create_record(), topic="daily", period=period, announced_at=announced_at)
+        )
+    member.submit_costs(record=records[0])
+    member.advance_days(0.9999)
+    assert not is_rejected(ConflictError, member.submit_costs, COSTS, records[1])
