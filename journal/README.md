@@ -1,6 +1,6 @@
 # Journal
 
-One entry per design decision: the problem, the options with their measurements, and the wrong guesses. An entry describes the code of its time; [docs/](../docs) describes today's.
+One entry per design decision or [bug](#bugs): the problem, the options with their measurements, and the wrong guesses. An entry describes the code of its time; [docs/](../docs) describes today's.
 A superseded entry names its replacement in its first line.
 
 ## Protocol
@@ -104,3 +104,118 @@ A superseded entry names its replacement in its first line.
 | [security-review](security-review.md) | A model reviewed the proof, the dealing and the agreement | |
 | [batch-security-review](batch-security-review.md) | A model reviewed seed dealings, batches and guests | |
 | [protection-review](protection-review.md) | A model attacked the organizer's limits and protected sessions | In part |
+
+## Bugs
+
+| Entry | Symptom |
+|---|---|
+| [accumulated-witness-losses](bug-accumulated-witness-losses.md) | An intact member discarded its inputs after three neighbors had lost their disks |
+| [altered-export-verifies](bug-altered-export-verifies.md) | `verify --result` accepted exports that show other figures |
+| [ambiguous-cells](bug-ambiguous-cells.md) | Empty filter cells, placeholders and mixed dates gave wrong values |
+| [announcement-form-sends-other-settings](bug-announcement-form-sends-other-settings.md) | The announcement form sent other settings than it showed |
+| [announcement-resends](bug-announcement-resends.md) | Announcements were resent until they filled a slow uplink |
+| [catalog-publishes-costs](bug-catalog-publishes-costs.md) | An organizer's own costs were published as attributes |
+| [catalog-rows](bug-catalog-rows.md) | Catalogs lost lanes, and announced hidden ranges and totals |
+| [certificate-replay](bug-certificate-replay.md) | A replayed refusal certificate stopped a decided batch |
+| [charge-hides-unit](bug-charge-hides-unit.md) | A row's charge word hid its unit |
+| [client-casts-arrays](bug-client-casts-arrays.md) | The Python client changed the arrays of a submission |
+| [client-waits](bug-client-waits.md) | Waits failed at a restart, and ignored their timeout |
+| [coarse-grid](bug-coarse-grid.md) | A wide range biased the first means of a large catalog |
+| [cost-function-rounding](bug-cost-function-rounding.md) | A cost function with rounding errors was submitted as 0 |
+| [curve-price-rounding](bug-curve-price-rounding.md) | A price from curves was rounding noise |
+| [curve-subtraction](bug-curve-subtraction.md) | Subtraction revealed the minimizer of a curve |
+| [damaged-archive-prevents-backup](bug-damaged-archive-prevents-backup.md) | One damaged archive file made every backup fail |
+| [damaged-backup-header](bug-damaged-backup-header.md) | One flipped bit in a backup discarded all submissions |
+| [damaged-history-pointer](bug-damaged-history-pointer.md) | A damaged pointer to a topic's newest history raised an error at each maintenance |
+| [damaged-session-row](bug-damaged-session-row.md) | A flipped bit in the session table dropped a period from reports |
+| [dashboard-closes-other-session](bug-dashboard-closes-other-session.md) | A late page change sent Close to another session |
+| [dashboard-history-of-old-session](bug-dashboard-history-of-old-session.md) | An old session showed the history of other periods |
+| [dashboard-misreports-submission](bug-dashboard-misreports-submission.md) | The dashboard confirmed a withdrawn or unsent file, or hid a rejection |
+| [dashboard-withdrawal-retry](bug-dashboard-withdrawal-retry.md) | An unconfirmed withdrawal could not be retried in the dashboard |
+| [disk-check-timeout](bug-disk-check-timeout.md) | A timeout of the disk check stopped the chain for good |
+| [early-installer-standing](bug-early-installer-standing.md) | An early installer made no standing submissions |
+| [expelled-organizer](bug-expelled-organizer.md) | An expelled organizer kept collecting inputs |
+| [exposure-reset](bug-exposure-reset.md) | Corrections reset the exposure budget |
+| [failed-job-commits-half](bug-failed-job-commits-half.md) | A job that raised committed its first half |
+| [feasibility-check-blocks-nodes](bug-feasibility-check-blocks-nodes.md) | Validating constraints blocked every node |
+| [fork-hides-session](bug-fork-hides-session.md) | Forks hid a counted session from a member with an empty disk |
+| [fresh-noise-floor](bug-fresh-noise-floor.md) | Fresh noise was below its minimum on a grid |
+| [full-disk-prevents-start](bug-full-disk-prevents-start.md) | On a full disk, a node with an archive could neither start nor be backed up |
+| [half-written-standing-file](bug-half-written-standing-file.md) | A standing submission took a half-written file |
+| [help-states-wrong-grace](bug-help-states-wrong-grace.md) | `session create --help` stated a default grace period of 1.2 s |
+| [implied-statistic-not-offered](bug-implied-statistic-not-offered.md) | A published mean or median was said not to be published |
+| [incomplete-witnesses](bug-incomplete-witnesses.md) | Every roster version inherited a witness's old loss |
+| [influence-exceeded](bug-influence-exceeded.md) | One member changed figures by more than their influence |
+| [interrupted-repair-forgets-losses](bug-interrupted-repair-forgets-losses.md) | A kill at the end of an archive repair lost the list of lost outcomes |
+| [joint-restore](bug-joint-restore.md) | A joint restore revived withdrawn inputs |
+| [late-session-without-quorum](bug-late-session-without-quorum.md) | A session announced just before a removal never ended |
+| [liar-steers-curve-price](bug-liar-steers-curve-price.md) | One liar moved a price from curves to the range's end |
+| [lost-earlier-result](bug-lost-earlier-result.md) | A damaged result from `fetch-earlier` was never fetched again |
+| [margin-omits-noise-bias](bug-margin-omits-noise-bias.md) | `margin` omitted the bias of cut noise |
+| [missing-cell-values](bug-missing-cell-values.md) | Missing results and dashes counted as 0, and merged costs twice |
+| [named-dates-unsorted](bug-named-dates-unsorted.md) | Periods such as `15 Jan 2027` were sorted by arrival |
+| [nonconvex-curve](bug-nonconvex-curve.md) | A curve that is not convex was accepted |
+| [old-contribution-reports](bug-old-contribution-reports.md) | Old contribution reports answered 503 for good |
+| [old-session-rejects-resubmission](bug-old-session-rejects-resubmission.md) | After a lost disk, an open session of 0.1.0 rejected the resubmission |
+| [open-date-range](bug-open-date-range.md) | One end of a date range read other periods' loads |
+| [outcome-resends](bug-outcome-resends.md) | A returning member received each missed outcome many times |
+| [oversized-announcement](bug-oversized-announcement.md) | An announcement above 16 MiB blocked its organizer |
+| [oversized-batch](bug-oversized-batch.md) | Small sessions formed a batch that could not be dealt |
+| [oversized-outcome](bug-oversized-outcome.md) | An outcome above 16 MiB could never be fetched |
+| [period-compared-with-itself](bug-period-compared-with-itself.md) | A period that ran twice was compared with itself |
+| [period-lock-across-versions](bug-period-lock-across-versions.md) | A member was counted twice after an amendment and a lost disk |
+| [period-queries-standing-file](bug-period-queries-standing-file.md) | An organizer queried a standing file through the period |
+| [persistent-noise-amendment](bug-persistent-noise-amendment.md) | An amendment revealed the persistent factor |
+| [price-tolerance](bug-price-tolerance.md) | `price_tolerance` omitted the winsorizing |
+| [proposed-range-excludes-default-price](bug-proposed-range-excludes-default-price.md) | `propose-ranges` wrote a document that `create` rejects |
+| [range-check-not-durable](bug-range-check-not-durable.md) | After a kill, a rejected file was rejected again under other ranges |
+| [read-error-deletes-submissions](bug-read-error-deletes-submissions.md) | One failed read of the archive deleted all submissions |
+| [reading-without-ranges](bug-reading-without-ranges.md) | Standing submissions and files seen before were read without ranges |
+| [reads-prevent-archive-repair](bug-reads-prevent-archive-repair.md) | Reads restarted the node in a loop, and prevented the archive's repair |
+| [recurring-after-amendment](bug-recurring-after-amendment.md) | A recurring period was announced twice |
+| [rejected-announcement](bug-rejected-announcement.md) | An announcement that peers rejected blocked its organizer |
+| [released-workbook-rejected](bug-released-workbook-rejected.md) | `verify --result` rejected the workbook of a protected result of 0.2.0 |
+| [removed-member-misses-outcome](bug-removed-member-misses-outcome.md) | A removed member never got its last outcome |
+| [removed-member-rotated-keys](bug-removed-member-rotated-keys.md) | A removed member refused its neighbors' new keys |
+| [repeated-document](bug-repeated-document.md) | The same document opened a second session, or got 400 |
+| [repeated-unschedule](bug-repeated-unschedule.md) | A resent `unschedule` answered 404, and the schedule returned |
+| [replaced-key-counted-twice](bug-replaced-key-counted-twice.md) | A member with a replaced key was counted twice |
+| [replaced-key-readmitted](bug-replaced-key-readmitted.md) | A replaced key was admitted again |
+| [resent-announcement-after-amendment](bug-resent-announcement-after-amendment.md) | An announcement resent after an amendment opened a second session |
+| [restore-erases-fresh-records](bug-restore-erases-fresh-records.md) | A restored node erased its neighbors' fresh records |
+| [restore-in-superseded-version](bug-restore-in-superseded-version.md) | A restore during a roster change went unreported |
+| [restore-shows-withdrawn-input](bug-restore-shows-withdrawn-input.md) | After a restore, a finished session showed a withdrawn input |
+| [restored-withdrawal](bug-restored-withdrawal.md) | A restored node acknowledged the withdrawal of a counted input |
+| [saved-options](bug-saved-options.md) | Saved options read the wrong column, period or rows |
+| [session-conflicts-with-itself](bug-session-conflicts-with-itself.md) | A status said that a session conflicts with itself |
+| [skipped-slot-withholds-input](bug-skipped-slot-withholds-input.md) | A member that skipped a slot withheld an acknowledged input |
+| [slow-backfill](bug-slow-backfill.md) | Old results arrived slowly after a cancellation |
+| [slow-price-solver](bug-slow-price-solver.md) | Joint prices never ended if the solver needed over 4 s |
+| [stale-upload](bug-stale-upload.md) | An upload that timed out replaced a later acknowledged write |
+| [standing-after-withdrawal](bug-standing-after-withdrawal.md) | A withdrawal made the standing rule submit to a second session |
+| [standing-retries](bug-standing-retries.md) | Standing submissions stalled or stopped retrying |
+| [standing-status](bug-standing-status.md) | `node status` omitted what standing submissions had done |
+| [subtotal-or-load](bug-subtotal-or-load.md) | Subtotals counted as loads, and loads were skipped as totals |
+| [surcharge-as-load](bug-surcharge-as-load.md) | Surcharges and positive credits counted as loads |
+| [transposed-matrix](bug-transposed-matrix.md) | A pivot table or a grouped header selected the wrong cost |
+| [truncated-gzip](bug-truncated-gzip.md) | A truncated gzip body was acknowledged |
+| [two-currencies](bug-two-currencies.md) | Two currencies were accepted in one file |
+| [unbounded-open-hours](bug-unbounded-open-hours.md) | `open_hours = inf` crashed a running node |
+| [unbounded-replies](bug-unbounded-replies.md) | 18 KB of requests retained 337 MB |
+| [undeliverable-announcement-readiness](bug-undeliverable-announcement-readiness.md) | One undeliverable announcement kept restarted nodes `starting` |
+| [undetected-misreads](bug-undetected-misreads.md) | Decimal commas, unknown surcharges, stale results and mileage matrices were misread |
+| [unknown-query-parameters](bug-unknown-query-parameters.md) | Unknown query parameters were ignored |
+| [unread-rows](bug-unread-rows.md) | Rows on further sheets, above the header and between stray quotes vanished |
+| [unread-second-copy](bug-unread-second-copy.md) | A read error in the log store never tried the second copy |
+| [unreadable-curve-submission](bug-unreadable-curve-submission.md) | An acknowledged curve file stopped the chain |
+| [unrecorded-first-submission](bug-unrecorded-first-submission.md) | A guest's replacement was acknowledged although its first submission counted |
+| [unreplicated-organizer-requests](bug-unreplicated-organizer-requests.md) | A lost disk undid an acknowledged cancellation |
+| [upgrade-drops-cancellation](bug-upgrade-drops-cancellation.md) | The upgrade from 0.2.0 dropped an acknowledged cancellation |
+| [upgrade-forgets-recent-submissions](bug-upgrade-forgets-recent-submissions.md) | The upgrade from 0.2.0 forgot the contributions that `min_period_hours` counts |
+| [valid-files-refused](bug-valid-files-refused.md) | Files in documented forms were refused |
+| [version2-backup](bug-version2-backup.md) | A backup of 0.2.0 revived a withdrawn input at the upgrade |
+| [webhook-common-backoff](bug-webhook-common-backoff.md) | One rejected webhook event suppressed other events |
+| [webhook-replays-old-sessions](bug-webhook-replays-old-sessions.md) | After downtime or a lost disk, webhooks got events of old sessions |
+| [weight-rate-multiplied](bug-weight-rate-multiplied.md) | A rate per weight, pallet or hour was multiplied by miles |
+| [withheld-prices-after-outage](bug-withheld-prices-after-outage.md) | Prices could be withheld although no solver had failed |
+| [wrong-distance](bug-wrong-distance.md) | A rate was multiplied by the wrong distance, or added to an amount |

@@ -81,3 +81,20 @@ def test_empty_disk_is_no_complete_witness_of_a_version_that_it_installs_later(t
         wait_for_version(cluster.nodes, 2)
     with closing(Database(Path(node.state_directory))) as database:
         assert not [key for key in database.list_keys() if key.endswith(COMPLETE_KEY)]
+
+
+def test_one_batch_after_a_current_backup_makes_a_complete_witness_of_the_next_version(tmp_path):
+    with run_cluster(tmp_path / "cluster", node_count=9) as cluster:
+        clients = [node.create_client() for node in cluster.nodes]
+        for node in cluster.nodes[6:]:
+            stop_node(node, signal.SIGTERM)
+            back_up_store(Path(node.state_directory), tmp_path / node.name)
+            shutil.rmtree(node.state_directory)
+            Path(node.state_directory).mkdir()
+            shutil.copy(tmp_path / node.name, Path(node.state_directory, DATABASE_FILE_NAME))
+            cluster.start([node.name])
+        assert len(finish_session(clients, *open_session(clients, seed=1)).counted) == 9
+        install_roster(cluster.nodes, adopt_changes(cluster.nodes, AMENDMENT))
+        wait_for_version(cluster.nodes, 2)
+        assert len(finish_session(clients, *open_session(clients, seed=2)).counted) == 9
+        assert [client.get_node().state_loss for client in clients[:6]] == [None] * 6

@@ -93,3 +93,13 @@ def test_announcement_resent_after_an_amendment_returns_its_session_unless_refus
         organizer.cancel_session(first_id)
         wait_until(lambda: organizer.get_session(first_id).status == "refused")
         assert organizer.get_session(alliance.announce_session("van")).roster_version == 2
+
+
+def test_session_that_a_stricter_policy_blocks_can_be_announced_again(tmp_path):
+    with run_alliance(tmp_path) as alliance:
+        first_id = alliance.announce_session("van")
+        alliance.install_version(alliance.assemble_amendment("exposure_budget=59"))
+        second_id = alliance.announce_session("van")
+        assert second_id != first_id
+        alliance.submit_costs(second_id)
+        assert len(alliance.finish_session(second_id).counted) == len(alliance.nodes)

@@ -76,14 +76,3 @@ async def test_both_ends_see_progress_before_a_large_frame_is_complete(network):
     alice.transport.send_frames("bob", [bytes(MAX_FRAME_SIZE)])
     await wait_until(lambda: alice.progress and bob.progress)
     assert (set(alice.progress), set(bob.progress), bob.frames["alice"]) == ({"bob"}, {"alice"}, [])
-
-
-@run_with_network
-async def test_flush_waits_for_the_frames_behind_a_full_socket(network):
-    alice, bob = await network.start_pair(is_pinned=True)
-    await wait_until(lambda: alice.transport.is_connected("bob") and bob.transport.is_connected("alice"))
-    alice.transport.send_frames("bob", [bytes(MAX_FRAME_SIZE), b"close"])
-    await alice.transport.wait_until_flushed(1, timeout_seconds=60)
-    assert alice.transport.bytes_sent > MAX_FRAME_SIZE
-    assert alice.transport.counters.frames_sent == 2
-    await alice.transport.wait_until_flushed(2, timeout_seconds=0.01)

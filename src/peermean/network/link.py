@@ -136,11 +136,6 @@ class Link(asyncio.Protocol):
         return self.silent_seconds >= self._limits.silence_timeout_seconds
 
     @property
-    def is_flushed(self) -> bool:
-        """Whether the kernel has accepted every frame."""
-        return self.is_writable and self._socket is not None and not self._socket.get_write_buffer_size()
-
-    @property
     def is_lossless(self) -> bool:
         """Whether the peer's close frame acknowledged every data frame that was sent."""
         return self._acknowledged_count == self._sent_count

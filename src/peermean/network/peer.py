@@ -121,10 +121,6 @@ class Peer:
     def is_silent(self) -> bool:
         return bool(self.links) and all(link.is_silent for link in self.links)
 
-    @property
-    def is_flushed(self) -> bool:
-        return bool(self.links) and self.links[0].is_flushed and not self._queue
-
     def enqueue_frame(self, frame: Payload) -> None:
         size = get_payload_size(frame)
         if size > MAX_FRAME_SIZE:

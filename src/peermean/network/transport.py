@@ -32,7 +32,6 @@ from peermean.network.rate_limiter import RateLimiter
 from peermean.network.tls import Authenticator, create_client_context
 
 SHUTDOWN_TIMEOUT_SECONDS = 0.5
-_FLUSH_POLL_SECONDS = 0.005
 
 
 class Transport:
@@ -158,17 +157,6 @@ class Transport:
             peer.enqueue_frame(frame)
         if self._is_running:
             peer.flush()
-
-    async def wait_until_flushed(self, peer_count: int, timeout_seconds: float) -> None:
-        """Return once the kernel has all earlier frames for `peer_count` pinned peers, or at the timeout."""
-        deadline_seconds = time.monotonic() + timeout_seconds
-        flushed_names: set[str] = set()
-        while time.monotonic() < deadline_seconds:
-            peers = ((name, self._peers.get(name)) for name in self._pinned_names)
-            flushed_names.update(name for name, peer in peers if peer is not None and peer.is_flushed)
-            if len(flushed_names) >= peer_count:
-                return
-            await asyncio.sleep(_FLUSH_POLL_SECONDS)
 
     def charge_work(self, name: str, frame_count: int, byte_count: int) -> None:
         """Add to the rate of `name` the work that the current call of `on_frame` has caused."""

@@ -16,7 +16,7 @@ import msgspec
 
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.decoding import ProtocolViolationError, decode_peer_data
-from peermean.errors import PeermeanError, UnavailableError
+from peermean.errors import ConflictError, PeermeanError, UnavailableError
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.node.earlier_result_store import EarlierResultStore
 from peermean.node.engines import EngineGroup, RosterEngine
@@ -179,9 +179,15 @@ class PeriodLookup:
 
 
 def _find_own_session(versions: Iterable[RosterEngine], spec: SessionSpec) -> str | None:
-    engines = (item.engine for item in versions)
-    records = (item.lifecycle.registry.find_own_session(item.services.own_index, spec) for item in engines)
-    return next((record.session_id.hex() for record in records if record), None)
+    """Skip an open session to which the newest version forbids input, because it must be announced again."""
+    for version in versions:
+        engine = version.engine
+        if record := engine.lifecycle.registry.find_own_session(engine.services.own_index, spec):
+            with suppress(ConflictError):
+                if not engine.chain.is_session_closed(record):
+                    version.check_input_allowed(record.session_id.hex())
+                return record.session_id.hex()
+    return None
 
 
 def _require_announcement(version: RosterEngine, session: PeriodSession) -> None:

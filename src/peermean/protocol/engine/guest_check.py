@@ -99,9 +99,10 @@ class GuestCheck:
         # Other entries are witnessed, so an earlier process has none beyond these slots.
         earlier_slot_number = max(self._start_slot_number, detector.lost_slot_number)
         for number, slot in self._chain.slots.items() if detector.is_ready else ():
-            if number > earlier_slot_number and self._has_witnessed_entry(slot):
-                self._entry_slot_number = min(self._entry_slot_number, number)
-                detector.handle_new_entry()
+            if self._has_witnessed_entry(slot):
+                detector.handle_witnessed_entry(number)
+                if number > earlier_slot_number:
+                    self._entry_slot_number = min(self._entry_slot_number, number)
         for record in list(map(self._registry.read_required_record, self._callbacks)):
             if (is_confirmed := self._is_confirmed(record)) or record.finished_at is not None:
                 self._host.delete_prefix(_UNCONFIRMED_PREFIX + record.session_id.hex())

@@ -97,6 +97,7 @@ OWN_KEY = "witness/own"
 RESTORED_KEY = "witness/backup"
 """Present in a backup, and after its restore until the first check has ended."""
 _REPLACED_KEY = "witness/replaced"
+"""The last slot that the disk had joined when it was replaced."""
 _UNCONFIRMED_KEY = "witness/unconfirmed"
 RECORD_PRIORITY = -1
 GENESIS_RECORDS = {COMPLETE_KEY: b"1", OWN_KEY: encode(Progress())}
@@ -150,7 +151,7 @@ class RollbackDetector:
         if self._is_restored:
             witness.mark_records_restored()
         if self._is_restored or not (group_index or self._has_own_record):
-            host.write(_REPLACED_KEY, b"1")
+            self._mark_disk_replaced()
         self._started_at_seconds = host.get_monotonic_seconds()
         epoch.advance_past(self._progress.epoch)
         self._answers: dict[int, Answer] = {}
@@ -221,9 +222,10 @@ class RollbackDetector:
         """Return whether the disk may lack an action that this member took in that slot."""
         return slot_number <= self._progress.lost_slot_number
 
-    def handle_new_entry(self) -> None:
-        """Note an entry of this process in a slot that no earlier process, with another disk, has reached."""
-        if self.is_disk_replaced:
+    def handle_witnessed_entry(self, slot_number: int) -> None:
+        """End `is_disk_replaced` if the entry is from this disk, and from after its replacement."""
+        stored = self._host.read(_REPLACED_KEY)
+        if stored is not None and slot_number > max(int(stored), self.lost_slot_number):
             self._host.delete_prefix(_REPLACED_KEY)
 
     def mark_joined_slots_lost(self) -> None:
@@ -390,7 +392,10 @@ class RollbackDetector:
 
     def _mark_disk_old(self) -> None:
         self._witness.discard_records()
-        self._host.write(_REPLACED_KEY, b"1")
+        self._mark_disk_replaced()
+
+    def _mark_disk_replaced(self) -> None:
+        self._host.write(_REPLACED_KEY, b"%d" % self._progress.joined_slot_number)
 
     def _handle_late_verdict(self) -> None:
         for listener in self.check_listeners:

@@ -127,11 +127,15 @@ class Registry:
         return record
 
     def find_own_session(self, own_index: int, spec: SessionSpec) -> SessionRecord | None:
-        """Return the latest session of this member with the decoded `spec` that is not refused."""
+        """Return the latest session of this member with the decoded `spec`, unless refused or cancelled."""
         self._index_own_periods()
         session_ids = self.list_period_sessions(compute_period_digest(spec.topic, spec.period))
         records = sorted(map(self.read_required_record, session_ids), key=lambda record: -record.sequence)
-        own_records = (item for item in records if item.organizer == own_index and item.refusal is None)
+        own_records = (
+            item
+            for item in records
+            if item.organizer == own_index and item.refusal is None and item.signed_cancellation is None
+        )
         return next((item for item in own_records if is_same_spec(self.get_spec(item), spec)), None)
 
     def list_records(self) -> list[SessionRecord]:
