@@ -114,6 +114,7 @@ A superseded entry names its replacement in its first line.
 | [ambiguous-cells](bug-ambiguous-cells.md) | Empty filter cells, placeholders and mixed dates gave wrong values |
 | [announcement-form-sends-other-settings](bug-announcement-form-sends-other-settings.md) | The announcement form sent other settings than it showed |
 | [announcement-resends](bug-announcement-resends.md) | Announcements were resent until they filled a slow uplink |
+| [cancelled-session-returned](bug-cancelled-session-returned.md) | An announcement right after a cancellation returned the cancelled session |
 | [catalog-publishes-costs](bug-catalog-publishes-costs.md) | An organizer's own costs were published as attributes |
 | [catalog-rows](bug-catalog-rows.md) | Catalogs lost lanes, and announced hidden ranges and totals |
 | [certificate-replay](bug-certificate-replay.md) | A replayed refusal certificate stopped a decided batch |
@@ -188,6 +189,7 @@ A superseded entry names its replacement in its first line.
 | [restored-withdrawal](bug-restored-withdrawal.md) | A restored node acknowledged the withdrawal of a counted input |
 | [saved-options](bug-saved-options.md) | Saved options read the wrong column, period or rows |
 | [session-conflicts-with-itself](bug-session-conflicts-with-itself.md) | A status said that a session conflicts with itself |
+| [session-late-after-rotation](bug-session-late-after-rotation.md) | After its organizer's key rotation, a session rejected members that fetched it anew |
 | [skipped-slot-withholds-input](bug-skipped-slot-withholds-input.md) | A member that skipped a slot withheld an acknowledged input |
 | [slow-backfill](bug-slow-backfill.md) | Old results arrived slowly after a cancellation |
 | [slow-price-solver](bug-slow-price-solver.md) | Joint prices never ended if the solver needed over 4 s |

@@ -142,3 +142,16 @@ def test_early_installer_makes_its_standing_submissions(tmp_path):
         wait_until(lambda: client.get_health().status == "starting")
         session_id = alliance.announce_session(STANDING_TOPIC)
         wait_until(lambda: client.get_session(session_id).has_input)
+
+
+def test_session_from_before_a_rotation_takes_the_input_of_a_member_that_lost_its_disk(tmp_path):
+    with run_alliance(tmp_path) as alliance:
+        session_id = alliance.announce_session("van")
+        alliance.submit_costs(session_id)
+        request = open_directory(alliance.nodes[0]).rotate_key()
+        alliance.install_version(alliance.assemble_amendment(updated=[request]))
+        alliance.replace_state(5)
+        alliance.start_nodes()
+        alliance.clients[5].wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        alliance.submit_cost(session_id, 5)
+        assert len(alliance.finish_session(session_id).counted) == len(alliance.nodes)

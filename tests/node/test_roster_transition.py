@@ -9,7 +9,7 @@ from peermean.errors import ConflictError
 from peermean.membership.identity import Identity
 from peermean.membership.policy import update_session_policy
 from peermean.membership.roster import Roster
-from peermean.node.roster_transition import TRANSITION_SECONDS, RosterTransition
+from peermean.node.roster_transition import SUPERSEDED_AT_KEY, TRANSITION_SECONDS, RosterTransition
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
@@ -117,3 +117,22 @@ def test_removed_neighbor_is_admitted_until_it_has_the_outcome_or_the_time_is_up
     else:
         scenario.advance_wall_clock(monkeypatch, TRANSITION_SECONDS)
     assert list(transition.list_lagging_neighbors()) == []
+
+
+@pytest.mark.parametrize("change", ["replace key", "demote organizer", "remove organizer"])
+def test_only_an_organizer_of_the_newest_version_is_asked_to_endorse_a_late_session(change):
+    scenario = Scenario(change, delay_seconds=1)
+    expected = scenario.simulation.roster.members[0].name if change == "replace key" else None
+    assert scenario.transition.find_endorser(scenario.session.id) == expected
+
+
+@pytest.mark.parametrize(
+    ("index", "delay_seconds", "expected"), [(0, -1, True), (0, 1, False), (OBSERVER, -1, False)]
+)
+def test_member_endorses_only_its_own_session_from_before_its_new_key(index, delay_seconds, expected):
+    scenario = Scenario("replace key", delay_seconds=0)
+    engine = scenario.simulation.nodes[index].engine
+    record = engine.lifecycle.registry.unfinished[scenario.record.session_id]
+    engine.services.host.delete_prefix(SUPERSEDED_AT_KEY)
+    transition = RosterTransition(engine, scenario.latest_roster, record.announced_at - delay_seconds)
+    assert transition.can_endorse(scenario.session.id) == expected

@@ -27,6 +27,7 @@ class Node:
         self.sessions = Mock(
             list_unfinished_sessions=lambda: self.open_sessions,
             get_organizer=lambda session_id: session_id.split()[0],
+            request_endorsement=lambda _: asyncio.sleep(0),
             select_standing_terms=lambda *_: SPEC,
             submit_standing_input=self._reject_input,
         )

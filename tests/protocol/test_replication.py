@@ -85,3 +85,10 @@ def test_pending_queries_are_bounded():
     engine.receive_frames(engine.services.neighbors[-1], queries[:1])
     assert engine.counters["protocol_violations"] == 2
     assert list(map(len, engine.lifecycle.replication._pending_queries.values())) == [MAX_PENDING_QUERIES]
+
+
+def test_announcement_right_after_a_cancellation_opens_another_session():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session = FreightSession(simulation)
+    send_request(session, "cancellation")
+    assert simulation.announce(session.spec) != session.id

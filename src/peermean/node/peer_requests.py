@@ -52,7 +52,20 @@ class PeriodSessionsRequest(_Message, tag=4, frozen=True):
     normalized_name: str
 
 
-Request = SubmissionRequest | RosterRequest | ResultListRequest | ResultRequest | PeriodSessionsRequest
+class EndorsementRequest(_Message, tag=5, frozen=True):
+    """See `endorsements`."""
+
+    session_id: str
+
+
+Request = (
+    SubmissionRequest
+    | RosterRequest
+    | ResultListRequest
+    | ResultRequest
+    | PeriodSessionsRequest
+    | EndorsementRequest
+)
 
 
 class _Envelope(_Message, frozen=True):

@@ -7,7 +7,7 @@ version, and runs every slot. It only withholds its own input, and disconnects r
 | In the newest version                           | An older session gets new input                         |
 |-------------------------------------------------|---------------------------------------------------------|
 | The policy is stricter, or its organizer is out | Never                                                   |
-| Its organizer has another key, or lost its role | Unless it is late                                       |
+| Its organizer has another key, or lost its role | Unless it is late, and no organizer's key endorses it   |
 | Another member is out                           | If late, only from the owner, within the transition     |
 
 A removed member stays admitted while a session needs it, and until it has the outcome. No action of its own
@@ -65,6 +65,7 @@ class RosterTransition:
         if self._superseded_at < stored_time:
             self._host.write(SUPERSEDED_AT_KEY, repr(self._superseded_at).encode())
         self._ends_at = self._superseded_at + TRANSITION_SECONDS
+        self._endorsed_ids: set[str] = set()
 
     @property
     def has_ended(self) -> bool:
@@ -78,6 +79,26 @@ class RosterTransition:
                 f"session {session_id} runs under roster version {self._roster.version}, and version "
                 f"{self.latest_roster.version} {reason}"
             )
+
+    def find_endorser(self, session_id: str) -> str | None:
+        """Return the organizer of a late session, if it is one of the newest version with another key."""
+        record = self._registry.unfinished.get(bytes.fromhex(session_id))
+        if record is None or not self._lacks_endorsement(record):
+            return None
+        name = self._roster.members[record.organizer].name
+        return name if self.latest_roster.find_index(name) in self.latest_roster.organizers else None
+
+    def record_endorsement(self, session_id: str) -> None:
+        """It lasts until the node stops or installs a further version."""
+        self._endorsed_ids.add(session_id)
+
+    def can_endorse(self, session_id: str) -> bool:
+        """Return whether this member had its own session before it installed the next version."""
+        own_index = self._engine.services.own_index
+        return any(
+            key.hex() == session_id and record.organizer == own_index and not self._is_late(record)
+            for key, record in self._registry.unfinished.items()
+        )
 
     def update_state(self) -> bool:
         """Record the progress, and return whether the version needs all of its members."""
@@ -102,7 +123,7 @@ class RosterTransition:
         hint = f"an organizer must announce it again under version {self.latest_roster.version}"
         if record.organizer in self._removed_indexes:
             return f"has removed its organizer {organizer_name}; {hint}"
-        if self._is_late(record) and not self._is_authorized(record.organizer):
+        if self._lacks_endorsement(record):
             return f"does not list {organizer_name} as an organizer with the key that announced it; {hint}"
         if names := list_stricter_settings(self._roster.policy, self.latest_roster.policy):
             return f"has a stricter {', '.join(names)}; {hint}"
@@ -128,6 +149,10 @@ class RosterTransition:
             return True
         # A node that installed later may have given its input to a late session, which must then end.
         return not self.has_ended and (not is_late or self._engine.chain.is_session_closed(record))
+
+    def _lacks_endorsement(self, record: SessionRecord) -> bool:
+        is_endorsed = record.session_id.hex() in self._endorsed_ids
+        return self._is_late(record) and not (is_endorsed or self._is_authorized(record.organizer))
 
     def _is_late(self, record: SessionRecord) -> bool:
         return record.announced_at >= self._superseded_at

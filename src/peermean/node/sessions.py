@@ -29,6 +29,7 @@ from peermean.membership.policy import SessionPolicy
 from peermean.membership.roster import Roster
 from peermean.node.consent import ConsentStore
 from peermean.node.earlier_result_store import EarlierResultStore
+from peermean.node.endorsements import Endorsements
 from peermean.node.engines import EngineGroup, RosterEngine
 from peermean.node.period_lookup import PeriodLookup
 from peermean.node.session_index import SessionIndex
@@ -83,6 +84,7 @@ class SessionService:
         self.earlier_results = EarlierResultStore(store)
         self._index = SessionIndex(engines, store)
         self.periods = PeriodLookup(engines, self._index, self.earlier_results)
+        self._endorsements = Endorsements(engines)
         self.uploads = UploadParser(store)
         self.standing_notices = NoticeStore(store)
         self._solver = SolverWorker()
@@ -142,6 +144,9 @@ class SessionService:
             return not owner.has_owner_request(session_id)
         submission = owner.get_submission(session_id)
         return submission is not None and not submission.present.any()
+
+    async def request_endorsement(self, session_id: str) -> None:
+        await self._endorsements.request_endorsement(self._find_version(session_id), session_id)
 
     def select_standing_terms(self, session_id: str, checks_period_format: bool) -> SessionSpec:
         """Return the specification to read a standing file with, or raise why the session gets none."""
@@ -381,6 +386,7 @@ class SessionService:
         self, session_id: str, submission: Submission, allow_repeat: bool, standing: StandingRequest | None
     ) -> None:
         """While old sessions are being fetched, a new one takes inputs one round trip after it arrives."""
+        await self.request_endorsement(session_id)
         await self.periods.restore_locks(self._find_version(session_id), session_id)
         deadline = time.monotonic() + PERIOD_CHECK_TIMEOUT_SECONDS
         owner = self._find_version(session_id).engine.owner

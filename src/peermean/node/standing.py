@@ -100,6 +100,7 @@ class StandingSubmitter:
         source = self._sources[session.topic]
         options = parse_read_options(_DEFAULT_OPTIONS | source.read_options | {"saved_options": "ignore"})
         file = get_source_file(source, session.period)
+        await self._sessions.request_endorsement(session.id)
         # An OSError after the approval's write would count as an incomplete job, so the read comes first.
         if (data := self._read_complete_file(file)) is None:
             return
