@@ -1,0 +1,59 @@
+"""A wrong clock does not affect members whose clocks are correct, nor its own node once it is corrected."""
+
+import contextlib
+import itertools
+
+from peermean.errors import ConflictError
+from peermean.membership.roster import FAULT_BOUND
+from peermean.testing.engine_adapter import get_slot_leader
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
+from tests.open_bugs.support import (
+    MEMBER_COUNT,
+    create_simulation,
+    get_status,
+    parametrize_trigger,
+    wait_for_exclusions,
+)
+
+
+def list_early_members(roster, fast_members):
+    """Return the members that close a session when it is due by the clocks of `fast_members`."""
+    return [
+        member
+        for member, neighbors in enumerate(roster.neighbors)
+        if member in fast_members or len(set(fast_members).intersection(neighbors)) > FAULT_BOUND
+    ]
+
+
+@parametrize_trigger("skew_seconds", 0, 10, "a quorum runs the session while the others still have it open")
+def test_three_fast_clocks_exclude_no_member(skew_seconds):
+    simulation = create_simulation()
+    roster = simulation.roster
+    fast_members = next(
+        members
+        for members in itertools.combinations(range(1, MEMBER_COUNT), 3)
+        if roster.quorum < len(list_early_members(roster, members)) < MEMBER_COUNT
+    )
+    for member in fast_members:
+        simulation.nodes[member].clock_skew_seconds = skew_seconds
+    session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + 30)
+    assert wait_for_exclusions(session) == {}
+
+
+@parametrize_trigger("skew_seconds", 0, 3600, "the session stays closed on the node whose clock was fast")
+def test_input_can_be_withdrawn_after_a_temporary_clock_error(skew_seconds):
+    simulation = create_simulation(9)
+    node = simulation.nodes[get_slot_leader(simulation.roster, 0, "composition")]
+    session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + 3000)
+    other_session = FreightSession(simulation, 1)
+    node.clock_skew_seconds = skew_seconds
+    other_session.close()
+    wait_for_exclusions(other_session)
+    node.clock_skew_seconds = 0
+    simulation.run_for(60)
+    with contextlib.suppress(ConflictError):
+        node.execute(node.host, lambda: node.engine.owner.withdraw_input(session.id))
+    simulation.run_for(1)
+    status = get_status(session, node.index)
+    assert (status.status, status.has_input) == ("open", False)

@@ -1,0 +1,94 @@
+"""A submitter is counted if its absence around the close is at most `grace_seconds`."""
+
+from peermean.testing.engine_adapter import get_slot_leader
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
+from tests.open_bugs.support import (
+    MEMBER,
+    MEMBER_COUNT,
+    create_simulation,
+    parametrize_trigger,
+    pause_member,
+    require_condition,
+    wait_for_exclusions,
+)
+from tests.protocol import test_grace_period
+
+TCP_RETRANSMISSION_SECONDS = (0.2, 0.6, 1.4, 3.0, 6.2)
+"""When Linux resends a lost segment on a fast link, counted from the first loss."""
+
+
+@parametrize_trigger("absent_count", 2, 3, "a member that restarts with 3 neighbors down is excluded")
+def test_member_that_restarts_before_the_close_is_counted(absent_count):
+    simulation = create_simulation(16)
+    session = FreightSession(simulation, grace_seconds=10)
+    for neighbor in sorted(simulation.roster.neighbors[MEMBER])[-absent_count:]:
+        simulation.crash(neighbor)
+    simulation.restart(MEMBER)
+    simulation.run_for(5)
+    session.close()
+    assert MEMBER not in wait_for_exclusions(session)
+
+
+@parametrize_trigger("failure_count", 1, 2, "a live member that two attempts miss is excluded")
+def test_live_member_that_fails_in_attempts_after_the_period_is_counted(monkeypatch, failure_count):
+    session, attempts = test_grace_period.fail_last_attempts(
+        monkeypatch, lambda index: MEMBER if index < failure_count else None
+    )
+    session.close()
+    exclusions = wait_for_exclusions(session)
+    require_condition(len(attempts) >= failure_count, "fewer attempts than failure_count ran")
+    assert MEMBER not in exclusions
+
+
+@parametrize_trigger("broken_count", 2, 3, "a member with 3 broken links gets no grace period")
+def test_member_with_broken_links_gets_the_grace_period(broken_count):
+    simulation = create_simulation()
+    earlier_session, session = (FreightSession(simulation, number, grace_seconds=20) for number in range(2))
+    simulation.partition([MEMBER], sorted(simulation.roster.neighbors[MEMBER])[-broken_count:])
+    simulation.run_for(32)
+    earlier_session.close()
+    require_condition(not wait_for_exclusions(earlier_session), "the broken links alone exclude a member")
+    pause_member(simulation, MEMBER, 5)
+    session.close()
+    assert MEMBER not in wait_for_exclusions(session)
+
+
+@parametrize_trigger("is_deferred", False, True, "only the attempt after the grace period counts")
+def test_member_that_is_up_throughout_the_grace_period_is_counted(is_deferred):
+    simulation, idle_member = create_simulation(), 9
+    session = FreightSession(
+        simulation, submitters=sorted(set(range(MEMBER_COUNT)) - {idle_member}), grace_seconds=10
+    )
+    if is_deferred:
+        simulation.crash(idle_member)
+    session.close()
+    simulation.run_for(session.spec.grace_seconds)
+    pause_member(simulation, MEMBER, 4)
+    assert MEMBER not in wait_for_exclusions(session)
+
+
+@parametrize_trigger("outage_seconds", 1.3, 1.8, "the grace period has no margin for TCP's backoff")
+def test_network_outage_within_the_grace_period_excludes_nobody(outage_seconds):
+    """The simulator has no TCP, so the partition lasts until the first retransmission after the outage."""
+    simulation = create_simulation()
+    session = FreightSession(simulation, grace_seconds=2)
+    simulation.partition([MEMBER], range(MEMBER_COUNT))
+    recovery_seconds = next(seconds for seconds in TCP_RETRANSMISSION_SECONDS if seconds > outage_seconds)
+    simulation.call_later(recovery_seconds, simulation.heal)
+    simulation.run_for(0.6)
+    session.close()
+    assert MEMBER not in wait_for_exclusions(session)
+
+
+@parametrize_trigger("skew_seconds", 0, 40, "a coordinator with a fast clock ends the grace period early")
+def test_clock_of_another_member_does_not_shorten_the_grace_period(skew_seconds):
+    simulation, close_seconds = create_simulation(), 50
+    coordinator = get_slot_leader(simulation.roster, 0, "manifest")
+    proposer = get_slot_leader(simulation.roster, 0, "composition")
+    member = max(set(range(MEMBER_COUNT)) - {coordinator, proposer})
+    session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + close_seconds, grace_seconds=30)
+    simulation.nodes[coordinator].clock_skew_seconds = skew_seconds
+    simulation.run_for(close_seconds - 1 - simulation.now_seconds)
+    pause_member(simulation, member, 20)
+    assert member not in wait_for_exclusions(session)

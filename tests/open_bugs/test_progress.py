@@ -1,0 +1,112 @@
+"""A session ends while a quorum is live, and no other organizer delays it."""
+
+from peermean.protocol.phases.contribution.dealer import Dealer
+from peermean.testing.resources import Resources
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
+from tests.open_bugs.support import (
+    MEMBER,
+    MEMBER_COUNT,
+    create_simulation,
+    parametrize_trigger,
+    require_condition,
+    set_commit_latency,
+    wait_for_exclusions,
+    wait_for_status,
+)
+from tests.privacy.test_beyond_fault_bound import RosterOrderAssigner, create_engine_class
+from tests.protocol.chain_support import filter_frames
+from tests.upgrade.test_interrupted_sessions import store_released_close
+
+
+@parametrize_trigger("commit_seconds", 0.1, 8, "the dealing's timeouts do not grow, so every attempt fails")
+def test_session_ends_with_slow_disks_on_most_members(commit_seconds):
+    simulation = create_simulation(9)
+    session = FreightSession(simulation)
+    for member in range(2, 7):
+        set_commit_latency(simulation, member, commit_seconds)
+    session.close()
+    assert wait_for_status(session, timeout_seconds=540).status == "done"
+
+
+def wait_until_decided(simulation):
+    """Run until the first member has the manifest of slot 0, so that the opening has not begun."""
+    simulation.run_until(lambda: any(node.engine.chain.head.number for node in simulation.nodes), 10, 0.0005)
+
+
+@parametrize_trigger("holder_count", 0, 7, "the batch waits for the counted member or its holders")
+def test_session_ends_without_a_counted_member_and_its_holders(holder_count):
+    simulation = create_simulation(32)
+    session = FreightSession(simulation)
+    paused_members = [MEMBER, *sorted(simulation.roster.neighbors[MEMBER], reverse=True)[:holder_count]]
+    require_condition(32 - len(paused_members) >= simulation.roster.quorum, "no quorum is live")
+    session.close()
+    wait_until_decided(simulation)
+    for member in paused_members:
+        simulation.pause(member)
+    assert wait_for_status(session).status == "done"
+
+
+class NoSparesAssigner(RosterOrderAssigner):
+    def rank_holders(self):
+        return [] if self.roles else super().rank_holders()
+
+
+@parametrize_trigger("is_backup_lost", False, True, "the only honest copy of a block is lost for good")
+def test_session_ends_after_the_only_honest_holder_of_a_block_loses_its_disk(monkeypatch, is_backup_lost):
+    """A cheating dealer assigns the block to two accomplices and that holder. The cheaters then stop."""
+    dealer_class = type("ColludingDealer", (Dealer,), {"assigner_class": NoSparesAssigner})
+    simulation = create_simulation(32, cheaters={MEMBER: create_engine_class(dealer_class=dealer_class)})
+    *accomplices, holder = simulation.roster.neighbors[MEMBER][:3]
+    session = FreightSession(simulation)
+    if is_backup_lost:
+        filter_frames(
+            simulation, monkeypatch, lambda source, _, name, __: (source, name) == (holder, "RoleBackup")
+        )
+    session.close()
+    wait_until_decided(simulation)
+    for member in (MEMBER, *accomplices, holder):
+        simulation.crash(member)
+    simulation.nodes[holder].disk = {}
+    simulation.restart(holder)
+    assert wait_for_status(session, simulation.list_live_members()[0]).is_final
+
+
+@parametrize_trigger("lead_seconds", 5, 0.03, "the cancellation fails a slot, which costs 2 s")
+def test_cancellation_before_closes_at_delays_no_session_of_another_organizer(lead_seconds):
+    simulation, close_seconds = create_simulation(organizer_count=2), 20
+    closes_at = UNIX_EPOCH_SECONDS + close_seconds
+    session = FreightSession(simulation, dense=True, closes_at=closes_at)
+    cancelled_session = FreightSession(simulation, 1, submitters=(), organizer=1, closes_at=closes_at)
+    proposer = simulation.nodes[0].engine.chain.head.exchange.clock.leader
+    simulation.nodes[proposer].clock_skew_seconds = 0.05
+    simulation.run_for(close_seconds - lead_seconds - simulation.now_seconds)
+    node = simulation.nodes[cancelled_session.organizer]
+    node.execute(node.host, lambda: node.engine.owner.cancel_session(cancelled_session.id))
+    wait_for_exclusions(session)
+    assert simulation.now_seconds - close_seconds < 1
+
+
+def interrupt_by_upgrade(session, absent_members=()):
+    """Restart all but `absent_members` on the disks of release 0.2.0 that had begun to open `session`."""
+    members = range(MEMBER_COUNT)
+    store_released_close(session, version=2, locked_members=members)
+    for member in members:
+        if member not in absent_members:
+            session.simulation.restart(member)
+
+
+@parametrize_trigger("absent_members", [], [MEMBER], "the refusal needs a denial from every member")
+def test_session_interrupted_by_an_upgrade_ends_although_a_member_never_returns(absent_members):
+    session = FreightSession(create_simulation())
+    interrupt_by_upgrade(session, absent_members)
+    assert wait_for_status(session, timeout_seconds=600).status == "refused"
+
+
+@parametrize_trigger("outbound_only_count", 1, 2, "the organizer needs a direct link to every member")
+def test_session_interrupted_by_an_upgrade_ends_with_an_outbound_only_organizer(outbound_only_count):
+    resources = Resources(outbound_only_share=outbound_only_count / MEMBER_COUNT)
+    simulation = create_simulation(organizer_count=MEMBER_COUNT, resources=resources)
+    session = FreightSession(simulation, organizer=MEMBER_COUNT - 1)
+    interrupt_by_upgrade(session)
+    assert wait_for_status(session).status == "refused"
