@@ -19,14 +19,15 @@ MAX_DEFERRED_HISTORIES = 256
 BARRIER_TIMEOUT_SECONDS = 20
 
 
-@parametrize_trigger("session_count", 10, 37, "the deadline of a batch ignores the previous batch's upload")
-def test_burst_on_supported_uplinks_excludes_nobody(session_count):
-    """One batch takes 36 of these sessions."""
+@parametrize_trigger("gap_seconds", 30, 2, "the timeouts of a batch ignore the previous batch's upload")
+def test_burst_on_supported_uplinks_excludes_nobody(gap_seconds):
+    """Twenty price sessions close together, and one more `gap_seconds` later."""
     simulation = create_simulation(9, resources=Resources(uplink_bits_per_second=22e6))
     fields = {"mode": "protected", "objective": {"type": "quadratic"}, "max_volume": 500}
+    close_times = [UNIX_EPOCH_SECONDS + 60] * 20 + [UNIX_EPOCH_SECONDS + 60 + gap_seconds]
     sessions = [
-        FreightSession(simulation, number, lane_count=2000, closes_at=UNIX_EPOCH_SECONDS + 20, **fields)
-        for number in range(session_count)
+        FreightSession(simulation, number, lane_count=2000, closes_at=closes_at, **fields)
+        for number, closes_at in enumerate(close_times)
     ]
     assert [member for session in sessions for member in wait_for_exclusions(session)] == []
 
