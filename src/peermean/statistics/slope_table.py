@@ -53,6 +53,13 @@ class SlopeTable:
         starts, stops = _get_cells(self.prices, cells), _get_cells(self.prices, cells + 1)
         return np.where(upper == 1, stops, starts + lower * (stops - starts))
 
+    def find_linear_roots(self) -> FloatArray:
+        """Return the minimizers if the slopes are linear between the grid prices."""
+        rows = np.array(self.find_bracket())
+        (starts, stops), (first, last) = _get_cells(self.prices, rows), _get_cells(self.slopes, rows)
+        roots: FloatArray = starts + (stops - starts) * first / np.where(first < last, first - last, 1)
+        return roots
+
     def bound_slopes(self, liar_counts: IntegerArray) -> Interval:
         """Bound the honest members' exact summed slope at each grid price."""
         return (
@@ -99,10 +106,15 @@ class SlopeTable:
         return below, np.where(self.is_opened & is_above, rows, len(rows)).min(axis=0)
 
 
+def create_table(prices: FloatArray, slopes: FloatArray) -> SlopeTable:
+    """Return the table of exactly known `slopes`."""
+    zeros = np.zeros(prices.shape[1])
+    return SlopeTable(prices, slopes, np.ones(slopes.shape, bool), zeros, zeros, zeros)
+
+
 def interpolate_slopes(grid: FloatArray, slopes: FloatArray, prices: FloatArray) -> FloatArray:
     """Return the slopes at `prices` of the curves that have `slopes` at `grid`."""
-    zeros = np.zeros(grid.shape[1])
-    return SlopeTable(grid, slopes, np.ones(slopes.shape, bool), zeros, zeros, zeros).evaluate_slopes(prices)
+    return create_table(grid, slopes).evaluate_slopes(prices)
 
 
 def _get_cells(table: FloatArray, rows: IntegerArray) -> FloatArray:
