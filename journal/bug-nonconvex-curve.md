@@ -6,8 +6,8 @@
 
 **Cause.** The tolerance was a fraction of the steepest slope.
 
-**Fix.** A slope may also fall by at most 1% of itself, plus what rounding the costs to float32 explains.
+**Fix.** A slope may also fall by at most 1% of itself, plus what the rounding of the costs explains. At first only float32 counted, and a model that retested it had curves in cents rejected.
 
 **Cost.** None.
 
-**Tests.** `tests/statistics/test_scales.py`.
+**Tests.** `tests/statistics/test_scales.py`, `tests/statistics/test_flat_curves.py`.

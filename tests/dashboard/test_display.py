@@ -155,7 +155,9 @@ def test_delayed_session_says_what_to_do(page, cluster, clients):
     try:
         for node in cluster.nodes[4:]:
             node.send_signal(signal.SIGSTOP)
-        with contextlib.suppress(UnavailableError):  # Depending on the graph, only 2 neighbors can store it.
+        running_names = {node.name for node in cluster.nodes[:4]}
+        is_replicated = len(running_names.intersection(cluster.nodes[0].neighbors)) >= 3
+        with contextlib.nullcontext() if is_replicated else pytest.raises(UnavailableError):
             clients[0].close_session(delayed_id)
         expect(page.locator("main .warning")).to_contain_text(
             "Waiting for other members. The session continues"

@@ -192,6 +192,19 @@ def test_unverifiable_disk_keeps_only_the_inputs_submitted_since_the_start(simul
     )
 
 
+def test_unchecked_input_is_not_counted_while_two_witnesses_stay_unreachable(simulation):
+    stale_session, session = (FreightSession(simulation, number, dense=True) for number in range(2))
+    wiped, *unreachable = simulation.roster.neighbors[MEMBER][-3:]
+    simulation.crash(MEMBER)
+    replace_disk(simulation, wiped, {})
+    simulation.partition([MEMBER], unreachable)
+    restart_with_disk(simulation, simulation.nodes[MEMBER].disk)
+    simulation.submit(MEMBER, session.id, session.market.get_submission(0))
+    simulation.run_for(150)
+    assert not close_and_check_counted(stale_session)
+    assert get_owner(simulation).get_submission(session.id) == session.market.get_submission(0)
+
+
 def test_no_input_changes_after_closes_at_although_the_organizer_is_off(simulation):
     closes_at = simulation.nodes[0].host.get_unix_seconds() + 10
     session = FreightSession(simulation, dense=True, closes_at=closes_at, submitters=[MEMBER])

@@ -61,8 +61,9 @@ def read_values(directory, is_verified=False):
     async def read(lost_keys):
         async with open_store(directory, lost_keys) as store:
             await store.repair_archive(is_verified)
-            with contextlib.suppress(StorageError):  # A failed read leaves the diagnosis to the next repair.
-                for key in store.list_keys("k/"):
+            for key in store.list_keys("k/"):
+                # Only an outcome has one copy, so its failed read leaves the diagnosis to the next repair.
+                with contextlib.suppress(*[StorageError] * ("outcome" in key)):
                     store.read(key)
             await store.repair_archive(verifies_files=False)
             return {key: store.read(key) for key in store.list_keys("k/")}, store.list_lost_keys("")

@@ -23,7 +23,8 @@ FILES = {
 }
 """Each file has its options, and the expected error or input."""
 DATED = {"date_column": "shipped"}
-RULES = {name: options for name, (_, options, _) in FILES.items()} | {"daily": DATED, "monthly": DATED}
+RULES = {name: options for name, (_, options, _) in FILES.items()}
+RULES |= dict.fromkeys(("daily", "monthly", "pending"), DATED)
 RULES |= {name: {} for name in ("saved", "withdrawn", "freed", "revoked", "zero", "late", "notices")}
 
 
@@ -93,6 +94,8 @@ def test_file_means_the_same_on_every_path(cluster, member, name):
     for index, ranges in enumerate([(400, 6000), (-500, 6000), (0, 10**7), (1, 200)]):
         session_id = announce_session(cluster, f"manual {name}", str(index), *ranges, **WEIGHTED)
         arguments = session_id, text.encode(), ReadOptions(**options)
+        if name == "rate" and ranges[1] != 6000:  # These may have another unit.
+            expected = "set distance_column"
         if isinstance(expected, str):
             with pytest.raises(InvalidInputError, match=expected):
                 member.preview_file(*arguments)
@@ -205,3 +208,26 @@ def test_notice_lasts_across_a_later_session_and_a_restart_until_the_input_is_re
     wait_until(lambda: has_warning(member, f"{first_id}: lane 'A': cost 18730 counts as"))
     wait_until(lambda: member.submit_file(first_id, b"lane,cost\nA,1874\n"))
     wait_until(lambda: not has_warning(member, first_id))
+
+
+def test_month_without_rows_gets_no_input(cluster, member):
+    write_file(cluster, "pending", "lane,cost,shipped\nA,1700,2026-12-02\n")
+    session_id = announce_session(cluster, "pending", "2027-01")
+    wait_for_rejection(member, session_id)
+    assert not member.get_session(session_id).has_input
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_first_range_in_another_unit_decides_no_rate(cluster, member, is_reversed):
+    data, ranges = b"lane,rpm,miles\nA,2.50,71%d\n" % is_reversed, [(1, 5), (400, 6000)]
+    first_id, second_id = (
+        announce_session(cluster, f"unit-{is_reversed}-{low}", "2027-01", low, high)
+        for low, high in (ranges[::-1] if is_reversed else ranges)
+    )
+    member.preview_file(first_id, data, ReadOptions(cost_column="rpm"))
+    with pytest.raises(InvalidInputError, match="set distance_column"):
+        member.preview_file(second_id, data, ReadOptions(cost_column="rpm"))
+    options = ReadOptions(
+        cost_column="rpm", **({"unit_rates": "keep"} if is_reversed else {"distance_column": "miles"})
+    )
+    assert member.preview_file(second_id, data, options).lanes[0].cost == (2.5 if is_reversed else 1775)

@@ -248,8 +248,10 @@ def test_a_lane_that_leaves_its_knots_is_withheld_once(moved_count, reason):
     costs[:moved_count] *= 20
     first, second = (topic.run_session(spec, create_submissions(costs)).lanes[0] for _ in range(2))
     assert (first.mean, first.margin, first.withheld_reason) == (None, None, reason)
-    assert costs.mean() / 100 - second.margin < second.mean < 1.1 * costs.max() / 100
-    assert moved_count == 30 or second.mean > costs.mean() / 100
+    if moved_count == len(costs):
+        assert abs(second.mean - costs.mean() / 100) <= second.margin <= 0.035 * second.mean
+    else:
+        assert costs.mean() / 100 < second.mean < 1.1 * costs.max() / 100
 
 
 @pytest.mark.parametrize("lane_count", [300, 900])

@@ -115,6 +115,22 @@ def test_without_liars_a_mean_is_near_the_plain_one(kind):
         assert np.median(compute_errors(values, table.compute_statistic(kind))) <= max_error
 
 
+@pytest.mark.parametrize("factor", [0.5, 0.75, 1.3, 1.6])
+def test_means_are_as_accurate_as_in_format_3(factor):
+    """Both formats get the same persistent factors, which cause most of the variation between seeds."""
+    table, quantiles = generate_table(lane_count=2000), {}
+    spec, periods = table.create_spec(), [table] * 2 + [table.scale_costs(factor)] * 2
+    for format_version in (3, 4):
+        topics = [Topic(seed=seed, format_version=format_version) for seed in range(4)]
+        quantiles[format_version] = []
+        for period in periods:
+            submissions = period.create_submissions(spec)
+            means = np.array([topic.run_session(spec, submissions).get_column("mean") for topic in topics])
+            errors = compute_errors(means, period.compute_statistic())
+            quantiles[format_version].append(np.quantile(errors, (0.5, 0.95)))
+    np.testing.assert_array_less(quantiles[4], 1.04 * np.array(quantiles[3]))
+
+
 @pytest.mark.parametrize("kind", ["weighted mean", "weighted price", "penalty price", "curve price"])
 def test_weights_within_the_cap_count_in_full(kind):
     table = generate_table(100, 1000)

@@ -30,8 +30,8 @@ def test_outcomes_verify_and_give_the_announced_result_and_history(release, cata
     assert len(paths) == outcome_count
     for path in paths:
         outcome, topic = verify_outcome(roster, path.read_bytes()), path.stem.rpartition(" ")[0]
-        for encoded in (path.read_bytes(), outcome.encoded):
-            assert render_result(roster, encoded) == path.with_suffix(".json").read_bytes(), path.name
+        assert outcome.encoded == path.read_bytes(), path.name
+        assert render_result(roster, outcome.encoded) == path.with_suffix(".json").read_bytes(), path.name
         assert outcome.decoded.progress.history == histories.get(topic, b""), path.name
         histories[topic] = outcome.summarize_history(roster).summary
 

@@ -23,8 +23,8 @@ from peermean.statistics.catalog import LaneSpec
 
 _SPLIT_THOUSANDS = re.compile(r"\D{0,4}[1-9][0-9]{0,2},[0-9]{3}(?:\.[0-9]+)?\D{0,4}")
 _SPLIT_DECIMALS = re.compile(r"\D{0,4}[0-9][0-9. \u00a0]*,[0-9]{1,2}\D{0,4}")
-_COUNT_COLUMN = re.compile(r"\b(?:volume|loads|shipments|count|qty|quantity)\b")
-_QUANTITY_COLUMN = re.compile(rf"{_COUNT_COLUMN.pattern}|\b(?:miles|km|distance|weight)\b")
+_MEASURE_COLUMN = re.compile(r"\b(?:miles|km|distance|weight)\b")
+_QUANTITY_COLUMN = re.compile(rf"\b(?:volume|loads|shipments|count|qty|quantity)\b|{_MEASURE_COLUMN.pattern}")
 _MAX_MONTH = 12
 _NON_NUMERIC = re.compile(r"[^0-9.]|\.(?![0-9])|(?<![0-9])\.")
 _LINE_BREAK = re.compile(r"\r\n?|\n")
@@ -49,7 +49,7 @@ def check_quoting(
     if "\n" not in text and "\r" not in text:
         return
     lines = [line.split(table.delimiter) for line in _LINE_BREAK.split(text)]
-    amount_count = sum(len(line) > max(table.indexes) and is_number(line[table.indexes[0]]) for line in lines)
+    amount_count = sum(len(line) >= len(table.names) and is_number(line[table.indexes[0]]) for line in lines)
     enclosed_fields = [
         line.split(table.delimiter)
         for cell in map(str, cells)
@@ -153,11 +153,11 @@ class AlignmentChecker:
             self._findings.add_error(errors[row_number])
 
     def _has_only_cents(self) -> bool:
-        """Whether every cost precedes an unused one or two digits that are no count of loads, nor months."""
+        """Whether every cost precedes one or two digits in an unused column of distances or weights."""
         values = {int(_NON_NUMERIC.sub("", str(pair[1]))) for pair in self._split_decimals.values()}
         return (
             self._is_next_column_unused
-            and not _COUNT_COLUMN.search(self._table.names[self._cost_index + 1])
+            and bool(_MEASURE_COLUMN.search(self._table.names[self._cost_index + 1]))
             and not self._max_unsplit_length
             and len(values) > 1
             and max(values) > _MAX_MONTH

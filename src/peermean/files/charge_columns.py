@@ -16,7 +16,7 @@ UNIT_PATTERNS = {
     "rate_per_mile": rf"{_PER}(?:loaded )?mi(?:les?)?|[rc]pm|mileage",
     "rate_per_kilometer": rf"{_PER}(?:km|kilomet(?:er|re))s?",
     "rate_per_unit": rf"{_PER}(?:100 ?)?(?:cwt|lb|kg|ton|tonne|pallet|hour|hr)s?|cwt|hourly",
-    "flat_rate": rf"flat(?: rate)?|{_PER}(?:load|trip)",
+    "flat_rate": rf"flat(?: rate)?|{_PER}(?:load|trip|shipment|truck|container)",
     "unknown": r"(?:(?:[^\n ]{1,20} )?per[ _-]|(?:[$€£]|usd|cad|eur|rate)? ?/)[^\n]{1,30}|%|percent(?:age)?",
 }
 _CHARGE_PATTERNS = {

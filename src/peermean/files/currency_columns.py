@@ -29,7 +29,9 @@ class CurrencyColumns:
             key=lambda index: abs(index - self._first_index - 0.1),
             default=None,
         )
-        self._header_codes = {index: _find_header_code(table.names[index]) for index in amount_indexes}
+        codes = {index: _find_header_code(table.names[index]) for index in amount_indexes}
+        default_code = next(filter(None, codes.values()), "")
+        self._header_codes = {index: code or default_code for index, code in codes.items()}
 
     def get_currency(self, cells: Sequence[Cell], amount_index: int) -> str:
         """Return the row's currency cell, or a code right after the first amount, or that of the header."""
@@ -49,7 +51,7 @@ def _find_code_columns(table: Table) -> list[int]:
         index
         for cells in rows
         for index, cell in enumerate(cells[: len(table.names)])
-        if isinstance(cell, str) and cell in COMMON_CODES
+        if isinstance(cell, str) and (cell.upper() if cell.islower() else cell) in COMMON_CODES
     )
     return [index for index, count in counts.items() if 2 * count > len(rows) and index not in table.indexes]
 

@@ -19,6 +19,7 @@ OTHER_QUANTITY = re.compile(r"\b(?:miles?|mileage|km|distances?|transit|volumes?
 
 _AXIS = re.compile(r"\b(?:(?P<origin>origins?|orig|from|o)|destinations?|dest|to|d)\b")
 _RIGHT_ARROW = re.compile("[>\u2192\u21d2\u25b6\u25ba\u2794\u27a1\u27f6]")
+_ROW_MARK = re.compile(r"[\u2193\u21d3\u25bc\u2b07]|\b(?:rows?|down)\b")
 _MAX_SCANNED_COLUMN_COUNT = 50
 _MAX_SCANNED_CELL_COUNT = 5000
 _MIN_SYMMETRIC_CELL_COUNT = 6
@@ -142,14 +143,17 @@ def unpivot_matrix(grid: Grid, lanes: LaneMatcher, catalog: Catalog) -> Grid | N
 def _parse_row_axis(text: str) -> bool | None:
     """Return whether the cell above the rows' names calls them origins, or None if it does not decide that.
 
-    Of two axes, the rows' one is first on the last line. People also write `To/From` above origins, so such a
-    cell only confirms the usual orientation.
+    Of two axes, the rows' one has a mark, or is first on the last line. People also write `To/From` above
+    origins, so such a cell only confirms the usual orientation.
     """
     lines = [normalize_column_name(line) for line in text.splitlines()]
     axes = [[bool(match["origin"]) for match in _AXIS.finditer(line)] for line in lines]
     if not any(map(_AXIS.match, lines)):
         return None
     if len({axis for line in axes for axis in line}) > 1:
+        for part in filter(_ROW_MARK.search, re.split(r"[/\\|\n]", text.lower())):
+            if len(matches := list(_AXIS.finditer(part))) == 1:
+                return bool(matches[0]["origin"])
         return next(filter(None, reversed(axes)))[0] or None
     return None if _RIGHT_ARROW.search(text) else next(filter(None, axes))[0]
 

@@ -23,7 +23,7 @@ from peermean.files.previews import ReadReport, SubmissionPreview, SubmittedLane
 from peermean.files.records import RecordReader
 from peermean.files.saved_options import SavedOptions, create_saved_options, describe_selection
 from peermean.files.totals import remove_subtotals
-from peermean.files.unit_rates import convert_unit_rates
+from peermean.files.unit_rates import convert_unit_rates, select_rate_ranges
 from peermean.files.unread_rows import check_rows_above_header, check_unread_worksheet
 from peermean.statistics.spec import FloatArray, SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, remove_limits, replace_ranges, validate_submission
@@ -69,8 +69,9 @@ def parse_file(
     """
     if parsed := parse_plain_file(data, spec, options, saved, ranges):
         return parsed
-    limits = spec
+    limits = rate_spec = spec
     if ranges is not None:
+        rate_spec = replace_ranges(spec, select_rate_ranges(ranges, spec.catalog.bounds))
         spec, limits = replace_ranges(spec, ranges), remove_limits(spec)
     file, options, applied_options = _open_file(data, spec, options, saved)
     findings = Findings()
@@ -83,7 +84,7 @@ def parse_file(
         findings.raise_errors()
         submission = _build_curve_submission(limits, records)
     else:
-        convert_unit_rates(records, spec, options, findings)
+        convert_unit_rates(records, rate_spec, options, findings)
         combine_charges(records, spec, options, findings)
         submission = LaneAggregator(spec, options, findings, limits).build_submission(records)
         findings.raise_errors()

@@ -118,7 +118,8 @@ def _find_own_load_ids(records: Sequence[Record]) -> set[str]:
 
 def _find_unmarked_sum(records: Sequence[Record]) -> tuple[Record, int] | None:
     """Return a record that is the sum of all records before it or after it, and their count."""
-    for index in (0, len(records) - 1) if records[0].quantity != records[-1].quantity else ():
+    may_total_volumes = records[0].quantity != records[-1].quantity and not _has_one_cost(records)
+    for index in (0, len(records) - 1) if may_total_volumes else ():
         if _find_volume_totals(records, [index]):
             return records[index], len(records) - 1
     max_total = 2 * max(record.cost for record in records)
@@ -148,8 +149,7 @@ def _find_subtotals(
     if len(labels) == len(records):
         return indexes, []
     load_ids = _find_own_load_ids(records)
-    # Among equal costs, any load has the mean.
-    has_one_cost = len({cost for index, cost in enumerate(costs) if index not in labels}) == 1
+    has_one_cost = _has_one_cost(record for record in records if not record.label)
     confirmed = _find_volume_totals(records, labels) | {
         index
         for index, runs in _summarize_runs(costs, labels)
@@ -167,8 +167,14 @@ def _find_subtotals(
         }
         all_runs = _summarize_runs(costs, sparse.union(labels))
         indexes |= {index for index, runs in all_runs if is_sum(costs[index], runs, min_count)}
-        indexes |= _find_volume_totals(records, sparse.union(labels))
+        if min_count == 1 or not has_one_cost:
+            indexes |= _find_volume_totals(records, sparse.union(labels))
     return indexes, contradicted_indexes
+
+
+def _has_one_cost(records: Iterable[Record]) -> bool:
+    """Among equal costs, any load has the mean, so that is no sign of a total."""
+    return len({record.cost for record in records}) == 1
 
 
 def _find_volume_totals(records: Sequence[Record], indexes: Collection[int]) -> set[int]:

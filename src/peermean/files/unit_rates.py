@@ -7,15 +7,24 @@ select the candidates, and one decision for all of them follows from the lanes' 
 from decimal import Decimal
 from statistics import median_low
 
+import numpy as np
+
 from peermean.files.cells import Record
 from peermean.files.charge_columns import is_unit_rate
 from peermean.files.findings import Findings
 from peermean.files.options import ReadOptions
-from peermean.statistics.spec import SessionSpec
+from peermean.statistics.spec import FloatArray, SessionSpec
 
 _MIN_RANGE_TO_RATE_RATIO = 100
 """A marked amount above this fraction of its lane's maximum is already in the session's unit."""
 _MIN_FLAT_TO_RATE_RATIO = 20
+
+
+def select_rate_ranges(first_ranges: FloatArray, own_ranges: FloatArray) -> FloatArray:
+    """Return `first_ranges`, unbounded where they may have another unit, so that an option must decide."""
+    magnitudes = np.abs([first_ranges, own_ranges]).max(axis=1)
+    has_other_unit = magnitudes.max(axis=0) > _MIN_FLAT_TO_RATE_RATIO * magnitudes.min(axis=0)
+    return np.where(has_other_unit, [[-np.inf], [np.inf]], first_ranges)
 
 
 def convert_unit_rates(

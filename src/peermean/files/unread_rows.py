@@ -8,7 +8,15 @@ from collections.abc import Container, Mapping, Sequence
 from decimal import Decimal
 
 from peermean.errors import InvalidInputError
-from peermean.files.cells import Cell, Grid, Number, Record, normalize_column_name, quote_cells
+from peermean.files.cells import (
+    UNCALCULATED_FORMULA,
+    Cell,
+    Grid,
+    Number,
+    Record,
+    normalize_column_name,
+    quote_cells,
+)
 from peermean.files.cost_tables import CostTable
 from peermean.files.findings import Findings
 from peermean.files.lanes import LaneMatcher
@@ -45,7 +53,7 @@ def check_unread_worksheet(
     reason, first_row = "a worksheet without amounts for catalog lanes", None
     for row_number, cells in grid.read_rows():
         first_row = first_row or ((row_number, cells) if cells else None)
-        if not any(map(is_number, cells)):
+        if not any(map(_is_amount, cells)):
             if sum(map(bool, cells)) > 1 and not (header and source.lanes.find_lanes(cells)):
                 header, names = cells, [normalize_column_name(str(cell)) for cell in cells]
             continue
@@ -76,12 +84,16 @@ def check_unread_worksheet(
         findings.skip_row(*first_row, reason, grid.title)
 
 
+def _is_amount(cell: Cell) -> bool:
+    return is_number(cell) or cell == UNCALCULATED_FORMULA
+
+
 def _list_amount_indexes(cells: Sequence[Cell], lane_indexes: set[int], lanes: LaneMatcher) -> list[int]:
     """A number that is a part of a lane's name, such as a ZIP code, is no amount."""
     return [
         index
         for index, cell in enumerate(cells if lane_indexes else ())
-        if is_number(cell) and not any(lanes.is_name_part(cell, lane_index) for lane_index in lane_indexes)
+        if _is_amount(cell) and not any(lanes.is_name_part(cell, lane_index) for lane_index in lane_indexes)
     ]
 
 

@@ -15,7 +15,7 @@ from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.grids import compute_grid, compute_relative_grid, compute_relative_grid_size
 from peermean.statistics.prices import DIFFERENCE_STEP
 from peermean.statistics.protected.bands import compute_min_magnitudes
-from peermean.statistics.protected.functions import find_minimizer, tabulate_slopes
+from peermean.statistics.protected.functions import find_minimizer, select_minimizer, tabulate_slopes
 from peermean.statistics.spec import FloatArray, SessionSpec
 from peermean.statistics.submission import Submission, validate_submission
 
@@ -27,6 +27,8 @@ CONVEXITY_TOLERANCE = 1e-4
 # One steep segment must not excuse the others. So the fall is also limited to the first of these fractions of
 # the slope itself, plus what the second one of the costs changes, as rounding to float32 can.
 _LOCAL_CONVEXITY_TOLERANCE, _COST_TOLERANCE = 0.01, 2**-21
+# Of a function's steepest slope. Terms that cancel leave such errors where its value is 0.
+_CANCELLATION_TOLERANCE = 1e-8
 
 
 def tabulate_curves(spec: SessionSpec, curves: Mapping[str, Curve]) -> Submission:
@@ -48,7 +50,9 @@ def tabulate_curves(spec: SessionSpec, curves: Mapping[str, Curve]) -> Submissio
             if spec.mode == "protected":
                 minimizer = find_minimizer(lane, curve)
         else:
-            slopes[index], minimizer = _tabulate_points(lane, curve, grid[index])
+            slopes[index], (minimizer, highest) = _tabulate_points(lane, curve, grid[index])
+            if spec.mode == "protected":
+                minimizer = select_minimizer(minimizer, highest)
         # A protected session applies the range itself, after the noise.
         is_kept = spec.mode == "protected" and abs(minimizer) * spec.scale < 2**53
         minimizers[index] = minimizer if is_kept else min(max(minimizer, lane.min), lane.max)
@@ -93,7 +97,8 @@ def _tabulate_function(
     slopes, costs = (
         np.array(list(map(compute, grid.tolist())), np.float64) for compute in (compute_slope, function)
     )
-    slopes = _require_rising(lane, grid, slopes, np.abs(costs) / (step or 1))
+    errors = _COST_TOLERANCE * np.abs(costs) / (step or 1) + _CANCELLATION_TOLERANCE * np.abs(slopes).max()
+    slopes = _require_rising(lane, grid, slopes, errors)
     lower, upper = lane.min, lane.max
     while upper - lower > resolution / 2:
         middle = (lower + upper) / 2
@@ -103,8 +108,8 @@ def _tabulate_function(
 
 def _tabulate_points(
     lane: LaneSpec, points: Sequence[tuple[float, float]], grid: FloatArray
-) -> tuple[FloatArray, float]:
-    """Return the slopes and the minimizer. At a point itself the slope is the mean of both sides."""
+) -> tuple[FloatArray, tuple[float, float]]:
+    """Return the slopes, and the lowest and highest minimizer. A point has the mean slope of both sides."""
     if len(points) < 2:
         raise InvalidInputError(f"lane {lane.lane!r}: a curve needs at least 2 points, not {len(points)}")
     prices, costs = np.array(sorted(map(tuple, points)), np.float64).T
@@ -113,23 +118,26 @@ def _tabulate_points(
     for price in prices[1:][np.diff(prices) == 0][:1]:
         raise InvalidInputError(f"lane {lane.lane!r}: the curve has several points at price {price:g}")
     widths, magnitudes = np.diff(prices), np.maximum(np.abs(costs[:-1]), np.abs(costs[1:]))
-    secants = _require_rising(lane, prices[:-1], np.diff(costs) / widths, magnitudes / widths)
+    precision = max((10.0**-count for count in range(7) if (costs.round(count) == costs).all()), default=0)
+    errors = (_COST_TOLERANCE * magnitudes + precision) / widths
+    secants = _require_rising(lane, prices[:-1], np.diff(costs) / widths, errors)
     left, right = (np.searchsorted(prices[1:-1], grid, side) for side in ("left", "right"))
     breakpoints = [-np.inf, *prices[1:-1], np.inf]
-    return (secants[left] + secants[right]) / 2, breakpoints[np.count_nonzero(secants < 0)]
+    ends = breakpoints[np.count_nonzero(secants < 0)], breakpoints[np.count_nonzero(secants <= 0)]
+    return (secants[left] + secants[right]) / 2, ends
 
 
 def _require_rising(
-    lane: LaneSpec, prices: FloatArray, slopes: FloatArray, error_scales: FloatArray
+    lane: LaneSpec, prices: FloatArray, slopes: FloatArray, rounding_errors: FloatArray
 ) -> FloatArray:
     """Return `slopes` with rounding errors evened out, or raise if they show a curve that is not convex.
 
-    `error_scales` are the magnitudes of the costs behind each slope, divided by the distance of their prices.
+    `rounding_errors` bound what the precision of the costs can have changed in each slope.
     """
     for price in prices[~np.isfinite(slopes)][:1]:
         raise InvalidInputError(f"lane {lane.lane!r}: the curve is not finite near price {price:g}")
     rising = np.maximum.accumulate(slopes)
-    errors = _LOCAL_CONVEXITY_TOLERANCE / 2 * np.abs(slopes) + _COST_TOLERANCE * error_scales
+    errors = _LOCAL_CONVEXITY_TOLERANCE / 2 * np.abs(slopes) + rounding_errors
     is_falling = np.maximum.accumulate(slopes - errors) > slopes + errors
     is_falling |= rising - slopes > CONVEXITY_TOLERANCE * np.abs(slopes).max()
     for index in np.flatnonzero(is_falling)[:1]:

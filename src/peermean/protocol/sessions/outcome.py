@@ -50,6 +50,12 @@ class Outcome(msgspec.Struct):
     def __post_init__(self) -> None:
         self.format_version = self.format_version or self.progress.format_version
 
+    def to_bytes(self) -> bytes:
+        """Format version 3 has the bytes that release 0.3.0 gave it."""
+        if self.format_version != LEGACY_FORMAT_VERSION:
+            return encode(self)
+        return encode(msgspec.structs.replace(self, progress=msgspec.structs.astuple(self.progress)[:-1]))
+
     def create_part(self, roster: Roster) -> SessionPart:
         return SessionPart(roster, decode_encoded_spec(self.announcement.encoded_spec), self.progress)
 
@@ -158,7 +164,8 @@ def describe_outcome(roster: Roster, outcome: Outcome | version2.Outcome) -> Ver
     progress = outcome.progress
     openings = outcome.progress.passes if isinstance(outcome, version2.Outcome) else [progress.opening]
     contributors = frozenset().union(*(list_counted(roster, opening) for opening in openings if opening))
-    return VerifiedOutcome(progress.session_id, progress.refusal, contributors, encode(outcome), outcome)
+    encoded = outcome.to_bytes() if isinstance(outcome, Outcome) else encode(outcome)
+    return VerifiedOutcome(progress.session_id, progress.refusal, contributors, encoded, outcome)
 
 
 def list_counted(roster: Roster, opening: SessionOpening) -> list[int]:

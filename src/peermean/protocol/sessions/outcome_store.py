@@ -86,7 +86,7 @@ class OutcomeStore:
                 return None
         announcement = self._registry.read_announcement(record)
         fields = compact.certificate, compact.format_version, compact.omission_proofs
-        return encode(Outcome(self._roster.roster_id, announcement, progress, *fields))
+        return Outcome(self._roster.roster_id, announcement, progress, *fields).to_bytes()
 
     def list_lost_ids(self) -> list[bytes]:
         keys = self._host.list_lost_keys(OUTCOME_PREFIX)

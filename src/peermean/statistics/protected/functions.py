@@ -6,6 +6,7 @@ factor reveals that factor. The domain ends where the function raises, is not fi
 """
 
 import math
+import operator
 from collections.abc import Callable
 
 import numpy as np
@@ -21,16 +22,50 @@ _SLOPE_TOLERANCE = 1e-3
 # Relative to the price. A function in float32 needs it. Only a minimizer's last digits need a finer step.
 _COARSE_STEP = 2**-10
 _STEP_GROWTH = 16
+# Relative to its middle. A shape reaches little of a wider flat bottom, so its lower corner says more.
+_MAX_FLAT_WIDTH = 0.9
+
+
+def select_minimizer(lowest: float, highest: float) -> float:
+    """Return the minimizer that locates a curve's flat bottom, whose ends may be infinite.
+
+    Only the slopes near it are sent, so a curve with one corner needs that corner.
+    """
+    if math.isinf(lowest) or math.isinf(highest):
+        return highest if math.isfinite(highest) else lowest
+    middle = (lowest + highest) / 2
+    return middle if highest - lowest <= _MAX_FLAT_WIDTH * abs(middle) else lowest
 
 
 @np.errstate(all="ignore")
 def find_minimizer(lane: LaneSpec, function: Callable[[float], float]) -> float:
     """Return the minimizer, or the end of the range beyond which the function has none."""
+
+    def compute_adjacent_slope(price: float, direction: int) -> float:
+        step = _compute_step(price, _COARSE_STEP)
+        return _compute_slope(function, price + 2 * direction * step, step)
+
+    minimizer = lowest = _find_corner(lane, function, operator.lt)
+    if lowest < math.inf and compute_adjacent_slope(lowest if lowest > -math.inf else lane.min, 1) == 0:
+        highest = _find_corner(lane, function, operator.le)
+        # The end of the function's domain is no corner.
+        has_lowest = math.isfinite(lowest) and compute_adjacent_slope(lowest, -1) < 0
+        if math.isfinite(highest) and compute_adjacent_slope(highest, 1) > 0:
+            minimizer = select_minimizer(lowest if has_lowest else -math.inf, highest)
+    return minimizer if math.isfinite(minimizer) else min(max(minimizer, lane.min), lane.max)
+
+
+def _find_corner(
+    lane: LaneSpec, function: Callable[[float], float], compare: Callable[[float, float], bool]
+) -> float:
+    """Return the price below which `compare(slope, 0)` holds, which is infinite if the search finds none."""
     lower, upper, end = lane.min, lane.max, None
-    if _compute_slope(function, upper, _compute_step(upper)) < 0:
-        lower, upper, end = upper, _MAX_PRICE, upper
-    elif _compute_slope(function, lower, _compute_step(lower)) >= 0:
-        lower, upper, end = -_MAX_PRICE if lower < 0 else 0, lower, lower
+    if compare(_compute_slope(function, upper, _compute_step(upper)), 0):
+        lower, upper, end = upper, _MAX_PRICE, math.inf
+    elif not math.isnan(slope := _compute_slope(function, lower, _compute_step(lower))) and not compare(
+        slope, 0
+    ):
+        lower, upper, end = -_MAX_PRICE if lower < 0 else 0, lower, -math.inf
     interval = lower, upper
     while upper - lower > _RELATIVE_RESOLUTION * max(abs(lower), 1):
         middle = (lower + upper) / 2
@@ -39,7 +74,7 @@ def find_minimizer(lane: LaneSpec, function: Callable[[float], float]) -> float:
         slope = _compute_slope(function, middle, max(reach, _compute_step(middle)))
         reach *= reach > _compute_step(middle)
         # A price without a slope is farther from the range than the minimizer.
-        is_below = not slope >= 0 if middle < lane.min else slope < 0
+        is_below = middle < lane.min if math.isnan(slope) else compare(slope, 0)
         lower, upper = (middle - reach, upper) if is_below else (lower, middle + reach)
     is_at_limit = min(abs(lower - limit) for limit in interval) <= 2 * _compute_step(lower)
     return end if end is not None and is_at_limit else lower

@@ -1,0 +1,17 @@
+# Stricter checks rejected ordinary files, and missed some variants
+
+**Found by** a model that retested the reader.
+
+**Symptom.** Notes with a line break, whole costs before `22` or `53 Van`, the node's own template, `Per shipment`, and `$` beside a header with `CAD` were rejected. At one contract rate, a real row was taken for a total.
+A corner with arrows was transposed, `usd` passed beside `cad`, and a further sheet of formulas without results was skipped.
+
+**Cause.** Each check had weaker evidence than it needed, or knew one spelling.
+
+**Fix.** An enclosed row must have the header's width, and split cents need a column of distances or weights. Equal costs prove no total. A header's currency applies to all amounts.
+A down arrow or the word "rows" names the rows' axis, codes count in lower case, and a formula without a result is an amount.
+
+**Open.** `fuel rate` without a unit is added as an amount. A load number without a digit among others with one, `Tarp` on a lane far shorter than the rest, `per contract` beside two cost columns, and `lane,,cost` without a first cost are rejected.
+
+**Cost.** None.
+
+**Tests.** `tests/files/test_ordinary_files.py`.

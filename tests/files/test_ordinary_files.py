@@ -1,0 +1,68 @@
+"""The checks for stray delimiters, totals and currencies accept ordinary files, and catch their variants."""
+
+import pytest
+
+from peermean.errors import InvalidInputError
+from peermean.files.options import ReadOptions
+from peermean.files.submissions import parse_file
+from peermean.statistics.catalog import LaneSpec
+from tests.files.support import build_workbook, create_spec, read_costs, save_workbook
+
+ADDED = {"cost_column": ("linehaul", "fuel")}
+
+
+@pytest.mark.parametrize(
+    ("text", "options"),
+    [
+        ('lane,cost,notes,miles\nSEA-PDX,700,"Dock 4, Gate B\nCall first",174\nDEN-SLC,880,,520\n', {}),
+        ("lane,cost,pallets\nSEA-PDX,700,22\nDEN-SLC,880,26\n", {}),
+        ("lane,cost,equipment\nSEA-PDX,700,53 Van\nDEN-SLC,880,48 Van\n", {}),
+        ("lane,cost,fsc\nSEA-PDX,700,22%\nDEN-SLC,880,26%\n", {}),
+        ("lane,cost,min,max\nSEA-PDX,700,0,6000\nDEN-SLC,880,50,6000\n", {}),
+        ("lane,linehaul,fuel,basis\nSEA-PDX,680,20,Per shipment\nDEN-SLC,880,0,\n", ADDED),
+        ("lane,Linehaul (CAD),Fuel\nSEA-PDX,$600.00,$100.00\nDEN-SLC,$800.00,$80.00\n", ADDED),
+    ],
+)
+def test_ordinary_file_is_read(text, options):
+    assert read_costs(text.encode(), **options) == {"SEA-PDX": 700, "DEN-SLC": 880}
+
+
+@pytest.mark.parametrize(("volumes", "last_note"), [((1, 1, 2), ""), ((1, 2, 1, 4), "ok")])
+def test_volume_at_one_rate_is_no_total(volumes, last_note):
+    rows = [f"SEA-PDX,700.00,{volume},ok\n" for volume in volumes[:-1]]
+    data = f"lane,cost,volume,notes\n{''.join(rows)}SEA-PDX,700.00,{volumes[-1]},{last_note}\n".encode()
+    spec = create_spec(statistics=("weighted_mean",), max_volume=500)
+    submission = parse_file(data, spec, ReadOptions(duplicates="weighted-mean")).submission
+    assert submission.volumes[submission.present].tolist() == [sum(volumes)]
+
+
+@pytest.mark.parametrize("corner", ["Origin \u2192 / Destination \u2193", "From (columns) / To (rows)"])
+def test_mark_in_the_corner_names_the_axis_of_the_rows(corner):
+    spec = create_spec(lanes=(LaneSpec("SEA-PDX", 400, 6000), LaneSpec("PDX-SEA", 400, 6000)))
+    data = f"{corner},PDX,SEA\nSEA,650,\nPDX,,700\n".encode()
+    assert read_costs(data, spec) == {"SEA-PDX": 700, "PDX-SEA": 650}
+
+
+def test_currencies_in_lower_case_must_agree():
+    with pytest.raises(InvalidInputError, match="has currency cad"):
+        read_costs(b"lane,cost,unit\nSEA-PDX,700,usd\nDEN-SLC,880,cad\n")
+
+
+def test_further_sheet_of_formulas_without_results_is_not_skipped():
+    workbook = build_workbook(
+        Rates=[["lane", "cost"], ["SEA-PDX", 700]], More=[["lane", "rate"], ["DEN-SLC", "=800+80"]]
+    )
+    with pytest.raises(InvalidInputError, match="sheet 'More' has a lane and an amount"):
+        read_costs(save_workbook(workbook))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a fuel rate without a unit is added as an amount"
+)
+def test_fuel_rate_without_a_unit_is_not_added_to_an_amount():
+    data = b"lane,linehaul,fuel rate,miles\nSEA-PDX,700,0.45,174\n"
+    try:
+        costs = read_costs(data, cost_column=("linehaul", "fuel rate"))
+    except InvalidInputError:
+        costs = {}
+    assert costs != {"SEA-PDX": 700.45}

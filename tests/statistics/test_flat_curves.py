@@ -1,0 +1,107 @@
+"""Protected prices from curves with a flat part: a floor, a ceiling, or both."""
+
+import math
+
+import numpy as np
+import pytest
+
+from peermean.statistics.curves import tabulate_curves
+from peermean.statistics.spec import Objective
+from peermean.testing.topic import Topic
+from tests.statistics.curve_markets import list_liars
+from tests.statistics.markets import compute_errors
+from tests.statistics.support import create_spec
+
+LANE_COUNT, MEMBER_COUNT = 40, 20
+SPEC = create_spec([(400, 6000)] * LANE_COUNT, mode="protected", objective=Objective("curve", max_slope=50))
+COSTS = np.rint(1900 * np.random.default_rng(1).lognormal(0, 0.15, (MEMBER_COUNT, LANE_COUNT)))
+HAS_FLOOR = np.arange(MEMBER_COUNT)[:, np.newaxis] % 2 == 1
+PRICES = np.arange(400, 6001, 5.0)
+
+
+def create_points(low, high, slope=0):
+    prices = sorted({400, low, high, 6000})
+    return [(price, max(0, low - price, price - high) + slope * price) for price in prices]
+
+
+def create_submissions(lows, highs, slopes=0):
+    members = np.stack(np.broadcast_arrays(lows, highs, slopes), axis=-1)
+    return [
+        tabulate_curves(
+            SPEC, {name: create_points(*row) for name, row in zip(SPEC.lane_names, rows, strict=True)}
+        )
+        for rows in members
+    ]
+
+
+def compute_price_errors(lows, highs, slopes=0):
+    """Return the median distance from the minimizers of the summed cost, in each of three periods."""
+    prices = PRICES[:, np.newaxis, np.newaxis]
+    totals = (np.maximum(np.maximum(lows - prices, prices - highs), 0) + slopes * prices).sum(axis=1)
+    is_optimal = totals <= totals.min(axis=0) + 1e-6
+    ends = PRICES[is_optimal.argmax(axis=0)], PRICES[::-1][is_optimal[::-1].argmax(axis=0)]
+    topic, submissions = Topic(), create_submissions(lows, highs, slopes)
+    periods = (topic.run_session(SPEC, submissions).get_column("price") for _ in range(3))
+    return [np.median(compute_errors(values, np.clip(values, *ends))) for values in periods]
+
+
+@pytest.mark.parametrize(
+    ("lows", "highs"),
+    [
+        (np.where(HAS_FLOOR, COSTS, 400), np.where(HAS_FLOOR, 6000, COSTS)),
+        (COSTS, np.minimum(2 * COSTS, 5900)),
+        (0.9 * COSTS, 1.1 * COSTS),
+    ],
+    ids=["floors and ceilings", "wide bottom", "narrow bottom"],
+)
+def test_price_is_near_the_minimum_of_the_summed_cost(lows, highs):
+    assert max(compute_price_errors(lows, highs)) <= 3
+
+
+def test_one_liar_barely_moves_the_price_of_floors_and_ceilings():
+    submissions = create_submissions(np.where(HAS_FLOOR, COSTS, 400), np.where(HAS_FLOOR, 6000, COSTS))
+    honest = Topic().run_session(SPEC, submissions).get_column("price")
+    for liar in list_liars(190_000):
+        prices = Topic().run_session(SPEC, submissions, [liar]).get_column("price")
+        assert np.median(compute_errors(prices, honest)) <= 3.5
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a corner far from a curve's own minimizer is not sent"
+)
+def test_price_of_floors_and_of_ceilings_that_rise_slightly():
+    lows, highs = np.where(HAS_FLOOR, COSTS, 400), np.where(HAS_FLOOR, 6000, COSTS)
+    assert max(compute_price_errors(lows, highs, np.where(HAS_FLOOR, 0, 0.01))) <= 10
+
+
+@pytest.mark.parametrize(
+    ("low", "high", "expected"),
+    [
+        (1500, 2300, 1900),
+        (-math.inf, 2300, 2300),
+        (1500, math.inf, 1500),
+        (500, 5000, 500),
+        (-math.inf, math.inf, 400),
+    ],
+)
+def test_functions_and_points_locate_a_flat_bottom_alike(low, high, expected):
+    name = SPEC.lane_names[0]
+    for curve in (
+        lambda price: max(0, low - price, price - high),
+        create_points(max(low, 400), min(high, 6000)),
+    ):
+        assert tabulate_curves(SPEC, {name: curve}).costs[0] == pytest.approx(100 * expected, abs=1)
+
+
+@pytest.mark.parametrize(
+    "curve",
+    [
+        [(price, round(max(10 * (1900 - price), (price - 1900) / 30), 2)) for price in range(400, 6001, 25)],
+        [(price, round(20_000 * math.exp(-price / 300), 2)) for price in range(400, 6001, 25)],
+        lambda price: abs(price - 1234.56) + abs(price - 3456.78) - (3456.78 - 1234.56),
+        lambda price: abs(price - 950.25) + abs(price - 2780.4) - (2780.4 - 950.25),
+    ],
+    ids=["cents", "exponential", "cancellation", "other cancellation"],
+)
+def test_rounding_does_not_make_a_convex_curve_invalid(curve):
+    assert tabulate_curves(SPEC, {SPEC.lane_names[0]: curve}).present[0]
