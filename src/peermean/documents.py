@@ -18,7 +18,7 @@ def load_document(path: Path, document_type: type[Document], description: str) -
         return msgspec.json.decode(path.read_bytes(), type=document_type)
     except OSError as error:
         raise InvalidInputError(f"cannot read the {description} {path}: {error.strerror}") from error
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidInputError(f"{path} is not a valid {description}: {error}") from error
 
 

@@ -8,6 +8,7 @@ from peermean.alliance.member_directory import MemberDirectory
 from peermean.api.config import load_config
 from peermean.cli.common import ExitCode
 from peermean.membership.identity import Identity
+from peermean.node.roster_watcher import RosterWatcher
 from tests.cli.support import run_command
 
 NAMES = [f"m{index}" for index in range(9)]
@@ -122,3 +123,27 @@ def test_policy_option_changes_only_the_named_limits():
 def test_invalid_policy_option_is_named(assignment):
     error = run_as("m0", "roster", "amend", "--policy", assignment, expected_code=ExitCode.INVALID_INPUT)
     assert assignment.partition("=")[0] in error
+
+
+@pytest.mark.parametrize("installations", [[[1], [2], [3]], [[3], [2], [1]], [[3], [1, 2]]])
+def test_lost_rosters_are_installed_again_after_a_rotation(tmp_path, installations):
+    run_as("m3", "member", "rotate-key")
+    for version, options in (2, ("--update", "m3/m3.request.json")), (3, ("--minimum-inputs", 6)):
+        run_as("m0", "roster", "amend", *options)
+        adopt_draft(NAMES)
+        for name in NAMES:
+            run_as(name, "roster", "install", f"roster-{version:06d}.json")
+    shutil.rmtree(roster_directory := tmp_path / "m3" / "rosters")
+    watcher = RosterWatcher(roster_directory)
+    for versions in installations:
+        run_as("m3", "roster", "install", *(f"roster-{version:06d}.json" for version in versions))
+        watcher.refresh()
+    assert ([roster.version for roster in watcher.rosters], watcher.errors) == ([1, 2, 3], {})
+
+
+def test_deeply_nested_roster_file_is_only_reported(tmp_path):
+    roster_file = tmp_path / "m0" / "rosters" / "roster-000002.json"
+    roster_file.write_bytes(b'{"format":' + b"[" * 100_000)
+    watcher = RosterWatcher(roster_file.parent)
+    watcher.refresh()
+    assert (len(watcher.rosters), list(watcher.errors)) == (1, [roster_file.name])

@@ -93,3 +93,12 @@ def test_announcement_resent_after_an_amendment_returns_its_session_unless_refus
         organizer.cancel_session(first_id)
         wait_until(lambda: organizer.get_session(first_id).status == "refused")
         assert organizer.get_session(alliance.announce_session("van")).roster_version == 2
+
+
+def test_new_min_period_hours_counts_earlier_contributions(tmp_path):
+    with run_alliance(tmp_path) as alliance:
+        alliance.submit_costs(first_id := alliance.announce_session("van", "2027-W01"))
+        alliance.finish_session(first_id)
+        alliance.install_version(alliance.assemble_amendment("min_period_hours=144"))
+        with pytest.raises(ConflictError, match=f"submitted the same topic to session {first_id}"):
+            alliance.submit_cost(alliance.announce_session("van", "2027-W02"), 5)

@@ -177,3 +177,13 @@ def test_roster_directory_accepts_only_the_chain(tmp_path):
     save_roster(fork, get_roster_path(tmp_path, 2))
     with pytest.raises(InvalidInputError, match="does not succeed"):
         load_roster_directory(tmp_path)
+
+
+def test_roster_directory_accepts_only_the_predecessor_before_its_first_version(tmp_path):
+    third = adopt_draft(create_next_draft(SECOND, RosterChanges(expelled=["m09"])), SECOND)
+    install_roster(tmp_path, third)
+    with pytest.raises(InvalidInputError, match="install version 2 first"):
+        install_roster(tmp_path, FIRST)
+    fork = adopt_draft(create_next_draft(FIRST, RosterChanges(expelled=["m09"])), FIRST)
+    with pytest.raises(InvalidInputError, match="does not succeed"):
+        install_roster(tmp_path, fork)

@@ -11,7 +11,7 @@ from peermean.network.probe import Prober, ProbeStatus
 from peermean.storage.backup import back_up_database
 from tests.alliance.support import STANDING_TOPIC, run_alliance
 from tests.alliance.test_live_changes import install_roster, open_directory
-from tests.node.support import TIMEOUT_SECONDS, wait_until
+from tests.node.support import TIMEOUT_SECONDS, read_log_events, wait_until
 from tests.node.test_consent import has_warning
 
 
@@ -142,3 +142,17 @@ def test_early_installer_makes_its_standing_submissions(tmp_path):
         wait_until(lambda: client.get_health().status == "starting")
         session_id = alliance.announce_session(STANDING_TOPIC)
         wait_until(lambda: client.get_session(session_id).has_input)
+
+
+def test_member_that_installs_its_rotation_first_is_counted(tmp_path):
+    with run_alliance(tmp_path, node_count=24, late_indexes=range(23)) as alliance:
+        rotated = alliance.nodes[23]
+        session_id = alliance.announce_session("van", grace_seconds=60)
+        alliance.submit_costs(session_id)
+        roster = alliance.assemble_amendment(updated=[open_directory(rotated).rotate_key()])
+        install_roster([rotated], roster)
+        wait_until(lambda: read_log_events(rotated).count("node started") == 2)
+        assert rotated.name in alliance.finish_session(session_id).counted
+        alliance.install_version(roster)
+        alliance.submit_costs(session_id := alliance.announce_session("reefer", grace_seconds=60))
+        assert rotated.name in alliance.finish_session(session_id, index=23).counted

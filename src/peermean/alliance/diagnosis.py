@@ -6,7 +6,7 @@ import math
 import os
 import shutil
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -15,6 +15,7 @@ import msgspec
 from peermean.alliance.member_directory import MemberDirectory, is_listed
 from peermean.alliance.risks import compute_shift_risk, estimate_tolerated_absence
 from peermean.api.config import NodeConfig
+from peermean.api.documents import Health, NodeInfo
 from peermean.client import Client
 from peermean.errors import PeermeanError
 from peermean.membership.identity import Identity
@@ -63,7 +64,14 @@ def diagnose_member(
         member = MemberDirectory(config_file)
     except PeermeanError as error:
         return [Finding("error", "invalid-configuration", "configuration", str(error))]
-    findings = [check_disk(member.config.state_directory), *check_node(member.config, timeout_seconds)]
+    findings, neighbor_health = [check_disk(member.config.state_directory)], {}
+    try:
+        with Client(member.config.api_url, member.config.token, timeout_seconds) as client:
+            node, health = client.get_node(), client.get_health()
+        findings += check_node(member.config, node, health)
+        neighbor_health = node.neighbors
+    except PeermeanError as error:
+        findings.append(Finding("error", "node-down", "node", str(error)))
     try:
         roster = member.load_latest_roster()
     except PeermeanError as error:
@@ -71,7 +79,9 @@ def diagnose_member(
     findings.append(check_membership(roster, member.identity))
     if roster is not None and is_listed(roster, member.identity):
         findings += describe_risks(roster)
-        findings += asyncio.run(check_peers(roster, member.identity, timeout_seconds, probes_all_members))
+        findings += asyncio.run(
+            check_peers(roster, member.identity, timeout_seconds, probes_all_members, neighbor_health)
+        )
     return findings
 
 
@@ -95,13 +105,7 @@ def check_disk(state_directory: Path, min_free_bytes: int = MIN_FREE_BYTES) -> F
     return Finding("ok", "ok", "disk", message)
 
 
-def check_node(config: NodeConfig, timeout_seconds: float) -> Iterator[Finding]:
-    try:
-        with Client(config.api_url, config.token, timeout_seconds) as client:
-            node, health = client.get_node(), client.get_health()
-    except PeermeanError as error:
-        yield Finding("error", "node-down", "node", str(error))
-        return
+def check_node(config: NodeConfig, node: NodeInfo, health: Health) -> Iterator[Finding]:
     if node.storage_error is not None:
         yield Finding("error", "storage-failure", "node", node.storage_error)
     elif node.ready:
@@ -151,15 +155,22 @@ def describe_risks(roster: Roster) -> list[Finding]:
 
 
 async def check_peers(
-    roster: Roster, identity: Identity, timeout_seconds: float, probes_all_members: bool = False
+    roster: Roster,
+    identity: Identity,
+    timeout_seconds: float,
+    probes_all_members: bool,
+    neighbor_health: Mapping[str, str],
 ) -> list[Finding]:
-    """Probe this member's own public address, and its neighbors or all members."""
+    """Probe this member's own public address, and its neighbors or all members.
+
+    An outbound-only neighbor cannot be probed, so the node's `neighbor_health` judges it.
+    """
     own_index = roster.get_index(identity.name)
     neighbors = roster.neighbors[own_index]
     indexes = range(roster.member_count) if probes_all_members else (own_index, *neighbors)
     results = await _probe_members(identity, [roster.members[index] for index in indexes], timeout_seconds)
     findings = [
-        _interpret_probe(roster, roster.members[index], result)
+        _interpret_probe(roster, roster.members[index], result, neighbor_health)
         for index, result in zip(indexes, results, strict=True)
     ]
     usable_count = sum(
@@ -186,8 +197,14 @@ async def _probe_members(
     return await asyncio.gather(*map(probe_member, members))
 
 
-def _interpret_probe(roster: Roster, member: Member, result: ProbeResult) -> Finding:
+def _interpret_probe(
+    roster: Roster, member: Member, result: ProbeResult, neighbor_health: Mapping[str, str]
+) -> Finding:
     if result.status is ProbeStatus.OUTBOUND_ONLY:
+        if neighbor_health.get(member.name) == "down":
+            return Finding(
+                "warning", "unreachable-peer", member.name, "outbound-only, and not connected to this node"
+            )
         return Finding("ok", "ok", member.name, "outbound-only, so not probed")
     if result.status is ProbeStatus.REACHABLE:
         return _compare_rosters(roster, member, result.roster)

@@ -119,12 +119,18 @@ class MemberDirectory:
     def install_roster(self, roster: Roster) -> Installation:
         """Add `roster` to the roster directory, and switch to the pending keys if it lists them."""
         next_identity = self._load_next_identity()
-        if self.load_latest_roster() is None and not is_listed(roster, self.identity):
+        index = roster.find_index(self.identity.name)
+        has_own_key = index is not None and any(
+            identity and identity.find_identity(roster.members[index].signing_key)
+            for identity in (self.identity, next_identity)
+        )
+        is_first = self.load_latest_roster() is None
+        if is_first and not has_own_key:
             raise ForbiddenError(
                 f"roster version {roster.version} does not list {self.identity.name} with this key; "
                 "the first installed version must"
             )
-        if roster.draft.has_seed_committee and is_listed(roster, self.identity):
+        if roster.draft.has_seed_committee and is_first:
             self._check_founding_approved(roster.draft, roster.document.approvers)
         is_new = install_roster(self.config.roster_directory, roster)
         latest = self.load_latest_roster() or roster

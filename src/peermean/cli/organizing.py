@@ -12,10 +12,12 @@ from peermean.cli.common import (
     JsonOption,
     print_json,
     print_table,
-    write_output,
 )
 from peermean.cli.sessions import SHORT_ID_LENGTH, SessionArgument, resolve_session_id
 from peermean.client import Client
+from peermean.documents import save_document
+from peermean.membership.roster import RosterDocument
+from peermean.membership.roster_directory import get_roster_path
 
 
 def show_turnout(
@@ -72,7 +74,7 @@ def fetch_earlier_results(
     output_directory: Annotated[
         Path | None,
         typer.Option(
-            "--rosters", exists=True, file_okay=False, help="Write their rosters here, for `verify`."
+            "--rosters", exists=True, file_okay=False, help="Write every roster version here, for `verify`."
         ),
     ] = None,
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
@@ -82,9 +84,10 @@ def fetch_earlier_results(
     with Client.from_config(config_file) as client:
         results = client.fetch_earlier_results()
         if output_directory is not None:
-            for version in {session.roster_version for session in results.sessions}:
-                document = msgspec.json.format(client.get_roster(version))
-                write_output(document, output_directory / f"roster-{version:06d}.json")
+            # A node that watches the directory must never see a gap, so the chain grows downward.
+            for version in range(client.get_node().rosters[-1].version, 0, -1):
+                document = msgspec.json.decode(client.get_roster(version), type=RosterDocument)
+                save_document(document, get_roster_path(output_directory, version))
     if as_json:
         print_json(results)
         return

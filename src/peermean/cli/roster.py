@@ -207,7 +207,10 @@ def install_rosters(
 ) -> None:
     """Verify roster versions and add them to your node. A running node adopts them within seconds."""
     member = MemberDirectory(config_file)
-    for roster in sorted(map(load_roster, roster_files), key=lambda roster: roster.version):
+    installed = load_roster_directory(member.config.roster_directory)
+    first_version = installed[0].version if installed else 0
+    # The chain grows in both directions, so the versions nearest to its first one come first.
+    for roster in sorted(map(load_roster, roster_files), key=lambda item: abs(item.version - first_version)):
         installation = member.install_roster(roster)
         print(f"{'Installed' if installation.is_new else 'Already installed'}: {_describe_roster(roster)}")
         if installation.is_key_rotated:

@@ -29,14 +29,21 @@ def load_roster_directory(directory: Path) -> list[Roster]:
 
 
 def install_roster(directory: Path, roster: Roster) -> bool:
-    """Append `roster` to the chain in `directory`. Return False if it is installed already."""
+    """Add `roster` at either end of the chain in `directory`. Return False if it is installed already."""
     installed = load_roster_directory(directory)
     for existing in installed:
         if existing.roster_id == roster.roster_id:
             return False
         if existing.version == roster.version:
             raise ConflictError(f"{directory} holds a different roster with version {roster.version}")
-    if installed:
+    if installed and roster.version < installed[0].version:
+        if roster.version != installed[0].version - 1:
+            raise InvalidInputError(
+                f"cannot install version {roster.version}: install version {installed[0].version - 1} first, "
+                f"because {directory} starts with version {installed[0].version}"
+            )
+        verify_succession(roster, installed[0])
+    elif installed:
         if roster.version != installed[-1].version + 1:
             raise InvalidInputError(
                 f"cannot install version {roster.version}: the next version in {directory} "

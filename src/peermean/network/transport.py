@@ -62,6 +62,7 @@ class Transport:
             asyncio.Semaphore(self._limits.max_dials),
             RateLimiter(self._limits),
         )
+        self._environment.max_connections = reserve_descriptors(self._limits.max_connections)
         self.counters = self._environment.counters
         self._authenticator = Authenticator(identity)
         self._listener = Listener(self._authenticator, self._environment, self._adopt_inbound_link)
@@ -127,9 +128,12 @@ class Transport:
 
     async def start(self) -> None:
         """Listen, and dial the pinned peers. Raise OSError if `listen_address` cannot be bound."""
-        self._environment.max_connections = reserve_descriptors(self._limits.max_connections)
         if self._listen_address is not None:
             self.listen_port = await self._listener.start(self._listen_address)
+        self.start_dialing()
+
+    def start_dialing(self) -> None:
+        """Start without listening."""
         self._is_running = True
         self._update_persistent_peers()
         self._run_maintenance()

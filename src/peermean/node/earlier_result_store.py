@@ -31,6 +31,7 @@ class EarlierResultStore:
         self._rosters: dict[int, Roster] = {}
 
     def add_roster(self, roster: Roster) -> None:
+        self._rosters[roster.version] = roster
         self._store.write(f"{_ROSTER_PREFIX}{roster.version}", encode(roster.document))
 
     def find_roster(self, version: int) -> Roster | None:

@@ -1,7 +1,8 @@
 """Fetches and serves the results of roster versions that did not list the requesting member.
 
-No neighbor is trusted. Each roster is pinned by its successor's `previous_id`, and each outcome is verified
-against its roster. The lists of all neighbors are merged, so one honest neighbor with a result suffices.
+No neighbor is trusted. Each roster is pinned by its successor's `previous_id` and authorized by its
+predecessor, and each outcome is verified against its roster. The lists of all neighbors are merged, so one
+honest neighbor with a result suffices.
 """
 
 import asyncio
@@ -15,8 +16,8 @@ import msgspec
 
 from peermean.api.documents import EarlierResults, SessionInfo
 from peermean.decoding import ProtocolViolationError, decode_peer_data
-from peermean.errors import ForbiddenError, NotFoundError, PeermeanError, UnavailableError
-from peermean.membership.roster import Roster, RosterDocument, verify_document
+from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError, PeermeanError, UnavailableError
+from peermean.membership.roster import Roster, RosterDocument, verify_document, verify_succession
 from peermean.node.earlier_result_store import EarlierSession
 from peermean.node.engines import EngineGroup
 from peermean.node.peer_requests import (
@@ -57,6 +58,8 @@ class EarlierResultExchange:
         self._own_name = own_name
         self._list_installed_rosters = list_installed_rosters
         self._fetch_lock = asyncio.Lock()
+        self._unresponsive_names: set[str] = set()
+        """The neighbors that have timed out during the current fetch."""
         for request_type in (RosterRequest, ResultListRequest, ResultRequest):
             engines.peer_requests.handlers[request_type] = self._answer_request
 
@@ -71,7 +74,7 @@ class EarlierResultExchange:
         """Fetch what is missing. A call that fails keeps what it has verified."""
         if self._engines.current is None:
             raise ForbiddenError("the newest roster does not list this member")
-        roster = self._engines.current.roster
+        roster = latest_roster = self._engines.current.roster
         if roster.version > 1 and not roster.policy.session_policy.share_earlier_results:
             raise ForbiddenError(
                 f"the policy of roster version {roster.version} sets share_earlier_results to false"
@@ -82,9 +85,10 @@ class EarlierResultExchange:
         own_versions = {version.roster.version for version in self._engines.versions}
         fetched_count = unavailable_count = 0
         async with self._fetch_lock:
-            while roster.version > 1:
-                roster = await self._fetch_predecessor(roster, neighbors)
+            self._unresponsive_names.clear()
+            for roster in await self._fetch_predecessors(latest_roster, neighbors):
                 if roster.version not in own_versions:
+                    self._results.add_roster(roster)
                     outcomes = await self._fetch_version(roster, neighbors)
                     fetched_count += outcomes.count(True)
                     unavailable_count += outcomes.count(False)
@@ -92,19 +96,49 @@ class EarlierResultExchange:
         return EarlierResults(self._results.list_sessions(), fetched_count, unavailable_count)
 
     async def _send_request(self, name: str, request: Request) -> bytes | None:
-        return await self._engines.peer_requests.send_request(name, request, REQUEST_TIMEOUT_SECONDS)
+        if name not in self._unresponsive_names:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
+                    return await self._engines.peer_requests.send_request(name, request, None)
+            self._unresponsive_names.add(name)
+        return None
 
-    async def _fetch_predecessor(self, successor: Roster, neighbors: list[str]) -> Roster:
-        version = successor.version - 1
-        with suppress(NotFoundError):
-            return self.get_roster(version)
+    async def _fetch_predecessors(self, latest_roster: Roster, neighbors: list[str]) -> list[Roster]:
+        """Return the earlier versions, newest first.
+
+        An ID does not cover the approvals, and only the predecessor can verify them. So a first pass pins
+        the IDs downward, and a second one goes upward and replaces each copy with invalid approvals.
+        """
+        chain = [latest_roster]
+        while chain[0].version > 1:
+            roster_id = chain[0].draft.previous_id
+            chain.insert(0, await self._fetch_roster(chain[0].version - 1, roster_id, None, neighbors))
+        installed_rosters = self._list_installed_rosters()
+        for index, roster in enumerate(chain[:-1]):
+            if index and not (roster in installed_rosters and chain[index - 1] in installed_rosters):
+                try:
+                    await asyncio.to_thread(verify_succession, chain[index - 1], roster)
+                except InvalidInputError:
+                    chain[index] = await self._fetch_roster(
+                        roster.version, roster.roster_id, chain[index - 1], neighbors
+                    )
+        return chain[-2::-1]
+
+    async def _fetch_roster(
+        self, version: int, roster_id: bytes, previous: Roster | None, neighbors: list[str]
+    ) -> Roster:
+        """With `previous`, return a neighbor's copy that it authorizes."""
+        if previous is None:
+            with suppress(NotFoundError):
+                return self.get_roster(version)
         for name in neighbors:
             reply = await self._send_request(name, RosterRequest(version))
             with suppress(ProtocolViolationError, PeermeanError):
                 document = decode_peer_data(reply or b"", _roster_decoder, "roster")
                 roster = await asyncio.to_thread(verify_document, document)
-                if roster.roster_id == successor.draft.previous_id:
-                    self._results.add_roster(roster)
+                if roster.roster_id == roster_id:
+                    if previous is not None:
+                        await asyncio.to_thread(verify_succession, previous, roster)
                     return roster
         raise UnavailableError(
             f"no neighbor sent roster version {version}; retry when they are online and have fetched it"
@@ -112,7 +146,6 @@ class EarlierResultExchange:
 
     async def _fetch_version(self, roster: Roster, neighbors: list[str]) -> list[bool]:
         """Return, for each listed result that was missing, whether it is stored now."""
-        self._results.add_roster(roster)
         request = ResultListRequest(roster.version)
         replies = await asyncio.gather(*(self._send_request(name, request) for name in neighbors))
         if not any(replies):

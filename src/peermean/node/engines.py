@@ -1,8 +1,7 @@
 """One engine for each roster version that lists this member, and the routing between them and the transport.
 
 The newest version takes announcements. An older one finishes its sessions within the limits of
-`roster_transition`, and serves its results to the owner and to the members that remain. The newest installed
-version that names a member decides its key and address, in every version.
+`roster_transition`, and serves its results to the owner and to the members that remain.
 
 A frame for a version that has not started is dropped. Once a version starts, each sender of a dropped frame
 receives an empty batch, which it treats as a link loss, so it resends.
@@ -16,7 +15,8 @@ from functools import partial
 from peermean.decoding import ProtocolViolationError
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
-from peermean.network.transport import Transport
+from peermean.network.rotating_transport import RotatingTransport
+from peermean.node.admission import Admission
 from peermean.node.batches import Batch, Batcher, decode_batch, get_roster_tag
 from peermean.node.host import NodeHost
 from peermean.node.peer_requests import PEER_REQUEST_TAG, PeerRequests
@@ -26,7 +26,6 @@ from peermean.node.session_log import SessionLog
 from peermean.protocol.core.frames import encode
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
-from peermean.protocol.manifest.mixing_graph import list_standing_peers
 from peermean.protocol.sessions.outcome import StatisticsListener
 from peermean.protocol.status import LossCause, SessionStatus
 from peermean.statistics.submission import Submission
@@ -77,7 +76,7 @@ class EngineGroup:
         self.statistics_listener: StatisticsListener | None = None
         self.status_listeners: list[Callable[[str], None]] = []
         self.loss_listeners: list[Callable[[LossCause], None]] = []
-        self.transport = Transport(
+        self.transport = RotatingTransport(
             identity,
             listen_address,
             self._receive_batch,
@@ -96,8 +95,7 @@ class EngineGroup:
         """Oldest first. It includes the versions that omit this member, or have not started yet."""
         self.latest_roster: Roster | None = None
         self._install_times: Mapping[int, float] = {}
-        self._admission_state: object = None
-        """What the transport's members were last derived from."""
+        self._admission = Admission(identity, self.transport)
         self.is_loaded = False
         """Whether the versions that existed at the start are running. Until then, sessions are missing."""
         self._dropped_frame_senders: set[str] = set()
@@ -189,9 +187,9 @@ class EngineGroup:
         self._supersede_versions(roster)
         self.versions.append(version)
         self._versions_by_tag[get_roster_tag(roster)] = version
-        self._update_members()
         self.scheduler.sources.append(engine)
         engine.start()
+        self._update_members()
         self.scheduler.wake()
         for name in self._dropped_frame_senders:
             self.transport.send_frames(name, [encode(Batch(get_roster_tag(roster), []))])
@@ -214,49 +212,18 @@ class EngineGroup:
             for listener in self.loss_listeners:
                 listener(cause)
 
-    def _update_transitions(self) -> None:
+    def _update_members(self) -> None:
+        if not self.installed_rosters:
+            return
+        latest_roster = self.installed_rosters[-1]
         for version in self.versions:
-            latest_roster = self.installed_rosters[-1]
             if version.roster is not latest_roster and (
                 version.transition is None or version.transition.latest_roster is not latest_roster
             ):
                 installed_at = self._install_times[version.roster.version + 1]
                 version.transition = RosterTransition(version.engine, latest_roster, installed_at)
-
-    def _update_members(self) -> None:
-        """Admit the members of the newest version, and the removed ones that an older version needs."""
-        if not self.installed_rosters:
-            return
-        self._update_transitions()
-        rosters, active_rosters, lagging_names = self.installed_rosters, [], set[str]()
-        for version in self.versions:
-            if version.transition is None or version.transition.update_state():
-                active_rosters.append(version.roster)
-            else:
-                lagging_names.update(version.transition.list_lagging_neighbors())
-        # A removed node keeps dialing during the transition, because a late session may need it.
-        admits_latest = self._is_current_member(self._identity.name) or any(
-            version.transition and not version.transition.has_ended for version in self.versions
-        )
-        state = rosters[-1], active_rosters, lagging_names, admits_latest
-        if state == self._admission_state:
-            return
-        self._admission_state = state
-        records = {member.name: member for item in rosters for member in item.members + item.draft.suspended}
-        admitted_rosters = [*active_rosters, rosters[-1]] if admits_latest else active_rosters
-        names = {member.name for roster in admitted_rosters for member in roster.members}
-        members = [records[name] for name in sorted(names | lagging_names)]
-        neighbor_names: set[str] = set()
-        standing_names: set[str] = set()
-        for roster in active_rosters:
-            own_index = roster.get_index(self._identity.name)
-            mask_peers = (*roster.mask_issuers[own_index], *roster.mask_users[own_index])
-            distant_peers = (*mask_peers, *list_standing_peers(roster, own_index))
-            standing_names.update(roster.members[peer].name for peer in distant_peers)
-            for neighbor in roster.neighbors[own_index]:
-                neighbor_names.add(roster.members[neighbor].name)
-                standing_names.update(roster.members[other].name for other in roster.neighbors[neighbor])
-        self.transport.set_members(members, neighbor_names, rosters[-1], standing_names)
+        running_versions = [(version.engine.services, version.transition) for version in self.versions]
+        self._admission.update_members(self.installed_rosters, running_versions)
 
     def _receive_batch(self, name: str, data: bytes) -> None:
         try:

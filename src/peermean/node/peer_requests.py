@@ -75,7 +75,7 @@ class PeerRequests:
         self._numbers = itertools.count()
         self._pending: dict[tuple[str, int], asyncio.Future[bytes | None]] = {}
 
-    async def send_request(self, name: str, request: Request, timeout_seconds: float) -> bytes | None:
+    async def send_request(self, name: str, request: Request, timeout_seconds: float | None) -> bytes | None:
         """Return the unverified reply of member `name`, or None if it declines or does not answer."""
         number = next(self._numbers)
         future = self._pending[name, number] = asyncio.Future()

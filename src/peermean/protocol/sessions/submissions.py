@@ -126,9 +126,9 @@ class SubmissionStore:
             self._check_data(record, summary)
         if not is_dry_run:
             self._write_lock(record, summary, allow_repeat and is_exact, charge)
-            if self._policy.min_period_hours:
-                recent = _RecentSubmission(record.announced_at, self._host.get_unix_seconds())
-                self._host.write(_get_recent_prefix(record) + record.session_id.hex(), encode(recent))
+            # A later roster version may set `min_period_hours`.
+            recent = _RecentSubmission(record.announced_at, self._host.get_unix_seconds())
+            self._host.write(_get_recent_prefix(record) + record.session_id.hex(), encode(recent))
             prefix = b"" if submission.present.any() else _EMPTY
             self._host.write(_get_submission_key(record), prefix + submission.to_bytes())
         return exposure

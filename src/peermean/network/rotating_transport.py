@@ -1,0 +1,65 @@
+"""A transport that also reaches the members that have yet to install this member's key rotation.
+
+Those refuse the new certificate. A second transport, which never listens, dials them with the retired key.
+"""
+
+import asyncio
+from collections.abc import Callable, Collection, Iterable
+
+from peermean.membership.identity import Identity
+from peermean.network.framing import Payload
+from peermean.network.transport import Transport
+
+
+class RotatingTransport(Transport):
+    def __init__(
+        self,
+        identity: Identity,
+        listen_address: str | None,
+        on_frame: Callable[[str, bytes], None],
+        on_link_loss: Callable[[str], None],
+        on_progress: Callable[[str], None],
+    ) -> None:
+        super().__init__(identity, listen_address, on_frame, on_link_loss, on_progress=on_progress)
+        self._retired_transport: Transport | None = None
+        self._rerouted_names: set[str] = set()
+        """The members whose latest frames went over a link of the retired key."""
+
+    def dial_with_retired_key(self, retired_identity: Identity, names: Collection[str]) -> None:
+        """Keep a link to each admitted member of `names` that has none with the current key."""
+        members = [
+            self._members[name] for name in names if name in self._members and not self.is_connected(name)
+        ]
+        if self._retired_transport is None:
+            environment = self._environment
+            self._retired_transport = Transport(
+                retired_identity,
+                None,
+                environment.on_frame,
+                environment.on_link_loss,
+                on_progress=environment.on_progress,
+            )
+            self._retired_transport.start_dialing()
+        self._retired_transport.set_members(members, self._pinned_names)
+
+    def send_frames(self, name: str, frames: Iterable[Payload]) -> None:
+        retired = self._retired_transport
+        is_rerouted = retired is not None and retired.is_connected(name) and not self.is_connected(name)
+        if is_rerouted != (name in self._rerouted_names):
+            self._rerouted_names ^= {name}  # Frames may remain in the other transport's queue.
+            asyncio.get_running_loop().call_soon(self._environment.on_link_loss, name)
+        if retired is not None and is_rerouted:
+            retired.send_frames(name, frames)
+        else:
+            super().send_frames(name, frames)
+
+    def charge_work(self, name: str, frame_count: int, byte_count: int) -> None:
+        if self._retired_transport is not None and not self.is_connected(name):
+            self._retired_transport.charge_work(name, frame_count, byte_count)
+        else:
+            super().charge_work(name, frame_count, byte_count)
+
+    async def close(self) -> None:
+        if self._retired_transport is not None:
+            await self._retired_transport.close()
+        await super().close()
