@@ -3,11 +3,15 @@ import json
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
+from peermean.alliance.diagnosis import diagnose_member
 from peermean.alliance.member_directory import MemberDirectory
-from peermean.api.config import load_config
+from peermean.api.config import load_config, save_config
 from peermean.cli.common import ExitCode
+from peermean.errors import PeermeanError
 from peermean.membership.identity import Identity
+from peermean.membership.roster import load_roster
 from peermean.node.roster_watcher import RosterWatcher
 from tests.cli.support import run_command
 
@@ -147,3 +151,31 @@ def test_deeply_nested_roster_file_is_only_reported(tmp_path):
     watcher = RosterWatcher(roster_file.parent)
     watcher.refresh()
     assert (len(watcher.rosters), list(watcher.errors)) == (1, [roster_file.name])
+
+
+def test_doctor_reports_that_it_cannot_write_a_temporary_file(tmp_path, monkeypatch):
+    config_file = tmp_path / "m0" / "peermean.toml"
+    save_config(replace(load_config(config_file), api_address="127.0.0.1:0"), config_file)
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "missing"))
+    finding = diagnose_member(config_file, timeout_seconds=1, probes_all_members=False)[-1]
+    assert (finding.code, finding.subject) == ("disk-error", "peers")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="installing needs an intact installed chain")
+@pytest.mark.parametrize("is_missing", [True, False])
+def test_install_repairs_a_version_below_the_newest(tmp_path, is_missing):
+    for version in 2, 3:
+        run_as("m0", "roster", "amend", "--minimum-inputs", 4 + version)
+        adopt_draft(NAMES)
+        for name in NAMES:
+            run_as(name, "roster", "install", f"roster-{version:06d}.json")
+    roster_file = tmp_path / "m3" / "rosters" / "roster-000002.json"
+    content = roster_file.read_bytes()
+    roster_file.write_bytes(content[:100])
+    if is_missing:
+        roster_file.unlink()
+    with contextlib.suppress(PeermeanError):
+        member = MemberDirectory(tmp_path / "m3" / "peermean.toml")
+        member.install_roster(load_roster(tmp_path / roster_file.name))
+    assert roster_file.exists()
+    assert roster_file.read_bytes() == content

@@ -47,6 +47,15 @@ def test_saved_file_is_private_and_loads_unchanged(tmp_path):
             "two rules",
         ),
         ("key_file", "invalid configuration file"),
+        (MINIMAL.replace('"k"', '"~no-such-user/k"'), "home directory.*key_file"),
+        (MINIMAL.replace('"k"', r'"k\u0000"'), "key_file"),
+        (MINIMAL + 'listen_address = "a..b:7400"', "invalid host name"),
+        (MINIMAL.replace("abcdef", "abcdef "), "token must not end with a space"),
+        (
+            MINIMAL + '[[standing_submissions]]\ntopic = "van"\nfile = "a"\nread_options = { cost = "x" }',
+            "unknown key 'cost'",
+        ),
+        pytest.param("a = " + "[" * 10_000, "invalid configuration file", id="nested"),
     ],
 )
 def test_invalid_file_names_the_cause(tmp_path, text, message):

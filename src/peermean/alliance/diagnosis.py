@@ -79,9 +79,12 @@ def diagnose_member(
     findings.append(check_membership(roster, member.identity))
     if roster is not None and is_listed(roster, member.identity):
         findings += describe_risks(roster)
-        findings += asyncio.run(
-            check_peers(roster, member.identity, timeout_seconds, probes_all_members, neighbor_health)
-        )
+        try:
+            findings += asyncio.run(
+                check_peers(roster, member.identity, timeout_seconds, probes_all_members, neighbor_health)
+            )
+        except OSError as error:  # Loading the TLS key needs a temporary file.
+            findings.append(Finding("error", "disk-error", "peers", f"cannot probe the peers: {error}"))
     return findings
 
 

@@ -13,6 +13,7 @@ import msgspec
 from peermean.addresses import parse_address
 from peermean.documents import write_file_atomically
 from peermean.errors import InvalidInputError
+from peermean.files.options import ReadOptions
 
 CONFIG_FILE_NAME = "peermean.toml"
 DEFAULT_API_ADDRESS = "127.0.0.1:7401"
@@ -45,6 +46,10 @@ class StandingSubmission(
     max_repeats: Annotated[int, msgspec.Meta(ge=1)] | None = None
     """The part of the exposure budget that standing submissions may use. By default half, so that an
     organizer cannot drain it. Raise it for a weekly topic (journal/exposure-budget.md)."""
+
+    def __post_init__(self) -> None:
+        if unknown_names := sorted(self.read_options.keys() - ReadOptions.__struct_fields__):
+            raise InvalidInputError(f"read_options has the unknown key {unknown_names[0]!r}")
 
 
 class Webhook(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -81,7 +86,12 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     def __post_init__(self) -> None:
         for address in (self.listen_address, self.api_address):
             if address is not None:
-                parse_address(address)
+                try:
+                    parse_address(address)[0].encode("idna")
+                except UnicodeError as error:
+                    raise InvalidInputError(f"address {address!r} has an invalid host name") from error
+        if self.token != self.token.rstrip() or not self.token.isprintable():
+            raise InvalidInputError("token must not end with a space or contain a control character")
         rules = {rule.topic: rule for rule in self.standing_submissions}
         for rule in self.standing_submissions:
             if rule != rules[rule.topic]:
@@ -107,15 +117,18 @@ def load_config(path: Path) -> NodeConfig:
     directory = path.absolute().parent
 
     def decode_path(_: type, value: object) -> Path:
-        if not isinstance(value, str):
+        if not isinstance(value, str) or "\0" in value:
             raise TypeError(f"Expected a path, got {value!r}")
-        return directory / Path(value).expanduser()
+        try:
+            return directory / Path(value).expanduser()
+        except RuntimeError as error:
+            raise ValueError(f"the home directory in {value!r} is unknown") from error
 
     try:
         return msgspec.toml.decode(path.read_bytes(), type=NodeConfig, dec_hook=decode_path)
     except OSError as error:
         raise InvalidInputError(f"cannot read configuration file {path}: {error.strerror}") from error
-    except (msgspec.DecodeError, UnicodeDecodeError, InvalidInputError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InvalidInputError) as error:
         raise InvalidInputError(f"invalid configuration file {path}: {error}") from error
 
 

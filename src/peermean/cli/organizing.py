@@ -16,8 +16,6 @@ from peermean.cli.common import (
 from peermean.cli.sessions import SHORT_ID_LENGTH, SessionArgument, resolve_session_id
 from peermean.client import Client
 from peermean.documents import save_document
-from peermean.membership.roster import RosterDocument
-from peermean.membership.roster_directory import get_roster_path
 
 
 def show_turnout(
@@ -84,6 +82,10 @@ def fetch_earlier_results(
     with Client.from_config(config_file) as client:
         results = client.fetch_earlier_results()
         if output_directory is not None:
+            # These modules load numpy, which would slow the start of every session command.
+            from peermean.membership.roster import RosterDocument
+            from peermean.membership.roster_directory import get_roster_path
+
             # A node that watches the directory must never see a gap, so the chain grows downward.
             for version in range(client.get_node().rosters[-1].version, 0, -1):
                 document = msgspec.json.decode(client.get_roster(version), type=RosterDocument)

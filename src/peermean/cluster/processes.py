@@ -24,7 +24,7 @@ import psutil
 from peermean.api.config import CONFIG_FILE_NAME, NodeConfig, save_config
 from peermean.cluster.nodes import CLUSTER_FILE_NAME, ClusterNode, load_nodes, save_nodes
 from peermean.cluster.plan import ClusterPlan
-from peermean.errors import ConflictError, NotFoundError, UnavailableError
+from peermean.errors import ConflictError, NotFoundError, PeermeanError, UnavailableError
 from peermean.membership.roster import FAULT_BOUND
 from peermean.membership.roster_directory import install_roster
 from peermean.storage.store import initialize_state_directory
@@ -177,8 +177,9 @@ class Cluster:
         """Wait for a cheater, or a node with too few running neighbors to become ready, only to listen."""
         with node.create_client() as client:
             while True:
-                with contextlib.suppress(UnavailableError):
+                with contextlib.suppress(PeermeanError):
                     if client.get_health().status == "ready" or not self._can_become_ready(node):
+                        client.get_node()  # Another cluster's node on this port rejects the token.
                         return
                 if node.get_running_pid() is None:
                     raise UnavailableError(f"{node.name} exited: {_read_last_line(node.log_file)}")

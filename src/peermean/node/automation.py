@@ -22,7 +22,7 @@ from peermean.node.schedules import ScheduleStore, check_period
 from peermean.node.sessions import SessionService
 from peermean.node.standing import StandingSubmitter, get_action_name
 from peermean.statistics.names import normalize_session_name
-from peermean.statistics.spec import SessionSpec, decode_spec
+from peermean.statistics.spec import LEGACY_ENCODING_VERSION, SessionSpec, decode_spec
 from peermean.storage.session_table import SessionFilter
 
 logger = logging.getLogger(__name__)
@@ -109,7 +109,9 @@ class Automation:
         if now >= closes_at or self._sessions.find_rows(query) or self._sessions.lacks_own_sessions():
             return
         if not await self._sessions.periods.has_unfetched_session(spec.topic, period):
-            spec = msgspec.structs.replace(spec, period=period, closes_at=closes_at.timestamp())
+            # A catalog of release 0.1.0 would keep its encoding, which takes no inputs.
+            lanes = tuple(spec.lanes) if spec.encoding_version == LEGACY_ENCODING_VERSION else spec.lanes
+            spec = msgspec.structs.replace(spec, lanes=lanes, period=period, closes_at=closes_at.timestamp())
             await self._sessions.announce_session(spec)
 
 

@@ -1,0 +1,8 @@
+# `cluster up` reported dead nodes as ready
+
+- **Found by** a model that tested the operator's tools.
+- **Symptom.** With the ports of another cluster, all nodes exited, and the command succeeded.
+- **Cause.** It trusted the unauthenticated `/health` of whichever process had the port.
+- **Fix.** A node must also accept its token. Two clusters with the same seed have the same tokens, and are still confused.
+- **Cost.** One request per node.
+- **Test.** `tests/node/test_cluster_ports.py`.

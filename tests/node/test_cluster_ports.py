@@ -1,0 +1,20 @@
+"""A cluster whose ports belong to another one."""
+
+import pytest
+
+from peermean.cluster.plan import create_plan
+from peermean.cluster.processes import create_cluster
+from peermean.errors import UnavailableError
+
+
+def test_start_fails_if_another_cluster_has_the_ports(tmp_path):
+    plan = create_plan(9, seed=1)
+    first = create_cluster(tmp_path / "first", plan)
+    second = create_cluster(tmp_path / "second", create_plan(9, seed=2, first_port=plan.first_port))
+    try:
+        first.start()
+        with pytest.raises(UnavailableError, match="exited"):
+            second.start()
+    finally:
+        second.stop()
+        first.stop()

@@ -1,0 +1,34 @@
+"""A schedule of a session of 0.1.0 announces sessions in the current encoding."""
+
+import asyncio
+import json
+from types import SimpleNamespace
+from unittest import mock
+
+import msgspec
+
+from peermean.node.automation import Automation
+from peermean.protocol.core.frames import encode
+from peermean.statistics.spec import (
+    ENCODING_VERSION,
+    LEGACY_ENCODING_VERSION,
+    decode_encoded_spec,
+    decode_spec,
+    encode_spec,
+)
+from peermean.testing.freight import generate_market
+
+
+def test_scheduled_session_has_the_current_encoding_and_the_same_lanes():
+    document = generate_market(9, 6, seed=1, dense=True).get_spec_document("van", "1", mode="exact")
+    fields = msgspec.msgpack.decode(encode_spec(decode_spec(json.dumps(document))))
+    source = decode_encoded_spec(encode([LEGACY_ENCODING_VERSION, *fields[1:]]))
+    sessions = mock.Mock(announce_session=mock.AsyncMock())
+    sessions.get_session_policy.return_value.min_period_hours = 0
+    sessions.find_rows.return_value, sessions.lacks_own_sessions.return_value = [], False
+    sessions.periods.has_unfetched_session = mock.AsyncMock(return_value=False)
+    rule = SimpleNamespace(every="day", open_hours=48)
+    asyncio.run(Automation._announce_period(SimpleNamespace(_sessions=sessions), rule, lambda: source))
+    announced = decode_encoded_spec(encode_spec(sessions.announce_session.call_args.args[0]))
+    assert announced.encoding_version == ENCODING_VERSION
+    assert (announced.mode, list(announced.lanes)) == ("exact", list(source.lanes))
