@@ -9,9 +9,7 @@ from peermean.alliance.diagnosis import diagnose_member
 from peermean.alliance.member_directory import MemberDirectory
 from peermean.api.config import load_config, save_config
 from peermean.cli.common import ExitCode
-from peermean.errors import PeermeanError
 from peermean.membership.identity import Identity
-from peermean.membership.roster import load_roster
 from peermean.node.roster_watcher import RosterWatcher
 from tests.cli.support import run_command
 
@@ -161,7 +159,6 @@ def test_doctor_reports_that_it_cannot_write_a_temporary_file(tmp_path, monkeypa
     assert (finding.code, finding.subject) == ("disk-error", "peers")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="installing needs an intact installed chain")
 @pytest.mark.parametrize("is_missing", [True, False])
 def test_install_repairs_a_version_below_the_newest(tmp_path, is_missing):
     for version in 2, 3:
@@ -174,8 +171,5 @@ def test_install_repairs_a_version_below_the_newest(tmp_path, is_missing):
     roster_file.write_bytes(content[:100])
     if is_missing:
         roster_file.unlink()
-    with contextlib.suppress(PeermeanError):
-        member = MemberDirectory(tmp_path / "m3" / "peermean.toml")
-        member.install_roster(load_roster(tmp_path / roster_file.name))
-    assert roster_file.exists()
+    run_as("m3", "roster", "install", roster_file.name)
     assert roster_file.read_bytes() == content

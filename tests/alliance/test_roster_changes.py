@@ -14,7 +14,12 @@ from peermean.membership.roster import (
     save_roster,
     verify_succession,
 )
-from peermean.membership.roster_directory import get_roster_path, install_roster, load_roster_directory
+from peermean.membership.roster_directory import (
+    get_roster_path,
+    install_roster,
+    load_roster_directory,
+    repair_roster,
+)
 
 IDENTITIES = {f"m{index:02}": Identity.from_seed(f"m{index:02}", bytes([index]) * 32) for index in range(25)}
 REQUESTS = [identity.describe_member(f"{name}.example:7400") for name, identity in IDENTITIES.items()]
@@ -187,3 +192,5 @@ def test_roster_directory_accepts_only_the_predecessor_before_its_first_version(
     fork = adopt_draft(create_next_draft(FIRST, RosterChanges(expelled=["m09"])), FIRST)
     with pytest.raises(InvalidInputError, match="does not succeed"):
         install_roster(tmp_path, fork)
+    with pytest.raises(InvalidInputError, match="does not succeed"):
+        repair_roster(tmp_path, fork)

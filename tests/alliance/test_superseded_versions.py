@@ -156,3 +156,21 @@ def test_member_that_installs_its_rotation_first_is_counted(tmp_path):
         alliance.install_version(roster)
         alliance.submit_costs(session_id := alliance.announce_session("reefer", grace_seconds=60))
         assert rotated.name in alliance.finish_session(session_id, index=23).counted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all roster versions share a topic's history")
+def test_expelled_member_gets_no_later_result_as_history(tmp_path):
+    with run_alliance(tmp_path) as alliance:
+        alliance.submit_costs(session_id := alliance.announce_session("van", "2027-Q1"))
+        expelled_names = [alliance.nodes[9].name]
+        alliance.install_version(
+            alliance.assemble_amendment("share_earlier_results=false", expelled=expelled_names)
+        )
+        # The second session reads the first one's deferred history, which writes it to the store.
+        for period, base_cost in ("2027-02", 3000), ("2027-03", 3200):
+            later_id = alliance.announce_session("van", period, indexes=range(9))
+            alliance.submit_costs(later_id, range(9), base_cost)
+            alliance.finish_session(later_id)
+            for client in alliance.clients[:9]:
+                client.wait_for_result(later_id, TIMEOUT_SECONDS)
+        assert alliance.finish_session(session_id, index=9).history_session is None

@@ -28,7 +28,7 @@ from peermean.membership.founding import get_approval_threshold
 from peermean.membership.member import Member
 from peermean.membership.policy import SessionPolicy, update_session_policy
 from peermean.membership.roster import Policy, Roster, RosterDraft, load_roster, save_roster
-from peermean.membership.roster_directory import get_roster_path, load_roster_directory
+from peermean.membership.roster_directory import get_roster_path, load_roster_directory, repair_roster
 
 app = typer.Typer(no_args_is_help=True, help="Form the alliance and change its roster.")
 
@@ -207,10 +207,16 @@ def install_rosters(
 ) -> None:
     """Verify roster versions and add them to your node. A running node adopts them within seconds."""
     member = MemberDirectory(config_file)
+    rosters: list[Roster] = []
+    for roster in sorted(map(load_roster, roster_files), key=lambda item: -item.version):
+        if repair_roster(member.config.roster_directory, roster):
+            print(f"Installed: {_describe_roster(roster)}")
+        else:
+            rosters.insert(0, roster)
     installed = load_roster_directory(member.config.roster_directory)
     first_version = installed[0].version if installed else 0
     # The chain grows in both directions, so the versions nearest to its first one come first.
-    for roster in sorted(map(load_roster, roster_files), key=lambda item: abs(item.version - first_version)):
+    for roster in sorted(rosters, key=lambda item: abs(item.version - first_version)):
         installation = member.install_roster(roster)
         print(f"{'Installed' if installation.is_new else 'Already installed'}: {_describe_roster(roster)}")
         if installation.is_key_rotated:

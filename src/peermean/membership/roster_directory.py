@@ -53,3 +53,22 @@ def install_roster(directory: Path, roster: Roster) -> bool:
     create_directory(directory)
     save_roster(roster, get_roster_path(directory, roster.version))
     return True
+
+
+def repair_roster(directory: Path, roster: Roster) -> bool:
+    """Replace a missing or invalid file with `roster` if its successor is installed, and return whether."""
+    previous, current, successor = (_find_roster(directory, roster.version + offset) for offset in (-1, 0, 1))
+    if current is not None or successor is None:
+        return False
+    verify_succession(roster, successor)
+    if previous is not None:
+        verify_succession(previous, roster)
+    save_roster(roster, get_roster_path(directory, roster.version))
+    return True
+
+
+def _find_roster(directory: Path, version: int) -> Roster | None:
+    try:
+        return load_roster(get_roster_path(directory, version))
+    except InvalidInputError:
+        return None

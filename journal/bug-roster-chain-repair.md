@@ -1,0 +1,8 @@
+# `roster install` could not replace a lost or damaged version
+
+- **Found by** a model that tested the operator's tools.
+- **Symptom.** It exited with 3 for a missing or truncated version below the newest, and the restarted node stayed `starting`.
+- **Cause.** Installing needed an intact chain, and only appended to it.
+- **Fix.** A version whose file is missing or invalid is written first, if its installed successor pins it. Its predecessor, if readable, must authorize it.
+- **Cost.** Up to three more roster verifications per installed file.
+- **Test.** `test_install_repairs_a_version_below_the_newest` in `tests/alliance/test_member_commands.py`.
