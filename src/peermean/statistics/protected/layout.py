@@ -24,11 +24,13 @@ from peermean.statistics.protected.figures import (
 from peermean.statistics.protected.inputs import MemberInputs
 from peermean.statistics.protected.knots import classify_lanes
 from peermean.statistics.protected.opening import OpenedClass, compute_next_bands, merge_columns
-from peermean.statistics.protected.packing import SLOPE_STEPS, ClassVector, Levels
+from peermean.statistics.protected.packing import ClassVector, Levels
+from peermean.statistics.protected.shapes import SHAPE_OFFSETS, SHAPE_SLOPES
 from peermean.statistics.randomness import LaneRandomness
 from peermean.statistics.results import LaneResult
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.submission import Submission, limit_submission, list_changes
+from peermean.statistics.versions import LEGACY_FORMAT_VERSION
 
 
 class ProtectedLayout(Layout):
@@ -41,8 +43,11 @@ class ProtectedLayout(Layout):
         contributor_threshold: int,
         bands: Bands,
         persistent_noise: float,
+        format_version: int,
     ) -> None:
-        for name in list_weight_ranges(spec):
+        self._is_legacy = format_version == LEGACY_FORMAT_VERSION
+        self._weight_ranges = list_weight_ranges(spec, self._is_legacy)
+        for name in self._weight_ranges:
             bands = bands.remove_lanes(bands.get_caps(name) == 0)
         self.bands, self.persistent_noise = bands, persistent_noise
         self._member_count = member_count
@@ -50,7 +55,7 @@ class ProtectedLayout(Layout):
         self.encodings: list[ClassEncoding] = []
         self._vectors: list[ClassVector] = []
         offset = 0
-        for lane_class in classify_lanes(spec, member_count, bands):
+        for lane_class in classify_lanes(spec, member_count, bands, self._is_legacy):
             self.encodings.append(ClassEncoding(spec, lane_class, bands, contributor_threshold))
             self._vectors.append(ClassVector(lane_class, member_count, offset))
             offset = self._vectors[-1].end
@@ -78,7 +83,8 @@ class ProtectedLayout(Layout):
         return witness
 
     def describe_levels(self, levels: Sequence[Levels], is_present: BooleanArray) -> Contribution:
-        counts, costs, volumes, cost_levels = np.ones((4, self.spec.lane_count))
+        counts, costs, volumes, cost_levels, steepness = np.ones((5, self.spec.lane_count))
+        shapes = np.ones((len(SHAPE_OFFSETS), self.spec.lane_count))
         slopes: dict[int, FloatArray] = {}
         prices: dict[int, FloatArray] = {}
         for encoding, item in zip(self.encodings, levels, strict=True):
@@ -89,15 +95,25 @@ class ProtectedLayout(Layout):
                 volumes[lanes] = (
                     encoding.caps["volume"] * item.weights["volume"] / lane_class.format.weight_steps
                 )
+            if lane_class.format.has_shapes:
+                shapes[:, lanes] = SHAPE_SLOPES[item.slopes]
+                steepness[lanes] = item.weights["steepness"][0] / lane_class.format.weight_steps
             if lane_class.format.has_slopes:
-                rows = (2 * item.slopes / SLOPE_STEPS - 1) * (
-                    encoding.caps["steepness"] if encoding.has_band else 1
-                )
+                rows = encoding.describe_slopes(item, costs[lanes])
                 slopes |= dict(zip(lanes.tolist(), rows.T, strict=True))
                 prices |= dict(zip(lanes.tolist(), lane_class.prices.T, strict=True))
         caps = self.get_caps("volume") if self.spec.needs_volumes else None
         return Contribution(
-            is_present, counts, costs, volumes, slopes or None, prices or None, caps, cost_levels
+            is_present,
+            counts,
+            costs,
+            volumes,
+            slopes or None,
+            prices or None,
+            caps,
+            cost_levels,
+            shapes,
+            steepness,
         )
 
     def create_extreme_witness(self) -> Witness:
@@ -119,7 +135,7 @@ class ProtectedLayout(Layout):
 
     def get_caps(self, name: WeightName) -> FloatArray:
         """Return NaN on a lane without a band."""
-        caps = np.clip(self.bands.get_caps(name), *list_weight_ranges(self.spec)[name])
+        caps = np.clip(self.bands.get_caps(name), *self._weight_ranges[name])
         return np.where(self.bands.has_band, caps, np.nan)
 
     def list_limits(self, submission: Submission, classes: Sequence[OpenedClass] = ()) -> list[Limit]:
@@ -130,7 +146,9 @@ class ProtectedLayout(Layout):
         if volumes is not None and spec.needs_volumes:
             volumes = np.fmin(volumes, np.ceil(self.get_caps("volume"))).astype(np.int64)
         if slopes is not None and spec.needs_curves:
-            steepness = MemberInputs.from_submission(spec, submission, b"", 0).weights["steepness"]
+            steepness = MemberInputs.from_submission(spec, submission, b"", 0, self._is_legacy).weights[
+                "steepness"
+            ]
             slopes = slopes * np.fmin(self.get_caps("steepness") / steepness, 1)[:, np.newaxis]
         return list_changes(spec, submission, Submission(submission.present, costs, volumes, slopes))
 
@@ -221,7 +239,9 @@ class ProtectedLayout(Layout):
     ) -> list[Levels]:
         if not member_secret:
             raise ValueError("a protected session needs a non-empty member_secret")
-        inputs = MemberInputs.from_submission(self.spec, submission, member_secret, self.persistent_noise)
+        inputs = MemberInputs.from_submission(
+            self.spec, submission, member_secret, self.persistent_noise, self._is_legacy
+        )
         randomness = LaneRandomness(random_seed, self.spec)
         return [encoding.compute_levels(inputs, randomness) for encoding in self.encodings]
 
