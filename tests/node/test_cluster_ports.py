@@ -6,15 +6,21 @@ from peermean.cluster.plan import create_plan
 from peermean.cluster.processes import create_cluster
 from peermean.errors import UnavailableError
 
+SAME_TOKENS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal seeds give equal tokens")
 
-def test_start_fails_if_another_cluster_has_the_ports(tmp_path):
+
+@pytest.mark.parametrize("seed", [2, pytest.param(1, marks=SAME_TOKENS)])
+def test_start_fails_if_another_cluster_has_the_ports(tmp_path, seed):
     plan = create_plan(9, seed=1)
     first = create_cluster(tmp_path / "first", plan)
-    second = create_cluster(tmp_path / "second", create_plan(9, seed=2, first_port=plan.first_port))
+    second = create_cluster(tmp_path / "second", create_plan(9, seed=seed, first_port=plan.first_port))
     try:
         first.start()
-        with pytest.raises(UnavailableError, match="exited"):
-            second.start()
+        try:
+            message = f"started {second.start()}"
+        except UnavailableError as error:
+            message = str(error)
+        assert "exited" in message
     finally:
         second.stop()
         first.stop()
