@@ -102,3 +102,13 @@ def test_new_min_period_hours_counts_earlier_contributions(tmp_path):
         alliance.install_version(alliance.assemble_amendment("min_period_hours=144"))
         with pytest.raises(ConflictError, match=f"submitted the same topic to session {first_id}"):
             alliance.submit_cost(alliance.announce_session("van", "2027-W02"), 5)
+
+
+def test_session_that_a_stricter_policy_blocks_can_be_announced_again(tmp_path):
+    with run_alliance(tmp_path) as alliance:
+        first_id = alliance.announce_session("van")
+        alliance.install_version(alliance.assemble_amendment("exposure_budget=59"))
+        second_id = alliance.announce_session("van")
+        assert second_id != first_id
+        alliance.submit_costs(second_id)
+        assert len(alliance.finish_session(second_id).counted) == len(alliance.nodes)
