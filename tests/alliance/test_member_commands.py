@@ -3,11 +3,14 @@ import json
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
+from peermean.alliance.diagnosis import diagnose_member
 from peermean.alliance.member_directory import MemberDirectory
-from peermean.api.config import load_config
+from peermean.api.config import load_config, save_config
 from peermean.cli.common import ExitCode
 from peermean.membership.identity import Identity
+from peermean.node.roster_watcher import RosterWatcher
 from tests.cli.support import run_command
 
 NAMES = [f"m{index}" for index in range(9)]
@@ -122,3 +125,51 @@ def test_policy_option_changes_only_the_named_limits():
 def test_invalid_policy_option_is_named(assignment):
     error = run_as("m0", "roster", "amend", "--policy", assignment, expected_code=ExitCode.INVALID_INPUT)
     assert assignment.partition("=")[0] in error
+
+
+@pytest.mark.parametrize("installations", [[[1], [2], [3]], [[3], [2], [1]], [[3], [1, 2]]])
+def test_lost_rosters_are_installed_again_after_a_rotation(tmp_path, installations):
+    run_as("m3", "member", "rotate-key")
+    for version, options in (2, ("--update", "m3/m3.request.json")), (3, ("--minimum-inputs", 6)):
+        run_as("m0", "roster", "amend", *options)
+        adopt_draft(NAMES)
+        for name in NAMES:
+            run_as(name, "roster", "install", f"roster-{version:06d}.json")
+    shutil.rmtree(roster_directory := tmp_path / "m3" / "rosters")
+    watcher = RosterWatcher(roster_directory)
+    for versions in installations:
+        run_as("m3", "roster", "install", *(f"roster-{version:06d}.json" for version in versions))
+        watcher.refresh()
+    assert ([roster.version for roster in watcher.rosters], watcher.errors) == ([1, 2, 3], {})
+
+
+def test_deeply_nested_roster_file_is_only_reported(tmp_path):
+    roster_file = tmp_path / "m0" / "rosters" / "roster-000002.json"
+    roster_file.write_bytes(b'{"format":' + b"[" * 100_000)
+    watcher = RosterWatcher(roster_file.parent)
+    watcher.refresh()
+    assert (len(watcher.rosters), list(watcher.errors)) == (1, [roster_file.name])
+
+
+def test_doctor_reports_that_it_cannot_write_a_temporary_file(tmp_path, monkeypatch):
+    config_file = tmp_path / "m0" / "peermean.toml"
+    save_config(replace(load_config(config_file), api_address="127.0.0.1:0"), config_file)
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "missing"))
+    finding = diagnose_member(config_file, timeout_seconds=1, probes_all_members=False)[-1]
+    assert (finding.code, finding.subject) == ("disk-error", "peers")
+
+
+@pytest.mark.parametrize("is_missing", [True, False])
+def test_install_repairs_a_version_below_the_newest(tmp_path, is_missing):
+    for version in 2, 3:
+        run_as("m0", "roster", "amend", "--minimum-inputs", 4 + version)
+        adopt_draft(NAMES)
+        for name in NAMES:
+            run_as(name, "roster", "install", f"roster-{version:06d}.json")
+    roster_file = tmp_path / "m3" / "rosters" / "roster-000002.json"
+    content = roster_file.read_bytes()
+    roster_file.write_bytes(content[:100])
+    if is_missing:
+        roster_file.unlink()
+    run_as("m3", "roster", "install", roster_file.name)
+    assert roster_file.read_bytes() == content

@@ -14,7 +14,12 @@ from peermean.membership.roster import (
     save_roster,
     verify_succession,
 )
-from peermean.membership.roster_directory import get_roster_path, install_roster, load_roster_directory
+from peermean.membership.roster_directory import (
+    get_roster_path,
+    install_roster,
+    load_roster_directory,
+    repair_roster,
+)
 
 IDENTITIES = {f"m{index:02}": Identity.from_seed(f"m{index:02}", bytes([index]) * 32) for index in range(25)}
 REQUESTS = [identity.describe_member(f"{name}.example:7400") for name, identity in IDENTITIES.items()]
@@ -177,3 +182,15 @@ def test_roster_directory_accepts_only_the_chain(tmp_path):
     save_roster(fork, get_roster_path(tmp_path, 2))
     with pytest.raises(InvalidInputError, match="does not succeed"):
         load_roster_directory(tmp_path)
+
+
+def test_roster_directory_accepts_only_the_predecessor_before_its_first_version(tmp_path):
+    third = adopt_draft(create_next_draft(SECOND, RosterChanges(expelled=["m09"])), SECOND)
+    install_roster(tmp_path, third)
+    with pytest.raises(InvalidInputError, match="install version 2 first"):
+        install_roster(tmp_path, FIRST)
+    fork = adopt_draft(create_next_draft(FIRST, RosterChanges(expelled=["m09"])), FIRST)
+    with pytest.raises(InvalidInputError, match="does not succeed"):
+        install_roster(tmp_path, fork)
+    with pytest.raises(InvalidInputError, match="does not succeed"):
+        repair_roster(tmp_path, fork)

@@ -11,7 +11,7 @@ from peermean.network.probe import Prober, ProbeStatus
 from peermean.storage.backup import back_up_database
 from tests.alliance.support import STANDING_TOPIC, run_alliance
 from tests.alliance.test_live_changes import install_roster, open_directory
-from tests.node.support import TIMEOUT_SECONDS, wait_until
+from tests.node.support import TIMEOUT_SECONDS, read_log_events, wait_until
 from tests.node.test_consent import has_warning
 
 
@@ -142,6 +142,38 @@ def test_early_installer_makes_its_standing_submissions(tmp_path):
         wait_until(lambda: client.get_health().status == "starting")
         session_id = alliance.announce_session(STANDING_TOPIC)
         wait_until(lambda: client.get_session(session_id).has_input)
+
+
+def test_member_that_installs_its_rotation_first_is_counted(tmp_path):
+    with run_alliance(tmp_path, node_count=24, late_indexes=range(23)) as alliance:
+        rotated = alliance.nodes[23]
+        session_id = alliance.announce_session("van", grace_seconds=60)
+        alliance.submit_costs(session_id)
+        roster = alliance.assemble_amendment(updated=[open_directory(rotated).rotate_key()])
+        install_roster([rotated], roster)
+        wait_until(lambda: read_log_events(rotated).count("node started") == 2)
+        assert rotated.name in alliance.finish_session(session_id).counted
+        alliance.install_version(roster)
+        alliance.submit_costs(session_id := alliance.announce_session("reefer", grace_seconds=60))
+        assert rotated.name in alliance.finish_session(session_id, index=23).counted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all roster versions share a topic's history")
+def test_expelled_member_gets_no_later_result_as_history(tmp_path):
+    with run_alliance(tmp_path) as alliance:
+        alliance.submit_costs(session_id := alliance.announce_session("van", "2027-Q1"))
+        expelled_names = [alliance.nodes[9].name]
+        alliance.install_version(
+            alliance.assemble_amendment("share_earlier_results=false", expelled=expelled_names)
+        )
+        # The second session reads the first one's deferred history, which writes it to the store.
+        for period, base_cost in ("2027-02", 3000), ("2027-03", 3200):
+            later_id = alliance.announce_session("van", period, indexes=range(9))
+            alliance.submit_costs(later_id, range(9), base_cost)
+            alliance.finish_session(later_id)
+            for client in alliance.clients[:9]:
+                client.wait_for_result(later_id, TIMEOUT_SECONDS)
+        assert alliance.finish_session(session_id, index=9).history_session is None
 
 
 def test_session_from_before_a_rotation_takes_the_input_of_a_member_that_lost_its_disk(tmp_path):

@@ -29,14 +29,21 @@ def load_roster_directory(directory: Path) -> list[Roster]:
 
 
 def install_roster(directory: Path, roster: Roster) -> bool:
-    """Append `roster` to the chain in `directory`. Return False if it is installed already."""
+    """Add `roster` at either end of the chain in `directory`. Return False if it is installed already."""
     installed = load_roster_directory(directory)
     for existing in installed:
         if existing.roster_id == roster.roster_id:
             return False
         if existing.version == roster.version:
             raise ConflictError(f"{directory} holds a different roster with version {roster.version}")
-    if installed:
+    if installed and roster.version < installed[0].version:
+        if roster.version != installed[0].version - 1:
+            raise InvalidInputError(
+                f"cannot install version {roster.version}: install version {installed[0].version - 1} first, "
+                f"because {directory} starts with version {installed[0].version}"
+            )
+        verify_succession(roster, installed[0])
+    elif installed:
         if roster.version != installed[-1].version + 1:
             raise InvalidInputError(
                 f"cannot install version {roster.version}: the next version in {directory} "
@@ -46,3 +53,22 @@ def install_roster(directory: Path, roster: Roster) -> bool:
     create_directory(directory)
     save_roster(roster, get_roster_path(directory, roster.version))
     return True
+
+
+def repair_roster(directory: Path, roster: Roster) -> bool:
+    """Replace a missing or invalid file with `roster` if its successor is installed, and return whether."""
+    previous, current, successor = (_find_roster(directory, roster.version + offset) for offset in (-1, 0, 1))
+    if current is not None or successor is None:
+        return False
+    verify_succession(roster, successor)
+    if previous is not None:
+        verify_succession(previous, roster)
+    save_roster(roster, get_roster_path(directory, roster.version))
+    return True
+
+
+def _find_roster(directory: Path, version: int) -> Roster | None:
+    try:
+        return load_roster(get_roster_path(directory, version))
+    except InvalidInputError:
+        return None
