@@ -121,6 +121,7 @@ A superseded entry names its replacement in its first line.
 | [charge-hides-unit](bug-charge-hides-unit.md) | A row's charge word hid its unit |
 | [client-casts-arrays](bug-client-casts-arrays.md) | The Python client changed the arrays of a submission |
 | [client-waits](bug-client-waits.md) | Waits failed at a restart, and ignored their timeout |
+| [cluster-foreign-health](bug-cluster-foreign-health.md) | `cluster up` reported dead nodes as ready |
 | [coarse-grid](bug-coarse-grid.md) | A wide range biased the first means of a large catalog |
 | [cost-function-rounding](bug-cost-function-rounding.md) | A cost function with rounding errors was submitted as 0 |
 | [curve-price-rounding](bug-curve-price-rounding.md) | A price from curves was rounding noise |
@@ -134,11 +135,17 @@ A superseded entry names its replacement in its first line.
 | [dashboard-misreports-submission](bug-dashboard-misreports-submission.md) | The dashboard confirmed a withdrawn or unsent file, or hid a rejection |
 | [dashboard-withdrawal-retry](bug-dashboard-withdrawal-retry.md) | An unconfirmed withdrawal could not be retried in the dashboard |
 | [disk-check-timeout](bug-disk-check-timeout.md) | A timeout of the disk check stopped the chain for good |
+| [doctor-full-disk](bug-doctor-full-disk.md) | `doctor` crashed on a full disk |
+| [doctor-outbound-neighbors](bug-doctor-outbound-neighbors.md) | `doctor` counted outbound-only neighbors that were down |
 | [early-installer-standing](bug-early-installer-standing.md) | An early installer made no standing submissions |
+| [early-rotation-excluded](bug-early-rotation-excluded.md) | A member that installed its rotation first was excluded |
 | [expelled-organizer](bug-expelled-organizer.md) | An expelled organizer kept collecting inputs |
 | [exposure-reset](bug-exposure-reset.md) | Corrections reset the exposure budget |
 | [failed-job-commits-half](bug-failed-job-commits-half.md) | A job that raised committed its first half |
 | [feasibility-check-blocks-nodes](bug-feasibility-check-blocks-nodes.md) | Validating constraints blocked every node |
+| [fetch-earlier-timeout](bug-fetch-earlier-timeout.md) | `fetch-earlier` timed out with many versions and an offline neighbor |
+| [fetched-roster-approvals](bug-fetched-roster-approvals.md) | `fetch-earlier` did not verify the approvals of later rosters |
+| [fetched-rosters-gap](bug-fetched-rosters-gap.md) | `fetch-earlier --rosters` wrote a chain with gaps |
 | [fork-hides-session](bug-fork-hides-session.md) | Forks hid a counted session from a member with an empty disk |
 | [fresh-noise-floor](bug-fresh-noise-floor.md) | Fresh noise was below its minimum on a grid |
 | [full-disk-prevents-start](bug-full-disk-prevents-start.md) | On a full disk, a node with an archive could neither start nor be backed up |
@@ -148,15 +155,20 @@ A superseded entry names its replacement in its first line.
 | [incomplete-witnesses](bug-incomplete-witnesses.md) | Every roster version inherited a witness's old loss |
 | [influence-exceeded](bug-influence-exceeded.md) | One member changed figures by more than their influence |
 | [interrupted-repair-forgets-losses](bug-interrupted-repair-forgets-losses.md) | A kill at the end of an archive repair lost the list of lost outcomes |
+| [invalid-configuration](bug-invalid-configuration.md) | Invalid configurations crashed the node or were accepted |
 | [joint-restore](bug-joint-restore.md) | A joint restore revived withdrawn inputs |
 | [late-session-without-quorum](bug-late-session-without-quorum.md) | A session announced just before a removal never ended |
 | [liar-steers-curve-price](bug-liar-steers-curve-price.md) | One liar moved a price from curves to the range's end |
 | [lost-earlier-result](bug-lost-earlier-result.md) | A damaged result from `fetch-earlier` was never fetched again |
 | [margin-omits-noise-bias](bug-margin-omits-noise-bias.md) | `margin` omitted the bias of cut noise |
+| [min-period-after-amendment](bug-min-period-after-amendment.md) | A new `min_period_hours` ignored earlier contributions |
 | [missing-cell-values](bug-missing-cell-values.md) | Missing results and dashes counted as 0, and merged costs twice |
 | [named-dates-unsorted](bug-named-dates-unsorted.md) | Periods such as `15 Jan 2027` were sorted by arrival |
+| [nested-roster-file](bug-nested-roster-file.md) | Deeply nested JSON in `rosters/` stopped the node |
+| [new-checks-reject-ordinary-files](bug-new-checks-reject-ordinary-files.md) | Stricter checks rejected ordinary files, and missed some variants |
 | [nonconvex-curve](bug-nonconvex-curve.md) | A curve that is not convex was accepted |
 | [old-contribution-reports](bug-old-contribution-reports.md) | Old contribution reports answered 503 for good |
+| [old-outcome-bytes](bug-old-outcome-bytes.md) | A stored outcome of 0.3.0 was served with a further byte |
 | [old-session-rejects-resubmission](bug-old-session-rejects-resubmission.md) | After a lost disk, an open session of 0.1.0 rejected the resubmission |
 | [open-date-range](bug-open-date-range.md) | One end of a date range read other periods' loads |
 | [outcome-resends](bug-outcome-resends.md) | A returning member received each missed outcome many times |
@@ -187,7 +199,10 @@ A superseded entry names its replacement in its first line.
 | [restore-in-superseded-version](bug-restore-in-superseded-version.md) | A restore during a roster change went unreported |
 | [restore-shows-withdrawn-input](bug-restore-shows-withdrawn-input.md) | After a restore, a finished session showed a withdrawn input |
 | [restored-withdrawal](bug-restored-withdrawal.md) | A restored node acknowledged the withdrawal of a counted input |
+| [roster-chain-repair](bug-roster-chain-repair.md) | `roster install` could not replace a lost or damaged version |
+| [rosters-refused-after-rotation](bug-rosters-refused-after-rotation.md) | After a rotation, version 1 could not be installed again |
 | [saved-options](bug-saved-options.md) | Saved options read the wrong column, period or rows |
+| [schedule-of-version1-session](bug-schedule-of-version1-session.md) | A schedule of a session of 0.1.0 announced sessions that took no input |
 | [session-conflicts-with-itself](bug-session-conflicts-with-itself.md) | A status said that a session conflicts with itself |
 | [session-late-after-rotation](bug-session-late-after-rotation.md) | After its organizer's key rotation, a session rejected members that fetched it anew |
 | [skipped-slot-withholds-input](bug-skipped-slot-withholds-input.md) | A member that skipped a slot withheld an acknowledged input |

@@ -67,3 +67,30 @@ def test_session_is_cancelled_without_a_quorum(session):
     node.execute(node.host, lambda: node.engine.owner.cancel_session(session.id))
     simulation.run_for(60)
     assert simulation.get_status(0, session.id) == "refused"
+
+
+@expect_failure("a joint restore of file copies is the same state as a joint restart")
+def test_joint_restore_of_file_copies_revives_no_withdrawal(session):
+    simulation = session.simulation
+    simulation.run_for(5)
+    disks = [dict(node.disk) for node in simulation.nodes]
+    simulation.run_until(change_input(session, None).copy)
+    for member in MEMBERS:
+        simulation.crash(member)
+    for member in MEMBERS:
+        simulation.nodes[member].disk = disks[member]
+        simulation.restart(member)
+    simulation.run_for(10)
+    assert not close_and_check_counted(session)
+
+
+@expect_failure("the check has no verdict until one of the absent neighbors returns")
+def test_intact_member_makes_standing_submissions_beside_a_lost_disk_and_two_absent_neighbors(session):
+    simulation = session.simulation
+    wiped, *absent = simulation.roster.neighbors[MEMBER][-3:]
+    for member in (MEMBER, *absent):
+        simulation.crash(member)
+    replace_disk(simulation, wiped, {})
+    simulation.restart(MEMBER)
+    simulation.run_for(300)
+    assert simulation.nodes[MEMBER].engine.owner.accepts_standing_submissions

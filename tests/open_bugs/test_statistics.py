@@ -15,6 +15,7 @@ from peermean.statistics.spec import Constraint, Coupling, Objective, SessionSpe
 from peermean.statistics.validation import validate_spec
 from peermean.testing.simulator import Simulation
 from peermean.testing.topic import Topic
+from tests.statistics.curve_markets import generate_market
 from tests.statistics.liars import claim_maximum
 from tests.statistics.support import create_spec, create_submissions
 
@@ -150,3 +151,19 @@ def test_cycle_among_other_couplings_leaves_no_feasible_constraint_unapplied():
 def test_unrequested_mean_is_unset():
     session = Topic().run_session(create_spec([RANGE], statistics=("median",)), create_inputs(1))
     assert session.lanes[0].mean is UNSET
+
+
+@expect_failure("a range with a negative part gets a linear grid, whose steps are as large as the costs")
+def test_negative_minimum_does_not_distort_the_first_means():
+    spec = create_spec([(-5000, 100_000)] * 50, mode="protected")
+    costs = np.rint(50_000 * np.random.default_rng(1).lognormal(0, 0.15, (12, 50))).astype(np.int64)
+    means = Topic().run_session(spec, create_submissions(costs)).get_column("mean")
+    assert np.nanmedian(np.abs(100 * means / costs.mean(axis=0) - 1)) < 0.05
+
+
+@expect_failure("the limit against liars draws the price toward the median")
+def test_price_of_curves_with_slopes_of_ten_to_one_is_near_the_optimum():
+    market = generate_market("linear", 10)
+    spec = create_spec([RANGE] * 60, mode="protected", objective=Objective("curve", max_slope=50))
+    prices = Topic().run_session(spec, market.create_submissions()).get_column("price")
+    assert np.median(np.abs(100 * prices / market.compute_prices() - 1)) < 0.03

@@ -1,0 +1,47 @@
+"""Open bugs that show only on node processes."""
+
+import asyncio
+import signal
+from functools import partial
+
+import pytest
+
+from peermean.errors import PeermeanError, UnavailableError
+from peermean.membership.roster_directory import get_roster_path
+from peermean.node.uploads import run_worker
+from tests.alliance.support import create_file, run_alliance
+from tests.alliance.test_live_changes import kill_nodes, wait_for_version
+from tests.open_bugs.test_exposure import is_rejected
+from tests.open_bugs.test_statistics import expect_failure
+
+
+@expect_failure("three replaced disks start the next version without records")
+def test_amendment_right_after_three_lost_disks_reports_no_loss_on_intact_nodes(tmp_path):
+    with run_alliance(tmp_path, node_count=9) as alliance:
+        for index in (6, 7, 8):
+            alliance.replace_state(index)
+            alliance.start_nodes()
+        alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
+        assert alliance.clients[0].get_node().state_loss is None
+
+
+@expect_failure("a node without the first roster version needs five replies about the period")
+def test_member_without_the_first_version_takes_an_input_with_four_neighbors_down(tmp_path):
+    with run_alliance(tmp_path, node_count=9, late_indexes=[8]) as alliance:
+        alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
+        kill_nodes(alliance.late_nodes)
+        get_roster_path(tmp_path / "late-rosters", 1).unlink()
+        alliance.start_nodes()
+        wait_for_version(alliance.nodes, 2)
+        session_id = alliance.announce_session("van")
+        kill_nodes(alliance.nodes[4:8])
+        assert not is_rejected(
+            UnavailableError, alliance.clients[8].submit_file, session_id, create_file(2000)
+        )
+
+
+@expect_failure("the limit counts elapsed time, so a pause makes a valid file too large")
+def test_paused_reader_process_gives_an_error_that_allows_a_retry():
+    with pytest.raises(PeermeanError) as error:
+        asyncio.run(run_worker(partial(signal.raise_signal, signal.SIGSTOP), timeout_seconds=3))
+    assert error.type is UnavailableError
