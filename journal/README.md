@@ -175,6 +175,7 @@ A superseded entry names its replacement in its first line.
 | [oversized-announcement](bug-oversized-announcement.md) | An announcement above 16 MiB blocked its organizer |
 | [oversized-batch](bug-oversized-batch.md) | Small sessions formed a batch that could not be dealt |
 | [oversized-outcome](bug-oversized-outcome.md) | An outcome above 16 MiB could never be fetched |
+| [pause-exceeds-worker-limit](bug-pause-exceeds-worker-limit.md) | A pause of the node made a valid file or announcement too large |
 | [period-compared-with-itself](bug-period-compared-with-itself.md) | A period that ran twice was compared with itself |
 | [period-lock-across-versions](bug-period-lock-across-versions.md) | A member was counted twice after an amendment and a lost disk |
 | [period-queries-standing-file](bug-period-queries-standing-file.md) | An organizer queried a standing file through the period |

@@ -13,7 +13,9 @@
 Histories had the same defect, from all neighbors at once; now they offer a digest and one sends the record. The frames of a session go to each member
 once: in a simulated burst at 20 Mbit/s, 0.01% of the bytes in large frames were duplicates.
 
-**Cost.** A transfer moves at most 64 KiB per round trip and source. One that takes over 10 s can arrive up to three times. Two cheating neighbors can
+**Follow-up.** With chunks of 64 KiB, a model that retested it saw a member with a round trip of 200 ms take 26 s for 40 announcements, and be excluded. Chunks now double, up to 1 MiB, while that does not delay their acknowledgement. It takes 14 s, against 5 s in 0.3.0, and is still too late for a session that closes after 12 s. Several requests at once are left to try.
+
+**Cost.** A transfer moves one chunk per round trip and source. One that takes over 10 s can arrive up to three times. Two cheating neighbors can
 delay a member's fetches by about 20 s each, again after two minutes.
 
 **Tests.** `test_announcements_cross_an_office_uplink_once_and_exclude_nobody`, `test_history_is_received_once_however_often_it_is_requested`, and

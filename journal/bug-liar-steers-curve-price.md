@@ -8,9 +8,9 @@
 
 **Fix.** Outcome format 4 sends a curve as a winsorized minimizer, a capped steepness and a shape without a unit, of which the lane takes a trimmed mean. The price stays within limits that follow from the quartiles, as does one with a penalty. One liar now gets a median of 2.3% to 3.5% in a first period and at most 4.5% in the 12th, at slope ratios of up to 100.
 
-**Follow-up.** A model that retested it gave half the members only a floor and half only a ceiling. A ceiling's minimizer was the range's minimum, so its corner was never sent: prices were 30% low, and a liar halved them. A flat bottom is now located at its only corner, or at its middle.
+**Follow-up.** A model that retested it gave half the members only a floor and half only a ceiling. A ceiling's minimizer was the range's minimum, so its corner was never sent: prices were 30% low, and a liar halved them. A flat bottom is now located at its only corner, or at its middle if it is narrow. The middle of a wide one made prices up to 37% too high beside V-shaped curves.
 
-**Open.** A corner far from a curve's own minimizer is still not sent, as with a ceiling that also rises slightly. Slopes at the knots sent it, but let a liar reach the range's end. Honest curves with slopes of 10 to 1, or only a floor, give prices 6% to 10% below the optimum, which lies near the most extreme member.
+**Open.** A corner far from a curve's own minimizer is still not sent, as with a ceiling that also rises slightly, or a wide flat bottom. Slopes at the knots sent it, but let a liar reach the range's end. Honest curves with slopes of 10 to 1, or only a floor, give prices 6% to 10% below the optimum, which lies near the most extreme member.
 
 **Cost.** For 2,000 lanes, a vector is about 40% longer. The honest price of very asymmetric curves is drawn toward the median, which `price_tolerance` shows. Format 3 keeps its formulas.
 

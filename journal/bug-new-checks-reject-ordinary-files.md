@@ -7,7 +7,7 @@ A corner with arrows was transposed, `usd` passed beside `cad`, and a further sh
 
 **Cause.** Each check had weaker evidence than it needed, or knew one spelling.
 
-**Fix.** An enclosed row must have the header's width, and split cents need a column of distances or weights. Equal costs prove no total. A header's currency applies to all amounts.
+**Fix.** An enclosed row must have the header's width, and split cents need bare digits in a column that is not named for small numbers. Among equal costs, a row with the summed volume and an empty cell is an error. A header's currency applies to all amounts.
 A down arrow or the word "rows" names the rows' axis, codes count in lower case, and a formula without a result is an amount.
 
 **Open.** `fuel rate` without a unit is added as an amount. A load number without a digit among others with one, `Tarp` on a lane far shorter than the rest, `per contract` beside two cost columns, and `lane,,cost` without a first cost are rejected.

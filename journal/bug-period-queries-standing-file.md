@@ -10,8 +10,8 @@
 
 The other fields: the topic must equal the rule's; lanes, ranges, attributes, default prices and all parameters are read from the approved terms; `closes_at` selects nothing. Whether a `{period}` file exists is the owner's decision to take part. In a manual submission, unknown lanes and extra decimals remain errors, which the owner reads.
 
-**Failed attempt.** Inputs without lanes for every period. A model that retested it ran a monthly session before the exports arrived: it met `minimum_inputs` and used up the period. Only periods of one day get them now; taking part in a week or month is public anyway.
+**Failed attempt.** Inputs without lanes for every period. A model that retested it ran a monthly session before the exports arrived: it met `minimum_inputs` and used up the period. Only days and weeks get them now, so an organizer can still learn which months a file has.
 
-**Cost.** On a daily topic that remains. Such a member is counted without lanes where it had no input before. Its neighbors can tell when the rows replace that input, as for any correction.
+**Cost.** On a daily or weekly topic that remains. Such a member is counted without lanes where it had no input before. Its neighbors can tell when the rows replace that input, as for any correction.
 
 **Test.** `tests/node/test_standing_rules.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** `parse_file` takes the ranges that interpret the rows separately from the limits. A standing file is interpreted under its approved terms. A file seen before is interpreted under the first range that it met for each lane, because under the new one an organizer could query it through those rules. A lane's only row is also checked for a credit note, and a lane with volume 0 is skipped and reported.
 
-**Cost.** A file's record also stores the IDs of the sessions that brought it new lanes. A record of 0.3.0 has none, so the next session supplies the ranges once. If a lane's first range is over 20 times larger or smaller, a rate needs `distance_column` or `unit_rates`. At first that range decided the unit, and a model that retested it got 2.50 stored for a load.
+**Cost.** A file's record also stores the IDs of the sessions that brought it new lanes. A record of 0.3.0 has none, so the next session supplies the ranges once. If any lane's first range is over 20 times larger or smaller, a rate needs `distance_column` or `unit_rates`. At first that range decided the unit, and a model that retested it got 2.50 stored for a load.
 
 **Test.** `tests/node/test_standing_rules.py`.

@@ -7,7 +7,7 @@ matrix of miles was read as costs.
 
 **Cause.** The checks needed rows of unequal length, a load number, a formula within one row, or exact symmetry.
 
-**Fix.** Cents in every row of an unused column of distances or weights are an error, as are unequal rows of one invoice. Formulas with `MIN`, `MAX` and the first 50 rows are
+**Fix.** Cents in every row of an unused column, unless it is named for small numbers, are an error, as are unequal rows of one invoice. Formulas with `MIN`, `MAX` and the first 50 rows are
 recalculated. Symmetry has a tolerance of 2%.
 
 **Open.** These files have a second, valid meaning with the same bytes, so no reader can tell:
@@ -21,6 +21,6 @@ recalculated. Symmetry has a tolerance of 2%.
 Refusing them would refuse documented forms. A stale result of another function or sheet also still counts; detecting it needs a spreadsheet engine.
 `test_untitled_one_way_distances_are_no_costs` is expected to fail.
 
-**Cost.** Whole costs before a column of small distances may need `decimal_separator`.
+**Cost.** Whole costs before a column of small numbers may need `decimal_separator`.
 
 **Tests.** `tests/files/test_cell_values.py` and `tests/files/test_layouts.py`.

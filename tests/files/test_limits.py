@@ -1,6 +1,7 @@
 """A file past a limit is refused before it is parsed, and the worker bounds whatever the limits miss."""
 
 import asyncio
+import os
 import time
 import tracemalloc
 from functools import partial
@@ -64,3 +65,17 @@ def test_worker_is_killed_at_its_timeout():
     with pytest.raises(LimitExceededError, match=r"more than 0\.1 s"):
         asyncio.run(run_worker(partial(time.sleep, 600), timeout_seconds=0.1))
     assert set(psutil.Process().children()) <= children
+
+
+def test_pause_of_the_node_does_not_use_up_the_time_of_its_worker(tmp_path):
+    os.mkfifo(fifo := tmp_path / "fifo")
+
+    async def read_across_pause():
+        task = asyncio.create_task(run_worker(fifo.read_bytes, timeout_seconds=8))
+        with await asyncio.to_thread(fifo.open, "wb") as file:
+            time.sleep(8)  # It blocks the event loop.
+            await asyncio.sleep(0.01)
+            file.write(b"data")
+        return await task
+
+    assert asyncio.run(read_across_pause()) == b"data"

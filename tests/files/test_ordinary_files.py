@@ -1,10 +1,12 @@
 """The checks for stray delimiters, totals and currencies accept ordinary files, and catch their variants."""
 
+import numpy as np
 import pytest
 
 from peermean.errors import InvalidInputError
 from peermean.files.options import ReadOptions
 from peermean.files.submissions import parse_file
+from peermean.files.unit_rates import select_rate_ranges
 from peermean.statistics.catalog import LaneSpec
 from tests.files.support import build_workbook, create_spec, read_costs, save_workbook
 
@@ -27,13 +29,33 @@ def test_ordinary_file_is_read(text, options):
     assert read_costs(text.encode(), **options) == {"SEA-PDX": 700, "DEN-SLC": 880}
 
 
-@pytest.mark.parametrize(("volumes", "last_note"), [((1, 1, 2), ""), ((1, 2, 1, 4), "ok")])
-def test_volume_at_one_rate_is_no_total(volumes, last_note):
-    rows = [f"SEA-PDX,700.00,{volume},ok\n" for volume in volumes[:-1]]
-    data = f"lane,cost,volume,notes\n{''.join(rows)}SEA-PDX,700.00,{volumes[-1]},{last_note}\n".encode()
-    spec = create_spec(statistics=("weighted_mean",), max_volume=500)
-    submission = parse_file(data, spec, ReadOptions(duplicates="weighted-mean")).submission
-    assert submission.volumes[submission.present].tolist() == [sum(volumes)]
+def test_volume_at_one_rate_is_a_load_in_a_full_row_and_ambiguous_in_another():
+    def read_volumes(last_week):
+        rows = zip(("W1", "W2", "W3", last_week), (1, 2, 1, 4), strict=True)
+        text = "lane,week,cost,volume\n" + "".join(f"SEA-PDX,{week},700.00,{count}\n" for week, count in rows)
+        spec = create_spec(statistics=("weighted_mean",), max_volume=500)
+        submission = parse_file(text.encode(), spec, ReadOptions(duplicates="weighted-mean")).submission
+        return submission.volumes[submission.present].tolist()
+
+    assert read_volumes("W4") == [8]
+    with pytest.raises(InvalidInputError, match="may be a subtotal"):
+        read_volumes("")
+
+
+def test_one_changed_range_affects_the_rates_of_every_lane_alike():
+    first_ranges = np.array([[400.0, 400], [6000, 6000]])
+    assert np.isinf(select_rate_ranges(first_ranges, first_ranges * [1, 100])).all()
+
+
+def test_header_row_in_the_corner_is_no_mark_of_the_rows():
+    spec = create_spec("SEA-PDX", "PDX-SEA")
+    data = b"Origin (column A) / Destination (row 1),PDX,SEA\nSEA,700,\nPDX,,650\n"
+    assert read_costs(data, spec) == {"SEA-PDX": 700, "PDX-SEA": 650}
+
+
+def test_bare_cents_in_a_column_of_another_name_are_ambiguous():
+    with pytest.raises(InvalidInputError, match="decimal comma"):
+        read_costs(b"lane,cost,reference\nSEA-PDX,700,25\nDEN-SLC,880,75\n")
 
 
 @pytest.mark.parametrize("corner", ["Origin \u2192 / Destination \u2193", "From (columns) / To (rows)"])

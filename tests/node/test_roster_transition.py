@@ -9,9 +9,10 @@ from peermean.errors import ConflictError
 from peermean.membership.identity import Identity
 from peermean.membership.policy import update_session_policy
 from peermean.membership.roster import Roster
-from peermean.node.roster_transition import SUPERSEDED_AT_KEY, TRANSITION_SECONDS, RosterTransition
+from peermean.node.roster_transition import TRANSITION_SECONDS, RosterTransition
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
+from tests.faults.test_recovery import replace_disk
 
 OBSERVER = 5
 
@@ -127,12 +128,14 @@ def test_only_an_organizer_of_the_newest_version_is_asked_to_endorse_a_late_sess
 
 
 @pytest.mark.parametrize(
-    ("index", "delay_seconds", "expected"), [(0, -1, True), (0, 1, False), (OBSERVER, -1, False)]
+    ("index", "is_fetched", "expected"), [(0, False, True), (0, True, False), (OBSERVER, False, False)]
 )
-def test_member_endorses_only_its_own_session_from_before_its_new_key(index, delay_seconds, expected):
+def test_member_endorses_only_a_session_that_its_owner_has_announced(index, is_fetched, expected):
     scenario = Scenario("replace key", delay_seconds=0)
-    engine = scenario.simulation.nodes[index].engine
-    record = engine.lifecycle.registry.unfinished[scenario.record.session_id]
-    engine.services.host.delete_prefix(SUPERSEDED_AT_KEY)
-    transition = RosterTransition(engine, scenario.latest_roster, record.announced_at - delay_seconds)
+    simulation = scenario.simulation
+    replace_disk(simulation, index, {} if is_fetched else simulation.nodes[index].disk)
+    simulation.run_until(lambda: simulation.get_status(index, scenario.session.id) == "open")
+    simulation.run_for(5)
+    engine = simulation.nodes[index].engine
+    transition = RosterTransition(engine, scenario.latest_roster, engine.services.host.get_unix_seconds())
     assert transition.can_endorse(scenario.session.id) == expected

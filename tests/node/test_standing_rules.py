@@ -24,7 +24,7 @@ FILES = {
 """Each file has its options, and the expected error or input."""
 DATED = {"date_column": "shipped"}
 RULES = {name: options for name, (_, options, _) in FILES.items()}
-RULES |= dict.fromkeys(("daily", "monthly", "pending"), DATED)
+RULES |= dict.fromkeys(("daily", "weekly", "monthly", "pending"), DATED)
 RULES |= {name: {} for name in ("saved", "withdrawn", "freed", "revoked", "zero", "late", "notices")}
 
 
@@ -231,3 +231,8 @@ def test_first_range_in_another_unit_decides_no_rate(cluster, member, is_reverse
         cost_column="rpm", **({"unit_rates": "keep"} if is_reversed else {"distance_column": "miles"})
     )
     assert member.preview_file(second_id, data, options).lanes[0].cost == (2.5 if is_reversed else 1775)
+
+
+def test_week_without_rows_gets_an_input_without_lanes(cluster, member):
+    write_file(cluster, "weekly", "lane,cost,shipped\nA,1700,2026-12-02\n")
+    assert wait_for_input(member, announce_session(cluster, "weekly", "2026-W02")) == []

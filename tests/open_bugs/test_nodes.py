@@ -1,14 +1,7 @@
 """Open bugs that show only on node processes."""
 
-import asyncio
-import signal
-from functools import partial
-
-import pytest
-
-from peermean.errors import PeermeanError, UnavailableError
+from peermean.errors import UnavailableError
 from peermean.membership.roster_directory import get_roster_path
-from peermean.node.uploads import run_worker
 from tests.alliance.support import create_file, run_alliance
 from tests.alliance.test_live_changes import kill_nodes, wait_for_version
 from tests.open_bugs.test_exposure import is_rejected
@@ -38,10 +31,3 @@ def test_member_without_the_first_version_takes_an_input_with_four_neighbors_dow
         assert not is_rejected(
             UnavailableError, alliance.clients[8].submit_file, session_id, create_file(2000)
         )
-
-
-@expect_failure("the limit counts elapsed time, so a pause makes a valid file too large")
-def test_paused_reader_process_gives_an_error_that_allows_a_retry():
-    with pytest.raises(PeermeanError) as error:
-        asyncio.run(run_worker(partial(signal.raise_signal, signal.SIGSTOP), timeout_seconds=3))
-    assert error.type is UnavailableError

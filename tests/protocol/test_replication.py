@@ -92,3 +92,30 @@ def test_announcement_right_after_a_cancellation_opens_another_session():
     session = FreightSession(simulation)
     send_request(session, "cancellation")
     assert simulation.announce(session.spec) != session.id
+
+
+def test_announcement_after_a_cancellation_that_lost_returns_the_finished_session():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session = FreightSession(simulation)
+    simulation.run_until(send_request(session, "close")[1].copy, step_seconds=0.0005)
+    simulation.partition([0], OTHERS)
+    session.wait_for_result(OTHERS)
+    send_request(session, "cancellation")
+    simulation.heal()
+    session.wait_for_result([0])
+    assert simulation.announce(session.spec) == session.id
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="three neighbors need not meet the quorum")
+def test_cancellation_that_is_acknowledged_before_closes_at_wins_after_a_partition():
+    simulation = Simulation(20, seed=1)
+    session = FreightSession(simulation, closes_at=simulation.nodes[0].host.get_unix_seconds() + 30)
+    minority = [0, *simulation.roster.neighbors[0][:3]]
+    simulation.partition(minority, set(range(20)) - set(minority))
+    _, acknowledgements = send_request(session, "cancellation")
+    simulation.run_for(20)
+    is_acknowledged = bool(acknowledgements)
+    simulation.run_for(60)
+    simulation.heal()
+    simulation.wait_until_final(session.id, [0])
+    assert not is_acknowledged or simulation.get_status(0, session.id) == "refused"

@@ -22,7 +22,7 @@ from peermean.protocol.core.frames import (
     encode,
 )
 from peermean.protocol.delivery import downloader, uploader
-from peermean.protocol.delivery.uploader import MAX_CHUNK_BYTES, MIN_CHUNK_BYTES
+from peermean.protocol.delivery.uploader import INITIAL_CHUNK_BYTES, MIN_CHUNK_BYTES
 from peermean.protocol.sessions.history import HistoryRank, HistoryRecord, compute_topic_digest
 from peermean.statistics.spec import encode_spec
 from peermean.testing.resources import Resources
@@ -161,7 +161,7 @@ def test_flood_of_requests_holds_and_queues_little(is_neighbor):
     peak_bytes = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()
     assert peak_bytes < 10_000_000
-    assert MAX_CHUNK_BYTES < counts[peer] < 2_000_000
+    assert INITIAL_CHUNK_BYTES < counts[peer] < 2_000_000
 
 
 def test_replies_to_other_members_than_neighbors_have_a_common_limit(monkeypatch):
@@ -281,3 +281,30 @@ def test_damaged_pointer_to_the_newest_history_is_restored():
     simulation.restart(8)
     simulation.run_for(5)
     assert simulation.nodes[8].engine.lifecycle.histories.get_latest_id("freight") == HISTORY.rank.session_id
+
+
+def measure_catch_up(session_count, lane_count):
+    """Return the seconds that a member needs for missed announcements, at a round trip of 200 ms."""
+    simulation = create_simulation()
+    simulation.crash(8)
+    session_ids = [simulation.announce(create_spec(number, lane_count)) for number in range(session_count)]
+    assert_status_spreads(simulation, session_ids[-1], "open", range(8))
+    simulation.max_delay_seconds = 0.1 / 0.6
+    simulation.random.random = lambda: 0.5  # Every frame takes the mean delay.
+    simulation.restart(8)
+    start_seconds = simulation.now_seconds
+    assert_status_spreads(simulation, session_ids[-1], "open")
+    return simulation.now_seconds - start_seconds
+
+
+def test_chunks_grow_to_fill_a_long_round_trip(monkeypatch):
+    duration_seconds = measure_catch_up(10, 10_000)
+    monkeypatch.setattr("peermean.protocol.delivery.uploader.MAX_CHUNK_BYTES", INITIAL_CHUNK_BYTES)
+    assert duration_seconds < 0.6 * measure_catch_up(10, 10_000)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a source sends 256 KiB of announcements per request"
+)
+def test_many_missed_announcements_arrive_within_seconds():
+    assert measure_catch_up(60, 2000) < 5

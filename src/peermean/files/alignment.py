@@ -23,8 +23,11 @@ from peermean.statistics.catalog import LaneSpec
 
 _SPLIT_THOUSANDS = re.compile(r"\D{0,4}[1-9][0-9]{0,2},[0-9]{3}(?:\.[0-9]+)?\D{0,4}")
 _SPLIT_DECIMALS = re.compile(r"\D{0,4}[0-9][0-9. \u00a0]*,[0-9]{1,2}\D{0,4}")
-_MEASURE_COLUMN = re.compile(r"\b(?:miles|km|distance|weight)\b")
-_QUANTITY_COLUMN = re.compile(rf"\b(?:volume|loads|shipments|count|qty|quantity)\b|{_MEASURE_COLUMN.pattern}")
+_COUNT_WORDS = "volume|loads|shipments|count|qty|quantity"
+_QUANTITY_COLUMN = re.compile(rf"\b(?:{_COUNT_WORDS}|miles|km|distance|weight)\b")
+_SMALL_NUMBER_COLUMN = re.compile(
+    rf"\b(?:{_COUNT_WORDS}|pallets|pieces|units|stops|weeks?|days?|hours|length|equipment|trailer|fsc|min)\b"
+)
 _MAX_MONTH = 12
 _NON_NUMERIC = re.compile(r"[^0-9.]|\.(?![0-9])|(?<![0-9])\.")
 _LINE_BREAK = re.compile(r"\r\n?|\n")
@@ -153,11 +156,12 @@ class AlignmentChecker:
             self._findings.add_error(errors[row_number])
 
     def _has_only_cents(self) -> bool:
-        """Whether every cost precedes one or two digits in an unused column of distances or weights."""
+        """Whether every cost precedes only one or two digits, in an unused column not named for those."""
         values = {int(_NON_NUMERIC.sub("", str(pair[1]))) for pair in self._split_decimals.values()}
         return (
             self._is_next_column_unused
-            and bool(_MEASURE_COLUMN.search(self._table.names[self._cost_index + 1]))
+            and not _SMALL_NUMBER_COLUMN.search(self._table.names[self._cost_index + 1])
+            and all(str(pair[1]).strip().isdigit() for pair in self._split_decimals.values())
             and not self._max_unsplit_length
             and len(values) > 1
             and max(values) > _MAX_MONTH

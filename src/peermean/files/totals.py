@@ -118,9 +118,10 @@ def _find_own_load_ids(records: Sequence[Record]) -> set[str]:
 
 def _find_unmarked_sum(records: Sequence[Record]) -> tuple[Record, int] | None:
     """Return a record that is the sum of all records before it or after it, and their count."""
-    may_total_volumes = records[0].quantity != records[-1].quantity and not _has_one_cost(records)
-    for index in (0, len(records) - 1) if may_total_volumes else ():
-        if _find_volume_totals(records, [index]):
+    min_empty_count = min(record.empty_cell_count for record in records)
+    for index in (0, len(records) - 1) if records[0].quantity != records[-1].quantity else ():
+        is_sparse = records[index].empty_cell_count > min_empty_count
+        if (is_sparse or not _has_one_cost(records)) and _find_volume_totals(records, [index]):
             return records[index], len(records) - 1
     max_total = 2 * max(record.cost for record in records)
     for ordered in (records, reversed(records)):

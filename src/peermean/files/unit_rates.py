@@ -21,10 +21,13 @@ _MIN_FLAT_TO_RATE_RATIO = 20
 
 
 def select_rate_ranges(first_ranges: FloatArray, own_ranges: FloatArray) -> FloatArray:
-    """Return `first_ranges`, unbounded where they may have another unit, so that an option must decide."""
+    """Return `first_ranges`, or unbounded ones if any may have another unit, so that an option must decide.
+
+    A decision for each lane would show an organizer which lanes the file has.
+    """
     magnitudes = np.abs([first_ranges, own_ranges]).max(axis=1)
     has_other_unit = magnitudes.max(axis=0) > _MIN_FLAT_TO_RATE_RATIO * magnitudes.min(axis=0)
-    return np.where(has_other_unit, [[-np.inf], [np.inf]], first_ranges)
+    return np.where(has_other_unit.any(), [[-np.inf], [np.inf]], first_ranges)
 
 
 def convert_unit_rates(

@@ -93,10 +93,8 @@ class RosterTransition:
         self._endorsed_ids.add(session_id)
 
     def can_endorse(self, session_id: str) -> bool:
-        """Return whether this member had its own session before it installed the next version."""
-        own_index = self._engine.services.own_index
         return any(
-            key.hex() == session_id and record.organizer == own_index and not self._is_late(record)
+            key.hex() == session_id and record.is_owner_announcement
             for key, record in self._registry.unfinished.items()
         )
 

@@ -114,9 +114,9 @@ class StandingSubmitter:
             parsed = await self._parse_file(session.id, data, terms, options)
             await self._submit_parsed(session, approved, parsed)
         except (InvalidInputError, RepeatedDataError) as error:
-            # Whether a member takes part on one day would show the dates of its loads.
+            # Whether a member takes part on a day or in a week would show the dates of its loads.
             dates = parse_period(session.period)
-            if not (selects_rows and dates and dates[0] == dates[1]):
+            if not (selects_rows and dates and (dates[1] - dates[0]).days < 7):
                 raise
             await self._submit_parsed(session, approved, ParsedFile(create_empty_submission(approved)))
             raise type(error)(f"the input has no lanes until this is resolved: {error}") from error

@@ -31,6 +31,8 @@ from peermean.storage.store import Store
 MAX_INLINE_BYTES = 100_000
 MAX_THREAD_BYTES = 256 * 1024
 MAX_PLAIN_THREAD_BYTES = 2 * 2**20
+_TIMEOUT_STEP_COUNT = 20
+"""A pause of the node, however long, takes one such step of a worker's time."""
 _SAVED_OPTIONS_PREFIX = "node/read-options/"
 
 T = TypeVar("T")
@@ -91,14 +93,17 @@ async def run_worker(
         )
     except OSError as error:
         raise UnavailableError(f"the node cannot start a process to read the file: {error}") from error
+    task = asyncio.create_task(process.communicate(request))
     try:
-        async with asyncio.timeout(timeout_seconds):
-            output, _ = await process.communicate(request)
-    except TimeoutError:
-        raise LimitExceededError(
-            f"reading the file takes more than {timeout_seconds:g} s; {LIMIT_HINT}"
-        ) from None
+        for _ in range(_TIMEOUT_STEP_COUNT):
+            await asyncio.wait([task], timeout=timeout_seconds / _TIMEOUT_STEP_COUNT)
+            if task.done():
+                break
+        else:
+            raise LimitExceededError(f"reading the file takes more than {timeout_seconds:g} s; {LIMIT_HINT}")
+        output, _ = task.result()
     finally:
+        task.cancel()
         with contextlib.suppress(ProcessLookupError):
             process.kill()
         await process.wait()

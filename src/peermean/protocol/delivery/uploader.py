@@ -7,6 +7,7 @@ So it never queues ahead of a session's frames, and a peer that does not read ho
 The answer to every request ends with a `ReplyChunk` that completes it, or that is empty; see `downloader`.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -27,7 +28,9 @@ from peermean.protocol.liveness.clock import Clock
 
 MIN_CHUNK_BYTES = 2**14
 """The size of a chunk while a slot may be dealing. A reply of at most this size is sent whole."""
-MAX_CHUNK_BYTES = 2**16
+INITIAL_CHUNK_BYTES, MAX_CHUNK_BYTES = 2**16, 2**20
+MAX_DELAY_RATIO = 1.25
+"""Chunks double while their acknowledgements take at most this multiple of the channel's shortest."""
 MAX_REQUEST_BYTES = 128
 MAX_QUEUED_REQUESTS = 1024
 """Per channel."""
@@ -58,6 +61,7 @@ class _Upload:
     request: BulkRequest
     data: bytes
     sent_size: int = 0
+    chunk_size: int = 0
     sent_at_seconds: float = 0.0
 
 
@@ -66,6 +70,17 @@ class _Channel:
     queue: dict[BulkRequest, BuildReply] = field(default_factory=dict)
     upload: _Upload | None = None
     is_throttled: bool = False
+    chunk_size: int = INITIAL_CHUNK_BYTES
+    min_delay_seconds: float = math.inf
+
+    def adapt_chunk_size(self, upload: _Upload, now_seconds: float) -> None:
+        """Fill a long round trip, but build no queue on a slow uplink."""
+        delay_seconds = now_seconds - upload.sent_at_seconds
+        self.min_delay_seconds = min(self.min_delay_seconds, delay_seconds)
+        if delay_seconds > MAX_DELAY_RATIO * self.min_delay_seconds:
+            self.chunk_size = max(self.chunk_size // 2, INITIAL_CHUNK_BYTES)
+        elif upload.chunk_size == self.chunk_size:
+            self.chunk_size = min(2 * self.chunk_size, MAX_CHUNK_BYTES)
 
 
 class Uploader:
@@ -109,6 +124,8 @@ class Uploader:
         upload = channel.upload if channel else None
         if channel is None or upload is None or upload.request != frame.request:
             return
+        if frame.received_size == upload.sent_size:
+            channel.adapt_chunk_size(upload, self._clock.get_seconds())
         if frame.received_size in (None, len(upload.data)):
             channel.upload = None
             self._serve_channel(key, channel)
@@ -171,7 +188,9 @@ class Uploader:
 
     def _send_chunk(self, peer: int, upload: _Upload) -> None:
         offset = upload.sent_size
-        chunk = upload.data[offset : offset + (MIN_CHUNK_BYTES if self._is_dealing() else MAX_CHUNK_BYTES)]
+        channel = self._channels[get_channel_key(peer, upload.request)]
+        chunk = upload.data[offset : offset + (MIN_CHUNK_BYTES if self._is_dealing() else channel.chunk_size)]
+        upload.chunk_size = len(chunk)
         upload.sent_size, upload.sent_at_seconds = offset + len(chunk), self._clock.get_seconds()
         self._host.send_frame(peer, encode(ReplyChunk(upload.request, len(upload.data), offset, chunk)))
 

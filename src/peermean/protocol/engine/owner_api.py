@@ -114,6 +114,8 @@ class OwnerApi:
             sequence = self._registry.announcement_counts.get(self._own_index, 0)
             announcement = sign_announcement(self._roster, identity, sequence, encoded_spec)
             record = self._lifecycle.add_announcement(announcement, spec)
+            record.is_owner_announcement = True
+            self._registry.save_record(record)
         self._services.host.call_when_durable(partial(on_done, record.session_id.hex()))
 
     def check_own_period(self, decoded_spec: SessionSpec) -> bool:

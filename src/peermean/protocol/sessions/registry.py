@@ -41,6 +41,8 @@ class SessionRecord(msgspec.Struct):
     """Whether this member already had another announcement with this sequence number."""
     is_backfilled: bool = False
     """Whether this member had skipped the sequence number."""
+    is_owner_announcement: bool = False
+    """Whether the owner has announced it on this disk, and not somebody with a stolen key."""
     has_input: bool = False
     is_outdated: bool = False
     """Whether a version 1 specification arrived after this node's upgrade. It then takes no input."""
@@ -134,7 +136,9 @@ class Registry:
         own_records = (
             item
             for item in records
-            if item.organizer == own_index and item.refusal is None and item.signed_cancellation is None
+            if item.organizer == own_index
+            and item.refusal is None
+            and (item.signed_cancellation is None or item.finished_at is not None)
         )
         return next((item for item in own_records if is_same_spec(self.get_spec(item), spec)), None)
 

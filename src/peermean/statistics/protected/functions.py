@@ -23,7 +23,7 @@ _SLOPE_TOLERANCE = 1e-3
 _COARSE_STEP = 2**-10
 _STEP_GROWTH = 16
 # Relative to its middle. A shape reaches little of a wider flat bottom, so its lower corner says more.
-_MAX_FLAT_WIDTH = 0.9
+_MAX_FLAT_WIDTH = 0.45
 
 
 def select_minimizer(lowest: float, highest: float) -> float:
