@@ -94,3 +94,18 @@ def test_intact_member_makes_standing_submissions_beside_a_lost_disk_and_two_abs
     simulation.restart(MEMBER)
     simulation.run_for(300)
     assert simulation.nodes[MEMBER].engine.owner.accepts_standing_submissions
+
+
+@expect_failure("every member waits for a verdict that needs one of the absent neighbors")
+def test_session_ends_after_a_joint_start_with_one_lost_disk_and_two_of_nine_absent():
+    simulation = Simulation(9, seed=1)
+    session = FreightSession(simulation, dense=True)
+    for member in range(9):
+        simulation.crash(member)
+    simulation.nodes[6].disk = {}
+    for member in range(7):
+        simulation.restart(member)
+    simulation.run_for(10)
+    session.close()
+    simulation.run_for(300)
+    assert simulation.get_status(0, session.id) in ("done", "refused")

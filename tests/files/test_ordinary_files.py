@@ -58,7 +58,17 @@ def test_bare_cents_in_a_column_of_another_name_are_ambiguous():
         read_costs(b"lane,cost,reference\nSEA-PDX,700,25\nDEN-SLC,880,75\n")
 
 
-@pytest.mark.parametrize("corner", ["Origin \u2192 / Destination \u2193", "From (columns) / To (rows)"])
+@pytest.mark.parametrize(
+    "corner",
+    [
+        "Origin \u2192 / Destination \u2193",
+        "From (columns) / To (rows)",
+        pytest.param(
+            "Origin \u2192 Destination \u2193",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mark needs a separator"),
+        ),
+    ],
+)
 def test_mark_in_the_corner_names_the_axis_of_the_rows(corner):
     spec = create_spec(lanes=(LaneSpec("SEA-PDX", 400, 6000), LaneSpec("PDX-SEA", 400, 6000)))
     data = f"{corner},PDX,SEA\nSEA,650,\nPDX,,700\n".encode()
