@@ -5,4 +5,5 @@
 - **Cause.** An empty field sent no parameter, so the node took the source's value. Loading a document reset every field.
 - **Fix.** A cleared number sends the default that it shows. The attribute columns are prefilled, and typed values stay unless the document has the field. A future closing time is copied, and a past one is confirmed.
   An open session's page shows the penalty, the slope cap and the grace period.
+- **Cost.** None.
 - **Tests.** `tests/dashboard/test_announced_settings.py`.

@@ -4,4 +4,5 @@
 - **Symptom.** The default is 0.
 - **Cause.** The help repeats the constant as text.
 - **Fix.** It states 0, and a test compares the two.
+- **Cost.** None.
 - **Tests.** `tests/cli/test_help.py`.

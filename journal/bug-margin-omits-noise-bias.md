@@ -10,4 +10,4 @@
 
 **Cost.** Those margins are wider.
 
-**Tests.** `tests/statistics/test_random_sessions.py`.
+**Tests.** `tests/statistics/test_scales.py`.

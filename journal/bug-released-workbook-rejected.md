@@ -4,4 +4,5 @@
 - **Symptom.** The unmodified export "differs from the certified result".
 - **Cause.** Release 0.3.0 reworded one sentence of the sheet Protections, also for old results.
 - **Fix.** Both wordings match for a result of format 2.
+- **Cost.** None.
 - **Tests.** `tests/upgrade/test_released_exports.py`, with exports that each release wrote.

@@ -98,3 +98,24 @@ def test_fuel_rate_without_a_unit_is_not_added_to_an_amount():
     except InvalidInputError:
         costs = {}
     assert costs != {"SEA-PDX": 700.45}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a check takes the file for an ambiguous one")
+@pytest.mark.parametrize(
+    ("text", "options"),
+    [
+        (
+            "load,lane,cost\nAB3XQZ,SEA-PDX,700\nKQWMRT,DEN-SLC,2600\nKQWMRT,DEN-SLC,300\n",
+            {"load_column": "load"},
+        ),
+        ("lane,cost,notes\nSEA-PDX,700,Tarp\nDEN-SLC,2900,\n", {}),
+        ("lane,linehaul,fuel,notes\nSEA-PDX,680,20,per contract\nDEN-SLC,2900,0,\n", ADDED),
+        ("lane,,cost\nSEA-PDX,Seattle,\nDEN-SLC,Denver,2900\n", {}),
+    ],
+)
+def test_unusual_valid_file_is_read(text, options):
+    try:
+        costs = read_costs(text.encode(), **options)
+    except InvalidInputError:
+        costs = {}
+    assert costs.get("DEN-SLC") == 2900

@@ -1,5 +1,6 @@
 """On running nodes, a standing file means what it does by hand, whatever the organizer chooses."""
 
+import contextlib
 import os
 import re
 import time
@@ -24,7 +25,7 @@ FILES = {
 """Each file has its options, and the expected error or input."""
 DATED = {"date_column": "shipped"}
 RULES = {name: options for name, (_, options, _) in FILES.items()}
-RULES |= dict.fromkeys(("daily", "weekly", "monthly", "pending"), DATED)
+RULES |= dict.fromkeys(("daily", "weekly", "monthly", "pending", "locked", "months"), DATED)
 RULES |= {name: {} for name in ("saved", "withdrawn", "freed", "revoked", "zero", "late", "notices")}
 
 
@@ -236,3 +237,21 @@ def test_first_range_in_another_unit_decides_no_rate(cluster, member, is_reverse
 def test_week_without_rows_gets_an_input_without_lanes(cluster, member):
     write_file(cluster, "weekly", "lane,cost,shipped\nA,1700,2026-12-02\n")
     assert wait_for_input(member, announce_session(cluster, "weekly", "2026-W02")) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an input without lanes locks its period")
+def test_input_without_lanes_leaves_its_period_free(cluster, member):
+    write_file(cluster, "locked", "lane,cost,shipped\nA,1700,2026-12-02\n")
+    wait_for_input(member, announce_session(cluster, "locked", "2026-W02"))
+    second_id = announce_session(cluster, "locked", "2026-W02", minimum=300)
+    with contextlib.suppress(ConflictError):
+        member.submit_file(second_id, b"lane,cost\nA,1600\n")
+    assert member.get_session(second_id).has_input
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a month with rows gets an input")
+def test_turnout_does_not_show_the_months_of_a_standing_file(cluster, member):
+    write_file(cluster, "months", "lane,cost,shipped\nA,1750,2026-12-02\n")
+    wait_for_input(member, announce_session(cluster, "months", "2026-12"))
+    wait_for_rejection(member, session_id := announce_session(cluster, "months", "2026-11"))
+    assert member.get_session(session_id).has_input

@@ -117,3 +117,12 @@ def test_the_longest_vectors_fit_into_a_frame_with_their_proof(
     bands = Bands(1e6 * ones, band_count * ones, 255 * ones, {"volume": ones, "steepness": ones}, ones)
     layout = ProtectedLayout(spec, 16_384, 5, bands, 0.04, FORMAT_VERSION)
     assert 4 * layout.length + layout.circuit.parameters.proof_size <= 12 * 2**20
+
+
+def test_margin_covers_the_bias_of_noise_that_the_range_cuts():
+    costs = np.random.default_rng(1).integers(40_500, 49_500, (60, 200))
+    spec, topic = create_spec([(400, 6000)] * 200, mode="protected", noise=0.05), Topic()
+    for _ in range(2):
+        session = topic.run_session(spec, create_submissions(costs))
+        errors = np.abs(session.get_column("mean") - costs.mean(axis=0) / 100)
+        assert np.mean(errors[~np.isnan(errors)] <= session.get_column("margin")[~np.isnan(errors)]) >= 0.9
