@@ -10,7 +10,9 @@ A corner with arrows was transposed, `usd` passed beside `cad`, and a further sh
 **Fix.** An enclosed row must have the header's width, and split cents need bare digits in a column that is not named for small numbers. Among equal costs, a row with the summed volume and an empty cell is an error. A header's currency applies to all amounts.
 A down arrow or the word "rows" names the rows' axis, codes count in lower case, and a formula without a result is an amount.
 
-**Open.** `fuel rate` without a unit is added as an amount. A load number without a digit among others with one, `Tarp` on a lane far shorter than the rest, `per contract` beside two cost columns, and `lane,,cost` without a first cost are rejected.
+A mark between two axes decides nothing. An added column with the name or size of a rate is an error. A row with a catalog lane is no header, and a random load code needs no digit.
+
+**Still errors.** `Tarp` on a lane far shorter than the rest may be that fee alone, and `per contract` beside two cost columns may be a unit. Each error names the option that settles it.
 
 **Cost.** None.
 

@@ -63,10 +63,10 @@ def test_bare_cents_in_a_column_of_another_name_are_ambiguous():
     [
         "Origin \u2192 / Destination \u2193",
         "From (columns) / To (rows)",
-        pytest.param(
-            "Origin \u2192 Destination \u2193",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mark needs a separator"),
-        ),
+        "Origin \u2192 Destination \u2193",
+        "To \u2193 From \u2192",
+        "Origin \u2192 / Destination",
+        "Origins across and destinations down",
     ],
 )
 def test_mark_in_the_corner_names_the_axis_of_the_rows(corner):
@@ -88,19 +88,19 @@ def test_further_sheet_of_formulas_without_results_is_not_skipped():
         read_costs(save_workbook(workbook))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a fuel rate without a unit is added as an amount"
-)
-def test_fuel_rate_without_a_unit_is_not_added_to_an_amount():
-    data = b"lane,linehaul,fuel rate,miles\nSEA-PDX,700,0.45,174\n"
-    try:
-        costs = read_costs(data, cost_column=("linehaul", "fuel rate"))
-    except InvalidInputError:
-        costs = {}
-    assert costs != {"SEA-PDX": 700.45}
+def test_single_mark_between_two_axes_is_ambiguous():
+    with pytest.raises(InvalidInputError, match="may be origins or destinations"):
+        read_costs("From \u2193 To,PDX,SEA\nSEA,650,\nPDX,,700\n".encode(), create_spec("SEA-PDX", "PDX-SEA"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a check takes the file for an ambiguous one")
+@pytest.mark.parametrize(("name", "value"), [("fuel rate", 0.45), ("FSC rate", 25), ("fuel", 0.45)])
+def test_fuel_rate_without_a_unit_is_not_added_to_an_amount(name, value):
+    data = f"lane,linehaul,{name},miles\nSEA-PDX,700,{value},174\nDEN-SLC,880,0,520\n"
+    with pytest.raises(InvalidInputError, match="may be a rate that cannot be added to 700"):
+        read_costs(data, cost_column=("linehaul", name))
+    assert read_costs(data, cost_column=("linehaul", name), unit_rates="keep")["SEA-PDX"] == 700 + value
+
+
 @pytest.mark.parametrize(
     ("text", "options"),
     [
@@ -108,14 +108,23 @@ def test_fuel_rate_without_a_unit_is_not_added_to_an_amount():
             "load,lane,cost\nAB3XQZ,SEA-PDX,700\nKQWMRT,DEN-SLC,2600\nKQWMRT,DEN-SLC,300\n",
             {"load_column": "load"},
         ),
-        ("lane,cost,notes\nSEA-PDX,700,Tarp\nDEN-SLC,2900,\n", {}),
-        ("lane,linehaul,fuel,notes\nSEA-PDX,680,20,per contract\nDEN-SLC,2900,0,\n", ADDED),
         ("lane,,cost\nSEA-PDX,Seattle,\nDEN-SLC,Denver,2900\n", {}),
+        ("lane,linehaul,fuel\nSEA-PDX,700,1.5\nDEN-SLC,2800,100\n", ADDED),
     ],
 )
 def test_unusual_valid_file_is_read(text, options):
-    try:
-        costs = read_costs(text.encode(), **options)
-    except InvalidInputError:
-        costs = {}
-    assert costs.get("DEN-SLC") == 2900
+    assert read_costs(text.encode(), **options)["DEN-SLC"] == 2900
+
+
+@pytest.mark.parametrize(
+    ("text", "options", "option_name"),
+    [
+        ("lane,cost,notes\nSEA-PDX,700,Tarp\nDEN-SLC,2900,\n", {}, "outliers"),
+        ("lane,linehaul,fuel,notes\nSEA-PDX,680,20,per contract\nDEN-SLC,2900,0,\n", ADDED, "unit_rates"),
+    ],
+)
+def test_remark_that_may_be_a_charge_or_a_unit_names_the_deciding_option(text, options, option_name):
+    """The first row may be a tarp fee alone, or have a fuel rate for each of several contracts."""
+    with pytest.raises(InvalidInputError, match=f"set {option_name} to keep"):
+        read_costs(text, **options)
+    assert read_costs(text, **options, **{option_name: "keep"}) == {"SEA-PDX": 700, "DEN-SLC": 2900}

@@ -118,11 +118,3 @@ def test_cheater_placement_is_bounded_and_maximal():
     assert len(place_cheaters(neighbors, 5, 1)) == 5
     with pytest.raises(ValueError, match="cannot place 26 cheaters"):
         place_cheaters(neighbors, 26, 1)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dense graph can join outbound-only members")
-def test_independent_vertices_have_no_edge_in_a_dense_graph():
-    independent_vertices = {1, 5, 9, 13}
-    for seed in range(50):
-        neighbors = generate_graph(16, 12, seed, independent_vertices)
-        assert all(independent_vertices.isdisjoint(neighbors[vertex]) for vertex in independent_vertices)

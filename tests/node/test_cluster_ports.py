@@ -6,21 +6,16 @@ from peermean.cluster.plan import create_plan
 from peermean.cluster.processes import create_cluster
 from peermean.errors import UnavailableError
 
-SAME_TOKENS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal seeds give equal tokens")
 
-
-@pytest.mark.parametrize("seed", [2, pytest.param(1, marks=SAME_TOKENS)])
+@pytest.mark.parametrize("seed", [2, 1])
 def test_start_fails_if_another_cluster_has_the_ports(tmp_path, seed):
     plan = create_plan(9, seed=1)
     first = create_cluster(tmp_path / "first", plan)
     second = create_cluster(tmp_path / "second", create_plan(9, seed=seed, first_port=plan.first_port))
     try:
         first.start()
-        try:
-            message = f"started {second.start()}"
-        except UnavailableError as error:
-            message = str(error)
-        assert "exited" in message
+        with pytest.raises(UnavailableError, match="another process listens on"):
+            second.start()
     finally:
         second.stop()
         first.stop()

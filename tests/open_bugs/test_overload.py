@@ -1,22 +1,15 @@
 """Supported loads exclude no live member, and a node's memory has a bound."""
 
-import asyncio
-import contextlib
-import threading
 import weakref
 from functools import partial
 
-from peermean.node.exports import Exporter
 from peermean.protocol.sessions.history import HistoryRank
 from peermean.testing.resources import Resources
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
 from tests.open_bugs.support import create_simulation, parametrize_trigger, wait_for_exclusions
 
-MAX_CONCURRENT_EXPORTS = 2
-"""One of 50,000 lanes takes about 250 MB, and a node may take 700 MB beyond its idle memory."""
 MAX_DEFERRED_HISTORIES = 256
-BARRIER_TIMEOUT_SECONDS = 20
 
 
 @parametrize_trigger("gap_seconds", 30, 2, "the timeouts of a batch ignore the previous batch's upload")
@@ -30,26 +23,6 @@ def test_burst_on_supported_uplinks_excludes_nobody(gap_seconds):
         for number, closes_at in enumerate(close_times)
     ]
     assert [member for session in sessions for member in wait_for_exclusions(session)] == []
-
-
-@parametrize_trigger("download_count", 1, 4, "all CSV exports run at once, in threads of the node")
-def test_number_of_concurrent_exports_is_bounded(download_count):
-    barrier, running_indexes, running_counts = threading.Barrier(download_count), set(), []
-
-    def export_result(index, file_format):
-        running_indexes.add(index)
-        running_counts.append(len(running_indexes))
-        with contextlib.suppress(threading.BrokenBarrierError):
-            barrier.wait(BARRIER_TIMEOUT_SECONDS)
-        running_indexes.remove(index)
-        return b""
-
-    async def download_results():
-        download = partial(Exporter().export_document, export_result)
-        await asyncio.gather(*(download(index, "csv") for index in range(download_count)))
-
-    asyncio.run(download_results())
-    assert max(running_counts) <= MAX_CONCURRENT_EXPORTS
 
 
 @parametrize_trigger("session_count", 10, 1800, "each deferred history stays in memory until the node idles")

@@ -34,7 +34,7 @@ def create_first_draft(
 ) -> RosterDraft:
     if policy.sessions is msgspec.UNSET:
         policy = msgspec.structs.replace(policy, sessions=SessionPolicy())
-    draft = RosterDraft(alliance, 1, b"", policy, _sort_members(requests))
+    draft = _separate_outbound_only(RosterDraft(alliance, 1, b"", policy, _sort_members(requests)))
     if allows_absent:
         draft = msgspec.structs.replace(draft, seed_signers=draft.select_seed_committee())
     review_draft(draft, None)
@@ -58,10 +58,16 @@ def create_next_draft(
         suspended=_sort_members(records[name] for name in records.keys() - active_names),
         seed_signers=tuple(seed_signers) or _choose_seed_signers(previous, members),
     )
+    draft = _separate_outbound_only(draft)
     if not describe_changes(previous, draft):
         raise InvalidInputError(f"the draft does not differ from roster version {previous.version}")
     review_draft(draft, previous)
     return draft
+
+
+def _separate_outbound_only(draft: RosterDraft) -> RosterDraft:
+    outbound_only_count = sum(member.address is None for member in draft.members)
+    return msgspec.structs.replace(draft, separates_outbound_only=True) if outbound_only_count > 1 else draft
 
 
 def review_draft(draft: RosterDraft, previous: Roster | None) -> None:

@@ -11,6 +11,7 @@ import fcntl
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -18,6 +19,7 @@ from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import psutil
 
@@ -136,6 +138,8 @@ class Cluster:
     def _launch_dead_nodes(self, names: set[str]) -> list[ClusterNode]:
         with self._lock_directory():
             dead_nodes = [node for node in self.nodes if node.name in names and _is_dead(node)]
+            for node in dead_nodes:
+                _check_api_port_unused(node)
             if dead_nodes:
                 pids = self._run_launcher(dead_nodes)
                 for node in dead_nodes:
@@ -193,6 +197,13 @@ class Cluster:
             neighbor.cheater is not None or not _is_running(neighbor) for neighbor in neighbors
         )
         return node.cheater is None and unreliable_count <= FAULT_BOUND
+
+
+def _check_api_port_unused(node: ClusterNode) -> None:
+    """A cluster with the same seed has the same tokens, so its node would answer in place of `node`."""
+    url = urlsplit(node.api_url)
+    with contextlib.suppress(OSError), socket.create_connection((url.hostname, url.port or 0), timeout=1):
+        raise UnavailableError(f"{node.name} cannot start: another process listens on {url.netloc}")
 
 
 def _find_processes(nodes: list[ClusterNode]) -> set[psutil.Process]:

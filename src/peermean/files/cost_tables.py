@@ -64,8 +64,9 @@ def open_cost_file(data: bytes, spec: SessionSpec, options: ReadOptions) -> Cost
         for layout in options.lane_layouts
     }
     grids = open_grids(data, options)
+    has_lane = LaneMatcher(spec, [1], options.lane_separator).has_misplaced_lane
     try:
-        tables = find_tables(grids, list(layouts), options)
+        tables = find_tables(grids, list(layouts), options, has_lane)
     except TableNotFoundError:
         lanes = LaneMatcher(spec, [1, 1], options.lane_separator)
         candidates = grids if ("cost", "origin", "destination") in layouts else []

@@ -6,7 +6,7 @@ row applies to the columns up to the next name: `Origin` over `City` and `State`
 """
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import takewhile, zip_longest
@@ -17,6 +17,8 @@ from peermean.files.dates import format_date_cell, is_same_date
 from peermean.files.numbers import is_number, is_placeholder
 
 MAX_HEADER_ROW = 50
+
+RowPredicate = Callable[[Sequence[Cell]], bool]
 
 _QUARTER = re.compile("Q[1-4]", re.I)  # `Q` is also the sign of the quetzal.
 _PERIOD_NAME = re.compile(rf"{_QUARTER.pattern}|20[0-9]{{2}}", re.I)
@@ -83,7 +85,9 @@ class HeaderMatch:
         return not self.missing_columns, matched_count, -len(self.missing_columns), name_count
 
 
-def find_header(rows: Iterator[Row], column_lists: Sequence[Sequence[str]]) -> HeaderMatch:
+def find_header(
+    rows: Iterator[Row], column_lists: Sequence[Sequence[str]], is_data_row: RowPredicate | None
+) -> HeaderMatch:
     """Return the first header with all columns of one list, or else the closest single row."""
     best = HeaderMatch(Header(0, [[]]), column_lists[0], list(column_lists[0]))
     previous: Sequence[Cell] = []
@@ -92,8 +96,10 @@ def find_header(rows: Iterator[Row], column_lists: Sequence[Sequence[str]]) -> H
         if not match.missing_columns:
             if len(match.header.find_column(match.columns[0])) > 1:
                 return _match_pair(previous, (row_number, cells), column_lists) or match
-            pair = _match_pair(cells, next(rows, (0, [])), column_lists)
-            return pair if pair and _subdivides_columns(pair, match) else match
+            pair = _match_pair(cells, lower := next(rows, (0, [])), column_lists)
+            if pair and _subdivides_columns(pair, match) and not (is_data_row and is_data_row(lower[1])):
+                return pair
+            return match
         if pair := _match_pair(previous, (row_number, cells), column_lists):
             return pair
         best = max(best, match, key=lambda candidate: candidate.rank)

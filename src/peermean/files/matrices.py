@@ -20,6 +20,7 @@ OTHER_QUANTITY = re.compile(r"\b(?:miles?|mileage|km|distances?|transit|volumes?
 _AXIS = re.compile(r"\b(?:(?P<origin>origins?|orig|from|o)|destinations?|dest|to|d)\b")
 _RIGHT_ARROW = re.compile("[>\u2192\u21d2\u25b6\u25ba\u2794\u27a1\u27f6]")
 _ROW_MARK = re.compile(r"[\u2193\u21d3\u25bc\u2b07]|\b(?:rows|down)\b")
+_COLUMN_MARK = re.compile(rf"{_RIGHT_ARROW.pattern}|\b(?:columns|across)\b")
 _MAX_SCANNED_COLUMN_COUNT = 50
 _MAX_SCANNED_CELL_COUNT = 5000
 _MIN_SYMMETRIC_CELL_COUNT = 6
@@ -143,7 +144,7 @@ def unpivot_matrix(grid: Grid, lanes: LaneMatcher, catalog: Catalog) -> Grid | N
 def _parse_row_axis(text: str) -> bool | None:
     """Return whether the cell above the rows' names calls them origins, or None if it does not decide that.
 
-    Of two axes, the rows' one has a mark, or is first on the last line. People also write `To/From` above
+    Of two axes, marks name the rows' one, or it is first on the last line. People also write `To/From` above
     origins, so such a cell only confirms the usual orientation.
     """
     lines = [normalize_column_name(line) for line in text.splitlines()]
@@ -151,11 +152,24 @@ def _parse_row_axis(text: str) -> bool | None:
     if not any(map(_AXIS.match, lines)):
         return None
     if len({axis for line in axes for axis in line}) > 1:
-        for part in filter(_ROW_MARK.search, re.split(r"[/\\|\n]", text.lower())):
-            if len(matches := list(_AXIS.finditer(part))) == 1:
-                return bool(matches[0]["origin"])
+        if marked_axes := _find_marked_row_axes(text.lower()):
+            return marked_axes.pop() if len(marked_axes) == 1 else None
         return next(filter(None, reversed(axes)))[0] or None
     return None if _RIGHT_ARROW.search(text) else next(filter(None, axes))[0]
+
+
+def _find_marked_row_axes(text: str) -> set[bool]:
+    """Return, for each reading of the marks in `text`, whether the rows are origins."""
+    readings = set()
+    for part in re.split(r"[/\\|\n]", text):
+        axes = list(_AXIS.finditer(part))
+        row_mark, column_mark = _ROW_MARK.search(part), _COLUMN_MARK.search(part)
+        for mark in filter(None, (row_mark, column_mark)) if axes else ():
+            # A mark between two axes may belong to either, or be the lane's direction.
+            if not axes[0].start() < mark.start() < axes[-1].start():
+                axis = axes[0] if mark.start() < axes[0].start() else axes[-1]
+                readings.add(bool(axis["origin"]) == (mark is row_mark))
+    return readings or ({False, True} if _ROW_MARK.search(text) else set())
 
 
 def _find_distance_evidence(matrix: _Matrix, lanes: LaneMatcher, catalog: Catalog) -> str | None:

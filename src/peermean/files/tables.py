@@ -10,7 +10,7 @@ from itertools import dropwhile, takewhile
 from peermean.errors import InvalidInputError
 from peermean.files.cells import Grid, Row, normalize_column_name, quote_cells
 from peermean.files.grids import TableNotFoundError
-from peermean.files.headers import Header, HeaderMatch, find_header
+from peermean.files.headers import Header, HeaderMatch, RowPredicate, find_header
 from peermean.files.options import ReadOptions
 
 __all__ = ["Table", "TableNotFoundError", "find_tables", "normalize_column_name"]
@@ -63,7 +63,10 @@ class Table:
 
 
 def find_tables(
-    grids: Sequence[Grid], column_lists: Sequence[Sequence[str]], options: ReadOptions
+    grids: Sequence[Grid],
+    column_lists: Sequence[Sequence[str]],
+    options: ReadOptions,
+    is_data_row: RowPredicate | None = None,
 ) -> list[Table]:
     """Return the table of each sheet that `options` name, or else the only table.
 
@@ -73,7 +76,7 @@ def find_tables(
     tables: list[Table] = []
     failures = []
     for grid in grids:
-        match = find_header(grid.scan_rows(), column_lists)
+        match = find_header(grid.scan_rows(), column_lists, is_data_row)
         if not match.missing_columns:
             tables.append(_create_table(match, grid))
             if grid.delimiter:

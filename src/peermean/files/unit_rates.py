@@ -4,6 +4,7 @@ A session states no unit, and a row marked `Per mile` may hold the load's total.
 select the candidates, and one decision for all of them follows from the lanes' ranges.
 """
 
+import re
 from decimal import Decimal
 from statistics import median_low
 
@@ -18,6 +19,9 @@ from peermean.statistics.spec import FloatArray, SessionSpec
 _MIN_RANGE_TO_RATE_RATIO = 100
 """A marked amount above this fraction of its lane's maximum is already in the session's unit."""
 _MIN_FLAT_TO_RATE_RATIO = 20
+_MAX_SURCHARGE_RATE = Decimal(2)
+"""As a fraction, or per mile."""
+_SURCHARGE_RATE_COLUMN = re.compile(r"(?:fuel|fsc|surcharge|tax|vat|discount)[ _-]?(?:rate|factor)", re.I)
 
 
 def select_rate_ranges(first_ranges: FloatArray, own_ranges: FloatArray) -> FloatArray:
@@ -40,7 +44,7 @@ def convert_unit_rates(
     rates = _select_rates(rows, spec, options)
     is_certain = bool(options.distance_column) or _are_below_load_costs(rates, rows, spec)
     small_rates = [(index, record) for index, record in rates if _is_small(record, spec.lanes[index].max)]
-    _reject_mixed_units(rows, spec, findings)
+    _reject_mixed_units(rows, spec, options, findings)
     if rates and not is_certain and 2 * len(small_rates) < len(rates):
         # Most amounts are in the session's unit. One that is far below them is still a rate.
         typical_cost = median_low(record.cost for _, record in rates)
@@ -103,16 +107,24 @@ def _has_ambiguous_unit(record: Record, has_unit_cells: bool, max_rate: Decimal 
     return is_large_surcharge or (has_unit_cells and marks.unit is None)
 
 
-def _reject_mixed_units(rows: list[tuple[int, Record]], spec: SessionSpec, findings: Findings) -> None:
-    """A row's unit may apply to only one of several cost columns, which is then far below the others."""
-    for index, record in rows:
-        parts, marks = list(map(abs, record.cost_parts)), record.marks
+def _reject_mixed_units(
+    rows: list[tuple[int, Record]], spec: SessionSpec, options: ReadOptions, findings: Findings
+) -> None:
+    """Only one of several cost columns may hold a rate, which is then far below the others."""
+    sums = [(index, record, list(map(abs, record.cost_parts))) for index, record in rows]
+    sums = [item for item in sums if len(item[2]) > 1]
+    has_rate_column = any(map(_SURCHARGE_RATE_COLUMN.search, options.cost_columns)) or all(
+        min(parts) < min(_MAX_SURCHARGE_RATE, max(parts) / _MIN_RANGE_TO_RATE_RATIO) for *_, parts in sums
+    )
+    for index, record, parts in sums:
+        marks = record.marks
         has_unit = marks.unit == "unknown" or (marks.has_unit_cell and marks.unit != "flat_rate")
-        if parts and has_unit and min(parts) * _MIN_FLAT_TO_RATE_RATIO < max(parts):
+        if (has_unit or has_rate_column) and min(parts) * _MIN_FLAT_TO_RATE_RATIO < max(parts):
+            evidence = "the row states a unit" if has_unit else "a cost column has the name or size of a rate"
             findings.reject_records(
                 [record],
                 spec.lane_names[index],
-                f"the row states a unit, so {min(parts):f} may be a rate that cannot be added to "
+                f"{evidence}, so {min(parts):f} may be a rate that cannot be added to "
                 f"{max(parts):f}; give amounts in all cost columns, or set unit_rates to keep if they are",
             )
 

@@ -3,7 +3,8 @@
 The generator is the pairing model with repair: it joins two random stubs, and if that would create a loop,
 a double edge or a triangle, it splits a random edge between them instead. The same procedure completes a
 partial graph after a roster change, so that few links move. Graphs with fewer than `8 * degree` vertices
-may contain triangles. `independent_vertices` get no edge among themselves, if they are few enough.
+may contain triangles. `independent_vertices` get no edge among themselves, if they are few enough, except
+in some dense graphs, which `redraw_until_independent` replaces.
 Randomness comes from BLAKE3, because library generators change between versions.
 """
 
@@ -154,6 +155,16 @@ def update_graph(
         if old_index is None:
             builder.insert_vertex(vertex)
     return builder.complete_graph()
+
+
+def redraw_until_independent(neighbors: Neighbors, seed: bytes | int, vertices: Set[int]) -> Neighbors:
+    """Return `neighbors`, or a new graph if it joins two of `vertices`. About half of the draws succeed."""
+    vertex_count, degree = len(neighbors), len(neighbors[0])
+    is_feasible = len(vertices) <= get_max_independent_count(vertex_count, degree)
+    while is_feasible and not all(vertices.isdisjoint(neighbors[vertex]) for vertex in vertices):
+        seed = compute_digest("graph redraw", seed)
+        neighbors = generate_graph(vertex_count, degree, seed, vertices)
+    return neighbors
 
 
 def is_regular_graph(neighbors: Neighbors, degree: int) -> bool:

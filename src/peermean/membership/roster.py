@@ -31,6 +31,7 @@ from peermean.membership.graph import (
     compute_distances,
     generate_graph,
     is_regular_graph,
+    redraw_until_independent,
     update_graph,
 )
 from peermean.membership.identity import Identity
@@ -58,6 +59,8 @@ class RosterDraft(
     """Members outside the graph whose records are kept for reinstatement."""
     seed_signers: tuple[str, ...] = ()
     """In version 1, empty if every member is a seed signer, and otherwise the seed committee."""
+    separates_outbound_only: bool | msgspec.UnsetType = msgspec.UNSET
+    """Whether a graph that joins two outbound-only members is drawn again. Unset before 0.4.0."""
 
     def compute_statement(self) -> bytes:
         return compute_digest("roster draft", self)
@@ -218,9 +221,13 @@ def derive_graph(draft: RosterDraft, seed_signature: bytes, previous: Roster | N
     # Two outbound-only members cannot connect to each other, so they must not be neighbors.
     outbound_only = {index for index, member in enumerate(draft.members) if member.address is None}
     if previous is None or previous.policy.degree != draft.policy.degree:
-        return generate_graph(len(draft.members), draft.policy.degree, seed, outbound_only)
-    previous_indexes = [previous.find_index(member.name) for member in draft.members]
-    return update_graph(previous.neighbors, previous_indexes, seed, outbound_only)
+        neighbors = generate_graph(len(draft.members), draft.policy.degree, seed, outbound_only)
+    else:
+        previous_indexes = [previous.find_index(member.name) for member in draft.members]
+        neighbors = update_graph(previous.neighbors, previous_indexes, seed, outbound_only)
+    if draft.separates_outbound_only is True:
+        return redraw_until_independent(neighbors, seed, outbound_only)
+    return neighbors
 
 
 def verify_succession(previous: Roster, roster: Roster) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from http import HTTPStatus
 from typing import TypeVar
@@ -33,16 +33,15 @@ from peermean.api.documents import (
 )
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError, LimitExceededError
-from peermean.files.comparisons import Comparison, export_comparison
+from peermean.files.comparisons import export_comparison
 from peermean.files.export import MEDIA_TYPES
 from peermean.files.options import ReadOptions, parse_option_pairs
-from peermean.files.results import export_result
 from peermean.files.submissions import describe_submission
 from peermean.files.templates import export_template
 from peermean.node.announcements import read_announcement
 from peermean.node.comparisons import ComparisonService
 from peermean.node.dashboard.routes import mount_dashboard
-from peermean.node.exports import Exporter
+from peermean.node.exports import Document, Exporter, convert_result, encode_json
 from peermean.node.metrics import render_metrics
 from peermean.node.middleware import create_authentication, translate_errors
 from peermean.node.node import SOFTWARE_VERSION, Node
@@ -222,29 +221,39 @@ class _Handlers:
 
     async def get_result(self, request: web.Request) -> web.Response:
         file_format = _parse_query(request, ResultQuery).format
-        body = await self._sessions.render_result(request.match_info["id"])
-        if file_format != "json":
-            body = await self._exporter.export_document(export_result, msgspec.json.decode(body), file_format)
-        return web.Response(body=body, content_type=MEDIA_TYPES[file_format])
+        render_result = partial(self._sessions.render_result, request.match_info["id"])
+        return await self._export_document(request, convert_result, render_result, file_format)
 
     async def get_contribution(self, request: web.Request) -> web.Response:
-        return _encode_response(await self._sessions.compute_contribution(request.match_info["id"]))
+        compute_contribution = partial(self._sessions.compute_contribution, request.match_info["id"])
+        return await self._export_document(request, encode_json, compute_contribution, "json")
 
     async def get_comparison(self, request: web.Request) -> web.Response:
         query = _parse_query(request, ComparisonQuery, "filter")
-        comparison = await self._comparisons.compare_session(request.match_info["id"], query)
-        return await self._encode_comparison(request, comparison)
+        compare = partial(self._comparisons.compare_session, request.match_info["id"], query)
+        file_format = _parse_query(request, ResultQuery).format
+        return await self._export_document(request, export_comparison, compare, file_format)
 
     async def get_history(self, request: web.Request) -> web.Response:
         history, query = _parse_query(request, HistoryQuery), _parse_query(request, ComparisonQuery, "filter")
-        comparison = await self._comparisons.compare_topic(
-            history.topic, history.periods, query, history.last_session
+        compare = partial(
+            self._comparisons.compare_topic, history.topic, history.periods, query, history.last_session
         )
-        return await self._encode_comparison(request, comparison)
-
-    async def _encode_comparison(self, request: web.Request, comparison: Comparison) -> web.Response:
         file_format = _parse_query(request, ResultQuery).format
-        body = await self._exporter.export_document(export_comparison, comparison, file_format)
+        return await self._export_document(request, export_comparison, compare, file_format)
+
+    async def _export_document(
+        self,
+        request: web.Request,
+        export: Callable[[Document, str], bytes],
+        load_document: Callable[[], Awaitable[Document]],
+        file_format: str,
+    ) -> web.Response:
+        def load_if_connected() -> Awaitable[Document]:
+            check_client_connected(request)
+            return load_document()
+
+        body = await self._exporter.export_document(export, load_if_connected, file_format)
         return web.Response(body=body, content_type=MEDIA_TYPES[file_format])
 
     async def get_outcome(self, request: web.Request) -> web.Response:

@@ -30,6 +30,7 @@ from peermean.node.memory import configure_allocator, configure_garbage_collecto
 from peermean.node.middleware import create_request_guard, create_unavailable_application
 from peermean.node.node import MAINTENANCE_INTERVAL_SECONDS, Node
 from peermean.node.roster_watcher import RosterWatcher
+from peermean.node.scheduler import configure_thread_switching
 from peermean.protocol.core.job_guard import AbortHistory
 from peermean.protocol.engine.engine import Engine
 from peermean.storage.database import quarantine_database
@@ -59,6 +60,7 @@ def run_node(
         raise InvalidInputError(f"roster_directory {config.roster_directory} holds no valid roster")
     configure_allocator()
     configure_garbage_collector()
+    configure_thread_switching()
     try:
         uvloop.run(_Supervisor(config, identity, roster_watcher, engine_class).run())
     except StorageError as error:

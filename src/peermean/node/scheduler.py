@@ -7,6 +7,7 @@ writes once per link, commits once, and sleeps for the rest of the cycle (journa
 
 import asyncio
 import logging
+import sys
 import time
 from collections.abc import Callable
 from functools import partial
@@ -25,9 +26,15 @@ CONTENTION_WINDOW_SECONDS = 0.1
 """The contention is averaged over about this much processor time."""
 FULL_CYCLE_CONTENTION = 0.7
 """Seconds of waiting for a processor per second of work, from which cycles have their full length."""
+THREAD_SWITCH_SECONDS = 0.0001
+"""While a thread computes, the event loop waits this long for the interpreter lock after each system call."""
 
 logger = logging.getLogger(__name__)
 Arguments = TypeVarTuple("Arguments")
+
+
+def configure_thread_switching() -> None:
+    sys.setswitchinterval(THREAD_SWITCH_SECONDS)
 
 
 class JobSource(Protocol):

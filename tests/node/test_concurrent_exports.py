@@ -1,0 +1,43 @@
+"""Parallel downloads take a bounded amount of memory."""
+
+import asyncio
+
+import pytest
+
+from peermean.errors import NotFoundError
+from peermean.node.exports import Exporter, encode_json
+
+
+@pytest.mark.parametrize("file_format", ["csv", "json"])
+def test_parallel_downloads_hold_one_document_at_a_time(file_format):
+    loaded_documents, loaded_counts = [], []
+
+    async def load_document():
+        loaded_documents.append(b"document")
+        loaded_counts.append(len(loaded_documents))
+        await asyncio.sleep(0)
+
+    async def download_results():
+        exporter = Exporter()
+        return await asyncio.gather(
+            *(
+                exporter.export_document(lambda *_: loaded_documents.pop(), load_document, file_format)
+                for _ in range(4)
+            )
+        )
+
+    assert asyncio.run(download_results()) == [b"document"] * 4
+    assert loaded_counts == [1] * 4
+
+
+def test_failed_download_does_not_block_the_next():
+    async def raise_error():
+        raise NotFoundError("no such session")
+
+    async def download_results():
+        exporter = Exporter()
+        with pytest.raises(NotFoundError):
+            await exporter.export_document(encode_json, raise_error, "json")
+        return await exporter.export_document(encode_json, lambda: asyncio.sleep(0, [1]), "json")
+
+    assert asyncio.run(download_results()) == b"[1]"
