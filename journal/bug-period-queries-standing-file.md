@@ -10,8 +10,12 @@
 
 The other fields: the topic must equal the rule's; lanes, ranges, attributes, default prices and all parameters are read from the approved terms; `closes_at` selects nothing. Whether a `{period}` file exists is the owner's decision to take part. In a manual submission, unknown lanes and extra decimals remain errors, which the owner reads.
 
-**Failed attempt.** Inputs without lanes for every period. A model that retested it ran a monthly session before the exports arrived: it met `minimum_inputs` and used up the period. Only days and weeks get them now, so an organizer can still learn which months a file has.
+**Failed attempts.** Inputs without lanes for every period. A model that retested it ran a monthly session before the exports arrived: it met `minimum_inputs` and used up the period. Giving them only to days and weeks showed which months a file has.
 
-**Cost.** On a daily or weekly topic that remains. Such a member is counted without lanes where it had no input before. Its neighbors can tell when the rows replace that input, as for any correction.
+A longer period now gets one if the file was written after the period's end, which depends on no row. Such an input no longer blocks the owner's submission to another session of the period. It still blocks a standing one, whose acceptance would show that the first had no rows. On a stale disk it blocks both, because rows may have replaced it.
 
-**Test.** `tests/node/test_standing_rules.py`.
+**What cannot change.** The input counts toward `minimum_inputs`. Otherwise an organizer with one input too few would read from `done` or `refused` whether the member has rows. For the same reason, a session cannot both wait for a pending export and hide that it is pending: a member joins the current month only once its file has a row for it.
+
+**Cost.** Such a member is counted without lanes where it had no input before. Two results of a period can list it as counted, but only one has its costs. Its neighbors can tell when the rows replace that input, as for any correction.
+
+**Tests.** `tests/node/test_standing_rules.py` and `tests/protocol/test_period_locks.py`.

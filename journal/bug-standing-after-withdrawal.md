@@ -6,8 +6,8 @@
 
 **Cause.** The withdrawal released the period's lock, and the rule checked only its own session.
 
-**Fix.** A withdrawal is recorded for its topic and period, until the owner submits to that period again.
+**Fix.** A withdrawal is recorded for its topic and period, until the owner submits to that period again. Earlier releases wrote no such record, which a model that retested the upgrade found. Without one, the node therefore searches the period's sessions for a withdrawal.
 
 **Cost.** One stored key for each period with a withdrawal.
 
-**Test.** `tests/node/test_standing_rules.py`.
+**Tests.** `tests/node/test_standing_rules.py` and `tests/upgrade/test_released_withdrawals.py`.

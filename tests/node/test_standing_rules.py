@@ -1,9 +1,9 @@
 """On running nodes, a standing file means what it does by hand, whatever the organizer chooses."""
 
-import contextlib
 import os
 import re
 import time
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -23,6 +23,7 @@ FILES = {
     "whole-dollars": ("lane,cost,volume\nA,950,120\n", {}, [(950, 120)]),
 }
 """Each file has its options, and the expected error or input."""
+EXPORTED_AT = datetime(2027, 1, 3, tzinfo=UTC).timestamp()
 DATED = {"date_column": "shipped"}
 RULES = {name: options for name, (_, options, _) in FILES.items()}
 RULES |= dict.fromkeys(("daily", "weekly", "monthly", "pending", "locked", "months"), DATED)
@@ -50,10 +51,10 @@ def member(cluster):
     return cluster.nodes[1].create_client()
 
 
-def write_file(cluster, name, text):
+def write_file(cluster, name, text, modified_at=None):
     file = Path(cluster.nodes[1].config_file).with_name(f"{name}.csv")
     (temporary := file.with_suffix(".tmp")).write_text(text)
-    os.utime(temporary, (time.time() - 60,) * 2)
+    os.utime(temporary, (modified_at or time.time() - 60,) * 2)
     temporary.replace(file)
 
 
@@ -212,7 +213,7 @@ def test_notice_lasts_across_a_later_session_and_a_restart_until_the_input_is_re
 
 
 def test_month_without_rows_gets_no_input(cluster, member):
-    write_file(cluster, "pending", "lane,cost,shipped\nA,1700,2026-12-02\n")
+    write_file(cluster, "pending", "lane,cost,shipped\nA,1700,2026-12-02\n", EXPORTED_AT)
     session_id = announce_session(cluster, "pending", "2027-01")
     wait_for_rejection(member, session_id)
     assert not member.get_session(session_id).has_input
@@ -239,19 +240,23 @@ def test_week_without_rows_gets_an_input_without_lanes(cluster, member):
     assert wait_for_input(member, announce_session(cluster, "weekly", "2026-W02")) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an input without lanes locks its period")
-def test_input_without_lanes_leaves_its_period_free(cluster, member):
+def test_input_without_lanes_leaves_its_period_free_for_the_owner(cluster, member):
     write_file(cluster, "locked", "lane,cost,shipped\nA,1700,2026-12-02\n")
-    wait_for_input(member, announce_session(cluster, "locked", "2026-W02"))
-    second_id = announce_session(cluster, "locked", "2026-W02", minimum=300)
-    with contextlib.suppress(ConflictError):
-        member.submit_file(second_id, b"lane,cost\nA,1600\n")
+    wait_for_input(member, first_id := announce_session(cluster, "locked", "2026-W02"))
+    # A second standing input would show that the first has no rows.
+    second_id = announce_session(cluster, "locked", "2026-W02", closes_at=time.time() + 3600)
+    assert "already have a submission" in wait_for_rejection(member, second_id)
+    member.submit_file(second_id, b"lane,cost\nA,1600\n")
     assert member.get_session(second_id).has_input
+    write_file(cluster, "locked", "lane,cost,shipped\nA,1700,2026-01-06\n")
+    wait_until(lambda: has_warning(member, f"already have a submission in session {second_id}"))
+    assert wait_for_input(member, first_id) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a month with rows gets an input")
-def test_turnout_does_not_show_the_months_of_a_standing_file(cluster, member):
-    write_file(cluster, "months", "lane,cost,shipped\nA,1750,2026-12-02\n")
-    wait_for_input(member, announce_session(cluster, "months", "2026-12"))
-    wait_for_rejection(member, session_id := announce_session(cluster, "months", "2026-11"))
-    assert member.get_session(session_id).has_input
+@pytest.mark.parametrize(
+    ("period", "empty_period"), [("2026-12", "2026-11"), ("2026-Q4", "2026-Q3"), ("2026", "2025")]
+)
+def test_turnout_does_not_show_the_periods_of_a_standing_file(cluster, member, period, empty_period):
+    write_file(cluster, "months", "lane,cost,shipped\nA,1750,2026-12-02\n", EXPORTED_AT)
+    member.submit_file(announce_session(cluster, "months", period), b"lane,cost\nA,1750\n")
+    assert wait_for_input(member, announce_session(cluster, "months", empty_period)) == []

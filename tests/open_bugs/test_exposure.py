@@ -3,8 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
-from peermean.errors import ConflictError, RepeatedDataError
-from peermean.membership.policy import SessionPolicy
+from peermean.errors import RepeatedDataError
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from peermean.testing.topic import Topic
@@ -54,16 +53,3 @@ def test_organizer_cannot_force_a_grid_by_changing_a_range():
     topic, inputs = Topic(), create_submissions(np.full((12, 10), 180_000))
     topic.run_session(create_spec([RANGE] * 10, mode="protected"), inputs)
     assert topic.create_plan(create_spec([(400, 6001)] * 10, mode="protected")).layout.bands.has_band.all()
-
-
-@expect_failure("min_period_hours has no slack for an announcement that is a second late")
-def test_period_that_equals_min_period_hours_accepts_the_next_submission():
-    member, records = Member(), []
-    member.store._policy = SessionPolicy(min_period_hours=24)
-    for period, announced_at in (("1", 1.5), ("2", 86_400.0)):
-        records.append(
-            replace(member.create_record(), topic="daily", period=period, announced_at=announced_at)
-        )
-    member.submit_costs(record=records[0])
-    member.advance_days(0.9999)
-    assert not is_rejected(ConflictError, member.submit_costs, COSTS, records[1])

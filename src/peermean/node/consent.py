@@ -12,6 +12,7 @@ input even if it serves none of them. The organizer thus gets only a part of wha
 
 import contextlib
 from collections.abc import Callable
+from functools import lru_cache
 
 import msgspec
 import numpy as np
@@ -37,8 +38,13 @@ MIN_UNCHANGED_SHARE = 0.5
 
 
 class ConsentStore:
-    def __init__(self, store: Store) -> None:
+    """`find_withdrawn_session` searches the sessions with a result of `normalize_session_name`."""
+
+    def __init__(
+        self, store: Store, find_withdrawn_session: Callable[[str], str | None] = lambda _: None
+    ) -> None:
         self._store = store
+        self._find_withdrawn_session = lru_cache(maxsize=1024)(find_withdrawn_session)
 
     def select_ranges(
         self, data: bytes, session_id: str, get_spec: Callable[[str], SessionSpec]
@@ -73,8 +79,8 @@ class ConsentStore:
         if latest_id != session_id.encode():
             self._store.write(prefix + _PREVIOUS_SESSION_NAME, latest_id or session_id.encode())
             self._store.write(prefix + _LATEST_SESSION_NAME, session_id.encode())
-        if self._store.read(key := _get_withdrawal_key(spec)):
-            self._store.write(key, b"")
+        if self._find_withdrawal(spec):
+            self._store.write(_get_withdrawal_key(spec), _REVOKED)
 
     def record_withdrawal(self, session_id: str, spec: SessionSpec) -> None:
         self._store.write(_get_withdrawal_key(spec), session_id.encode())
@@ -88,9 +94,9 @@ class ConsentStore:
 
     def check_not_withdrawn(self, spec: SessionSpec) -> None:
         """A withdrawal covers every session with its topic and period, until the owner submits to one."""
-        if session_id := self._store.read(_get_withdrawal_key(spec)):
+        if session_id := self._find_withdrawal(spec):
             raise ConflictError(
-                f"you withdrew from session {session_id.decode()}, which has the same topic and period; "
+                f"you withdrew from session {session_id}, which has the same topic and period; "
                 "submit to this session yourself to be counted"
             )
 
@@ -101,15 +107,19 @@ class ConsentStore:
             latest_id = self._store.read(_get_topic_prefix(spec) + _LATEST_SESSION_NAME)
             with contextlib.suppress(NotFoundError):
                 latest = get_spec((latest_id or b"").decode())
-                if _get_period_format_key(latest) == key and not self._store.read(
-                    _get_withdrawal_key(latest)
-                ):
+                if _get_period_format_key(latest) == key and not self._find_withdrawal(latest):
                     self._store.write(key, _APPROVED)
         if not self._is_approved(key):
             raise ConflictError(
                 f"period {spec.period!r} selects your data, and its format is not approved for topic "
                 f"{spec.topic!r}; submit to this session yourself, which approves it for later periods"
             )
+
+    def _find_withdrawal(self, spec: SessionSpec) -> str | None:
+        stored = self._store.read(_get_withdrawal_key(spec))
+        if stored is None:  # Releases before 0.4.0 recorded a withdrawal only with its session.
+            return self._find_withdrawn_session(normalize_session_name(spec.topic, spec.period))
+        return None if stored == _REVOKED else stored.decode()
 
     def _is_approved(self, key: str) -> bool:
         return self._store.read(key) not in (None, _REVOKED)

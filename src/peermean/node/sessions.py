@@ -78,7 +78,7 @@ class SessionService:
     def __init__(self, engines: EngineGroup, store: Store) -> None:
         self._engines = engines
         self._store = store
-        self._consent = ConsentStore(store)
+        self._consent = ConsentStore(store, self._find_withdrawn_session)
         self._state_loss = StateLossTracker(store)
         engines.loss_listeners.append(self._state_loss.handle_loss)
         self.earlier_results = EarlierResultStore(store)
@@ -463,6 +463,14 @@ class SessionService:
         if self.earlier_results.find_session(session_id):
             raise NotFoundError(f"this node took no part in session {session_id}, and has only its result")
         raise NotFoundError(f"this node does not know session {session_id}")
+
+    def _find_withdrawn_session(self, normalized_name: str) -> str | None:
+        for row in self.find_rows(SessionFilter(normalized_name=normalized_name)):
+            session_id = row.id.hex()
+            with contextlib.suppress(NotFoundError):
+                if self._find_version(session_id).engine.owner.is_withdrawn(session_id):
+                    return session_id
+        return None
 
     def _handle_status_change(self, session_id: str) -> None:
         event = self._status_events.pop(session_id, None)

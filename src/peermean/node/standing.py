@@ -3,13 +3,15 @@
 A standing submission never replaces a cost, undoes a withdrawal or overrides a differencing lock. Whether it
 is made must not depend on both the member's data and the organizer's choices (see `consent`). If the period
 selects the rows, a session whose rows are missing or rejected therefore gets an input without lanes. The rows
-take its place once they are acceptable.
+take its place once they are acceptable. Only a period above a week waits for a file that predates its end,
+because its session would otherwise have a result before the members' exports arrive.
 """
 
 import re
 import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterator, Sequence
+from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -46,6 +48,14 @@ def get_source_file(source: StandingSubmission, period: str) -> Path:
 
 def get_action_name(session_id: str) -> str:
     return f"standing submission to session {session_id}"
+
+
+def _needs_placeholder(period: str, file: Path) -> bool:
+    """Return whether a missing input would show the dates of loads, and not just a pending export."""
+    if (dates := parse_period(period)) is None:
+        return False
+    export_date = datetime.fromtimestamp(file.stat().st_mtime, UTC).date()
+    return (dates[1] - dates[0]).days < 7 or dates[1] < export_date
 
 
 class _Reading(NamedTuple):
@@ -106,6 +116,7 @@ class StandingSubmitter:
             return
         selects_rows = bool(options.date_column) and not (options.date_from and options.date_to)
         selects_file = file != source.file and parse_period(session.period) is None
+        needs_placeholder = selects_rows and _needs_placeholder(session.period, file)
         approved = self._sessions.select_standing_terms(session.id, selects_rows or selects_file)
         try:
             terms = msgspec.structs.replace(
@@ -114,9 +125,7 @@ class StandingSubmitter:
             parsed = await self._parse_file(session.id, data, terms, options)
             await self._submit_parsed(session, approved, parsed)
         except (InvalidInputError, RepeatedDataError) as error:
-            # Whether a member takes part on a day or in a week would show the dates of its loads.
-            dates = parse_period(session.period)
-            if not (selects_rows and dates and (dates[1] - dates[0]).days < 7):
+            if not needs_placeholder:
                 raise
             await self._submit_parsed(session, approved, ParsedFile(create_empty_submission(approved)))
             raise type(error)(f"the input has no lanes until this is resolved: {error}") from error

@@ -181,6 +181,9 @@ class OwnerApi:
     def has_owner_request(self, session_id: str) -> bool:
         return self._submissions.has_owner_request(self._find_record(session_id))
 
+    def is_withdrawn(self, session_id: str) -> bool:
+        return self._submissions.is_withdrawn(self._find_record(session_id))
+
     def may_have_earlier_input(self, session_id: str) -> bool:
         """Return whether a submission may replace one that a copy of the disk holds."""
         return self.has_owner_request(session_id) or self._services.rollback_detector.may_lack_requests

@@ -9,6 +9,8 @@ excludes this member.
 | The same topic and period                | Only with allow_repeat | Refused                    |
 | The same data                            | Only with allow_repeat | Within the `exposure` budget |
 | The same topic, in `min_period_hours`    | Refused                | Refused                    |
+
+A standing input without rows locks its period only for standing submissions, which would reveal it otherwise.
 """
 
 import msgspec
@@ -36,6 +38,8 @@ _DISCARDED = b"discarded"
 """The submission follows it if the owner may still read it."""
 _EMPTY = b"empty"
 """It precedes a submission without lanes, which is otherwise a withdrawal of version 0.1.0."""
+_PERIOD_TOLERANCE = 0.01
+"""Of `min_period_hours`. The announcements of a topic with that interval arrive with varying delays."""
 _OVERRIDE_HINT = (
     "Two results over the same data can reveal a member's costs; pass allow_repeat to submit anyway"
 )
@@ -51,6 +55,8 @@ class _Lock(msgspec.Struct, array_like=True):
     charge: Charge | None = None
     is_provisional: bool = False
     """Whether it was restored for a skipped slot, whose decision or outcome will confirm or release it."""
+    is_placeholder: bool = False
+    """Whether the submission is a standing one without rows."""
 
 
 class _RecentSubmission(msgspec.Struct, array_like=True):
@@ -106,7 +112,7 @@ class SubmissionStore:
         summary = standing.summary if standing else summarize_submission(spec, submission)
         is_exact = spec.mode == "exact"
         if not (is_exact and allow_repeat):
-            self._check_period(record, _OVERRIDE_HINT if is_exact else _PROTECTED_PERIOD_HINT)
+            self._check_period(record, _OVERRIDE_HINT if is_exact else _PROTECTED_PERIOD_HINT, bool(standing))
         self._check_rate(record)
         exposure = charge = None
         if not is_exact:
@@ -146,6 +152,7 @@ class SubmissionStore:
         stored = self._host.read(key) if stays_readable else None
         self._host.write(key, _DISCARDED + (stored or b""))
         record.has_input = False
+        self._reset_placeholder_lock(record)
 
     def is_discarded(self, record: SessionRecord) -> bool:
         stored = None if record.has_input else self._host.read(_get_submission_key(record))
@@ -178,6 +185,8 @@ class SubmissionStore:
 
         A finished session is also charged to the exposure budget, so call this only once for it.
         """
+        if not record.has_input:
+            self._reset_placeholder_lock(record)
         lock = self._read_lock(_get_lock_key(record))
         if lock is None or (lock.revision == 0 and lock.is_provisional != is_provisional):
             self._host.write(_get_lock_key(record), encode(_Lock(is_provisional=is_provisional)))
@@ -197,18 +206,24 @@ class SubmissionStore:
         self._host.delete_prefix(_get_summary_prefix(record))
         self._host.delete_prefix(_get_recent_prefix(record) + record.session_id.hex())
 
+    def _reset_placeholder_lock(self, record: SessionRecord) -> None:
+        """A lost request may have replaced the placeholder with rows."""
+        if (lock := self._read_lock(_get_lock_key(record))) and lock.is_placeholder:
+            self._host.write(_get_lock_key(record), encode(_Lock()))
+
     def _write_lock(
         self, record: SessionRecord, summary: bytes, allow_repeat: bool, charge: Charge | None = None
     ) -> None:
         lock_key, summary_prefix = _get_lock_key(record), _get_summary_prefix(record)
         revision = (self._read_lock(lock_key) or _Lock()).revision + 1
-        self._host.write(lock_key, encode(_Lock(revision, allow_repeat, charge)))
+        self._host.write(lock_key, encode(_Lock(revision, allow_repeat, charge, is_placeholder=not summary)))
         # Other data gets another key, which the filters of all roster versions then load.
         self._host.delete_prefix(summary_prefix)
         self._host.write(summary_prefix + compute_digest("summary", summary)[:8].hex(), summary)
 
-    def _check_period(self, record: SessionRecord, hint: str) -> None:
+    def _check_period(self, record: SessionRecord, hint: str, is_standing: bool) -> None:
         locks = self._list_other_locks(record)
+        locks = {key: lock for key, lock in locks.items() if is_standing or not lock.is_placeholder}
         for session_id, lock in locks.items():
             if not lock.is_provisional:
                 raise ConflictError(
@@ -239,7 +254,7 @@ class SubmissionStore:
         for key in self._host.list_keys(_get_recent_prefix(record)) if hours else ():
             recent = msgspec.msgpack.decode(self._host.read(key) or b"", type=_RecentSubmission)
             session_id = key.rpartition("/")[2]
-            is_near = abs(record.announced_at - recent.announced_at) < 3600 * hours
+            is_near = abs(record.announced_at - recent.announced_at) < 3600 * hours * (1 - _PERIOD_TOLERANCE)
             if self._host.get_unix_seconds() - recent.submitted_at >= 3600 * hours:
                 self._host.delete_prefix(key)
             elif is_near and session_id != record.session_id.hex():
