@@ -49,7 +49,7 @@ def compare_after_restart(directory, spec, period_lanes, query, software_version
 def test_table_has_the_margin_of_the_mean_and_the_withheld_reason(tmp_path, statistic, expected_margins):
     lanes = [
         LaneResult("A-B", 9, 1000.0, median=990.0, margin=12.5, withheld_reason=None),
-        LaneResult("B-A", 2, median=None, margin=None, withheld_reason="too_few_contributors"),
+        LaneResult("B-A", 2, None, median=None, margin=None, withheld_reason="too_few_contributors"),
     ]
     spec = SessionSpec(
         "van", "1", [LaneSpec(lane.lane, 100, 5000) for lane in lanes], statistics=("mean", "median")

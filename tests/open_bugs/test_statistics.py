@@ -4,19 +4,16 @@ import contextlib
 
 import numpy as np
 import pytest
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from peermean.errors import InvalidInputError
 from peermean.files.submissions import read_submission
 from peermean.statistics.catalog import LaneSpec
-from peermean.statistics.curves import tabulate_curves
 from peermean.statistics.spec import Constraint, Coupling, Objective, SessionSpec
 from peermean.statistics.validation import validate_spec
 from peermean.testing.simulator import Simulation
 from peermean.testing.topic import Topic
 from tests.statistics.curve_markets import generate_market
-from tests.statistics.liars import claim_maximum
 from tests.statistics.support import create_spec, create_submissions
 
 RANGE = (400, 6000)
@@ -54,14 +51,6 @@ def test_margin_covers_the_mean_of_widely_spread_costs():
         session = topic.run_session(spec, create_submissions(costs))
     errors = np.abs(session.get_column("mean") - costs.mean(axis=0) / 100)
     assert np.mean(errors <= session.get_column("margin")) >= 0.9
-
-
-@expect_failure("an exact mean becomes the center of the next band")
-def test_one_liar_in_an_exact_period_gets_no_lane_of_the_next_withheld():
-    spec, topic = create_spec([(0, 100_000)] * 600), Topic()
-    topic.run_session(spec, create_inputs(600), [claim_maximum])
-    session = topic.run_session(replace(spec, mode="protected"), create_inputs(600))
-    assert np.isnan(session.get_column("mean")).mean() < 0.01
 
 
 @expect_failure("a further statistic discards every lane's band")
@@ -128,12 +117,6 @@ def test_curve_session_with_weighted_mean_is_rejected_or_accepts_a_file():
     assert not is_accepted(validate_spec, spec, 100) or is_accepted(read_submission, data, spec)
 
 
-@expect_failure("the slope at the range's end averages both sides")
-def test_curve_that_is_steep_only_below_the_range_is_accepted():
-    spec = create_spec([RANGE], mode="protected", objective=Objective("curve", max_slope=50))
-    assert is_accepted(tabulate_curves, spec, {"L0": [(300, 101_400), (400, 1400), (1800, 0), (2600, 400)]})
-
-
 @expect_failure("with a cycle, couplings are resolved in their listed order")
 def test_cycle_among_other_couplings_leaves_no_feasible_constraint_unapplied():
     terms = {"L5": {"L4": 1, "L0": 1}, "L4": {"L0": 1, "L1": 1}, "L2": {"L3": 1}, "L3": {"L2": 1}}
@@ -145,12 +128,6 @@ def test_cycle_among_other_couplings_leaves_no_feasible_constraint_unapplied():
     inputs = create_inputs(6, served_count=4, cost=100_000)
     prices = Topic().run_session(create_spec([RANGE] * 6, objective=objective), inputs).get_column("price")
     assert 2 * prices[:2].sum() <= 3000.01
-
-
-@expect_failure("a lane always has the field mean")
-def test_unrequested_mean_is_unset():
-    session = Topic().run_session(create_spec([RANGE], statistics=("median",)), create_inputs(1))
-    assert session.lanes[0].mean is UNSET
 
 
 @expect_failure("a range with a negative part gets a linear grid, whose steps are as large as the costs")

@@ -208,12 +208,12 @@ def test_a_lane_that_crosses_the_threshold_gets_its_band_without_another_pass():
 
 
 def test_history_follows_names_and_ranges_through_other_catalogs_and_modes():
-    spec, topic = create_protected_spec([RANGE] * 6), Topic(20)
+    spec, topic = create_protected_spec([RANGE] * 6), Topic(250)
     centers = np.arange(1, 7) * 80_000
 
     def count_new_lanes(lanes, costs, **fields):
         changed = msgspec.structs.replace(spec, lanes=tuple(lanes), **fields)
-        submissions = create_submissions([costs] * 15, np.full((15, len(lanes)), 9))
+        submissions = create_submissions([costs] * 250, np.full((250, len(lanes)), 9))
         session = topic.run_session(changed, submissions)
         assert session.get_column("mean") == pytest.approx(costs / changed.scale, rel=0.06)
         return session.plan.count_lanes_without_band(submissions[0])

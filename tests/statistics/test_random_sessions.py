@@ -189,3 +189,16 @@ def test_no_member_changes_a_figure_by_more_than_its_influence(seed):
                     shifts = np.abs(session.get_column(name) - reduced.get_column(name))
                     influences = session.get_column("influence" if name == "mean" else f"{name}_influence")
                     assert np.nanmax(shifts / (influences + 1e-9 * session.get_column(name))) <= 1, name
+
+
+@pytest.mark.parametrize(
+    "objective", [Objective("quadratic"), Objective("quadratic", 3), Objective("curve", max_slope=100)]
+)
+def test_checker_rejects_a_price_that_is_one_cent_off(objective):
+    market, topic = generate_market("smooth", 3, lane_count=20), Topic()
+    spec = create_spec([(400, 6000)] * 20, mode="protected", objective=objective)
+    for _ in range(2):
+        session = topic.run_session(spec, Case(spec, market, 1 + 0 * market.costs, []).create_submissions())
+        by_lane = split_contributions(session.plan.layout, session.totals, session.list_contributions())
+        lanes = [lane | {"price": lane["price"] + 0.01} for lane in msgspec.to_builtins(session.lanes)]
+        assert len(list(check_contributions(spec, lanes, by_lane))) >= spec.lane_count

@@ -126,3 +126,13 @@ def test_margin_covers_the_bias_of_noise_that_the_range_cuts():
         session = topic.run_session(spec, create_submissions(costs))
         errors = np.abs(session.get_column("mean") - costs.mean(axis=0) / 100)
         assert np.mean(errors[~np.isnan(errors)] <= session.get_column("margin")[~np.isnan(errors)]) >= 0.9
+
+
+@pytest.mark.parametrize("mode", ["protected", "exact"])
+@pytest.mark.parametrize(("barrier", "bounds"), [((300, 10**5), (399, 6000)), ((6100, 10**5), (400, 6001))])
+def test_max_slope_applies_only_within_the_range(barrier, bounds, mode):
+    curves = {"L0": [barrier, (400, 1400), (1800, 0), (6000, 2100)]}
+    fields = {"mode": mode, "objective": Objective("curve", max_slope=50)}
+    assert tabulate_curves(create_spec([(400, 6000)], **fields), curves).costs[0] == 180_000
+    with pytest.raises(InvalidInputError, match="beyond max_slope"):
+        tabulate_curves(create_spec([bounds], **fields), curves)

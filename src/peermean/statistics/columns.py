@@ -55,8 +55,14 @@ def build_lane_results(
     is_published: BooleanArray,
     columns: Columns,
     withheld_reasons: list[WithheldReason | None] | None = None,
+    is_legacy: bool = True,
 ) -> list[LaneResult]:
-    """Return `columns` by lane, with None on withheld lanes and for NaN. Adding 0 turns -0.0 into 0.0."""
+    """Return `columns` by lane, with None on withheld lanes and for NaN. Adding 0 turns -0.0 into 0.0.
+
+    With `is_legacy`, the fields of an unrequested mean are None too, as in outcome formats 1 to 3.
+    """
+    if is_legacy:
+        columns = dict.fromkeys(("mean", "influence", "lower", "upper"), np.array(np.nan)) | columns
     figures = {
         field: np.where(is_published & ~np.isnan(column), column + 0, np.array(None)).tolist()
         for field, column in columns.items()

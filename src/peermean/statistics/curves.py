@@ -109,7 +109,10 @@ def _tabulate_function(
 def _tabulate_points(
     lane: LaneSpec, points: Sequence[tuple[float, float]], grid: FloatArray
 ) -> tuple[FloatArray, tuple[float, float]]:
-    """Return the slopes, and the lowest and highest minimizer. A point has the mean slope of both sides."""
+    """Return the slopes, and the lowest and highest minimizer.
+
+    A point has the mean slope of both sides, but at an end of `grid` that of the inner side.
+    """
     if len(points) < 2:
         raise InvalidInputError(f"lane {lane.lane!r}: a curve needs at least 2 points, not {len(points)}")
     prices, costs = np.array(sorted(map(tuple, points)), np.float64).T
@@ -122,6 +125,7 @@ def _tabulate_points(
     errors = (_COST_TOLERANCE * magnitudes + precision) / widths
     secants = _require_rising(lane, prices[:-1], np.diff(costs) / widths, errors)
     left, right = (np.searchsorted(prices[1:-1], grid, side) for side in ("left", "right"))
+    left[0], right[-1] = right[0], left[-1]
     breakpoints = [-np.inf, *prices[1:-1], np.inf]
     ends = breakpoints[np.count_nonzero(secants < 0)], breakpoints[np.count_nonzero(secants <= 0)]
     return (secants[left] + secants[right]) / 2, ends

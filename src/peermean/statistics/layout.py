@@ -40,9 +40,12 @@ from peermean.statistics.submission import (
     limit_submission,
     list_limits,
 )
+from peermean.statistics.versions import FORMAT_VERSION, LEGACY_FORMAT_VERSION
 
 PUBLIC_GROUP = -1
 BLINDING_GROUP = -2
+# A center locates a band if this many liars cannot have moved it by more than this factor, which knots span.
+_CENTER_LIAR_COUNT, _MAX_CENTER_RATIO = 10, 1.5
 
 
 class Layout(ABC):
@@ -201,8 +204,10 @@ class ExactLayout(Layout):
         member_count: int,
         contributor_threshold: int,
         previous_prices: FloatArray | None = None,
+        format_version: int = FORMAT_VERSION,
     ) -> None:
         self.spec = spec
+        self._is_legacy = format_version == LEGACY_FORMAT_VERSION
         self._contributor_threshold = max(contributor_threshold, 1)
         builder = CircuitBuilder()
         self._blocks = [LaneBlock(builder, lanes) for lanes in _partition_lanes(spec)]
@@ -246,9 +251,8 @@ class ExactLayout(Layout):
     def decode_lanes(
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
     ) -> list[LaneResult]:
-        return build_lane_results(
-            self.spec.lane_names, *self.decode_statistics(total, opened_groups, prices, byzantine_bound)
-        )
+        columns = self.decode_statistics(total, opened_groups, prices, byzantine_bound)
+        return build_lane_results(self.spec.lane_names, *columns, self._is_legacy)
 
     def decode_statistics(
         self, total: FieldVector, opened_groups: BooleanArray, prices: bytes = b"", byzantine_bound: int = 0
@@ -282,6 +286,23 @@ class ExactLayout(Layout):
         if centers is None and self._means is not None and "mean" in self.spec.statistics:
             centers = self._means.read_mean(totals).compute_values()
         return np.where(totals.is_published, np.nan if centers is None else centers, np.nan)
+
+    def find_unreliable_centers(self, total: FieldVector, opened_groups: BooleanArray) -> BooleanArray:
+        """Return the lanes whose center liars may have moved away from the honest costs."""
+        totals, centers = self._read_totals(total, opened_groups), self.read_centers(total, opened_groups)
+        columns = {} if self._buckets is None else self._buckets.compute_columns(totals, _CENTER_LIAR_COUNT)
+        intervals = [
+            (columns[f"{name}_lower"], columns[f"{name}_upper"])
+            for name in ("trimmed_mean", "median")
+            if name in columns
+        ]
+        if (mean := self._read_averages(totals).get("mean")) is not None:
+            intervals.append(mean.compute_interval(np.minimum(_CENTER_LIAR_COUNT, totals.counts - 1)))
+        lowest, highest = np.sort([centers / _MAX_CENTER_RATIO, centers * _MAX_CENTER_RATIO], axis=0)
+        is_unreliable: BooleanArray = ~np.isnan(centers) & (not self._is_legacy)
+        for lower, upper in intervals:
+            is_unreliable &= (lower < lowest) | (highest < upper)
+        return is_unreliable
 
     def _compute_columns(self, totals: Totals, byzantine_bound: int, prices: bytes) -> Columns:
         averages = self._read_averages(totals)

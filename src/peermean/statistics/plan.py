@@ -50,7 +50,7 @@ class Plan:
             self._history.read_bands(),
         )
         if self.spec.mode == "exact":
-            return ExactLayout(*arguments, bands.prices)
+            return ExactLayout(*arguments, bands.prices, self.format_version)
         return ProtectedLayout(*arguments, bands, self._persistent_noise, self.format_version)
 
     def decode_lanes(self, totals: PassTotals, byzantine_bound: int, prices: bytes = b"") -> list[LaneResult]:
@@ -127,4 +127,5 @@ class Plan:
             counts=np.where(is_published, counts, bands.counts),
             peak_counts=counts / turnout,
         )
-        return bands, is_published
+        is_unreliable = layout.find_unreliable_centers(totals.total, totals.opened_groups)
+        return bands.remove_lanes(is_unreliable), is_published

@@ -42,10 +42,10 @@ class LaneResult(msgspec.Struct, frozen=True, gc=False):
 
     lane: str
     count: int
-    mean: float | None = None
-    influence: float | None = None
-    lower: float | None = None
-    upper: float | None = None
+    mean: Figure = UNSET
+    influence: Figure = UNSET
+    lower: Figure = UNSET
+    upper: Figure = UNSET
     weighted_mean: Figure = UNSET
     weighted_mean_influence: Figure = UNSET
     weighted_mean_lower: Figure = UNSET

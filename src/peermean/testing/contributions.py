@@ -14,7 +14,7 @@ from peermean.statistics.constraints import PriceConstraints
 from peermean.statistics.contribution import Contribution
 from peermean.statistics.layout import Layout
 from peermean.statistics.plan import PassTotals
-from peermean.statistics.protected.knots import LaneFormat
+from peermean.statistics.protected.knots import LaneClass, LaneFormat
 from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.spec import FloatArray, SessionSpec
 from peermean.testing.lane_checks import ROUNDING_TOLERANCE, Failure, find_published_lanes
@@ -39,6 +39,7 @@ class LaneContributions:
     knots: FloatArray
     min_magnitude: float
     format: LaneFormat | None
+    table_prices: FloatArray | None = None
     weight_unit: float = 1
     volume_shift: float = 0
     steepness_shift: float = 0
@@ -66,7 +67,9 @@ class LaneContributions:
             lane = WinsorizedLane(
                 self.knots, self.min_magnitude, self.format.core, costs, volumes, self.volume_cap, penalty
             )
-            price, error = (lane.weighted_mean, 0.0) if penalty == 1 else lane.compute_penalty_price()
+            price = lane.weighted_mean
+            if penalty != 1 and self.table_prices is not None:
+                price = lane.compute_penalty_price(self.table_prices)
             if self.slope_prices is not None:
                 price = lane.compute_curve_price(self.slope_prices, self.shapes, self.steepness)
             figures |= {
@@ -77,7 +80,6 @@ class LaneContributions:
                 "weight": lane.weight * self.weight_unit,
                 "winsorized_price": price
                 + (self.steepness_shift if spec.needs_curves else self.volume_shift),
-                "interpolation_error": error,
             }
         if spec.needs_buckets:
             ranked = np.sort(np.clip(costs, self.knots[0], self.knots[-1]))
@@ -97,9 +99,11 @@ def split_contributions(
         np.array([getattr(item, name) for item in contributions]) for name in ("costs", "volumes")
     )
     scales: list[tuple[Any, ...]] = [(ends, 0, None) for ends in spec.bounds.T]
-    for item in (
+    classes = (
         layout.open_classes(totals.total, totals.opened_groups) if isinstance(layout, ProtectedLayout) else ()
-    ):
+    )
+    max_knot_count = max((len(item.sums.lane_class.prices) for item in classes), default=0)
+    for item in classes:
         lane_class, units = (
             item.sums.lane_class,
             1 if item.encoding.has_band else item.compute_weight_units("volume"),
@@ -108,7 +112,8 @@ def split_contributions(
             item.sums.get_shifts("volume"),
             item.sums.get_shifts("steepness"),
         )
-        columns = np.broadcast_arrays(lane_class.min_magnitudes, units, *shifts)
+        magnitudes, *weights = np.broadcast_arrays(lane_class.min_magnitudes, units, *shifts)
+        columns = magnitudes, _extend_knots(lane_class, max_knot_count).T, *weights
         for index, knots, magnitude, *values in zip(item.lanes, lane_class.knots.T, *columns, strict=True):
             scales[index] = knots, magnitude, lane_class.format, *values
     lanes = []
@@ -138,13 +143,20 @@ def split_contributions(
     return lanes
 
 
+def _extend_knots(lane_class: LaneClass, max_knot_count: int) -> FloatArray:
+    """Return the knots with the adjacent price of the slope table at each end."""
+    knots, (minimums, maximums) = lane_class.prices, lane_class.bounds
+    steps = (np.maximum(maximums - knots[-1], 0) + 1) / (max_knot_count - len(knots) + 1)
+    return np.vstack([np.minimum(knots[0], minimums) - 1, knots, knots[-1] + steps])
+
+
 def check_contributions(
     spec: SessionSpec, lanes: list[dict[str, Any]], contributions: Sequence[LaneContributions]
 ) -> Iterator[Failure]:
     """Yield a failure for each published figure that does not follow from `contributions`.
 
     Means must match up to rounding, and the other figures within their tolerance. A protected price must also
-    be that of the winsorized contributions. Prices on lanes that constraints link are not checked.
+    match that of the winsorized contributions up to rounding. Prices on linked lanes are not checked.
     """
     constraints = PriceConstraints(spec)
     names = {name for item in spec.statistics for name in (_QUANTILES if item == "quartiles" else [item])}
@@ -163,7 +175,7 @@ def check_contributions(
                     expected["price"] = np.clip(figures["price"], *bounds) / spec.scale
                 if spec.mode == "protected":
                     price = np.clip(figures["winsorized_price"], *bounds) / spec.scale
-                    checks.append(("price", price, figures["interpolation_error"] / spec.scale))
+                    checks.append(("price", price, 0.0))
         checks += [(name, value, lane.get(f"{name}_tolerance") or 0) for name, value in expected.items()]
         for name, value, tolerance in checks:
             if lane.get(name) is None or not abs(lane[name] - value) <= tolerance + margin:

@@ -4,6 +4,8 @@ import json
 from collections.abc import Collection, Iterable
 from typing import Any
 
+from msgspec import UNSET
+
 from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import decode_spec
@@ -63,9 +65,8 @@ class FreightSession:
         expected = self.market.compute_expected(self.list_counted(result), max_input_members)
         for index, lane in enumerate(result.lanes):
             is_published = lane.count >= simulation.roster.policy.contributor_threshold
-            expected_mean = (
-                expected.get_mean(index) if is_published and "mean" in self.spec.statistics else None
-            )
+            mean = expected.get_mean(index) if is_published else None
+            expected_mean = mean if "mean" in self.spec.statistics else UNSET
             assert (lane.count, lane.mean) == (expected.counts[index], expected_mean), f"{lane} is wrong"
         return result
 

@@ -47,13 +47,12 @@ class WinsorizedLane:
             shares[core] = weights @ fills[:, core] / self.weight
         self.weighted_mean = self._integrate(shares)
 
-    def compute_penalty_price(self) -> tuple[float, float]:
-        """Return the price, and the width of its segment, within which the interpolation is not specified."""
+    def compute_penalty_price(self, prices: FloatArray) -> float:
+        """`prices` are those at which the summed slope is tabulated."""
         weights, limits = self._limit_knots(self._shares)
-        margins = self._knots[:, np.newaxis] - self._knots
-        root = find_root(self._knots, (margins * np.where(margins < 0, self._penalty, 1)) @ weights)
-        is_enclosing = (self._knots[:-1] <= root) & (root <= self._knots[1:])
-        return float(np.clip(root, *limits)), float(self._widths[is_enclosing].max())
+        margins = prices[:, np.newaxis] - self._knots
+        root = _find_cubic_root(prices, (margins * np.where(margins < 0, self._penalty, 1)) @ weights)
+        return float(np.clip(root, *limits))
 
     def compute_curve_price(self, prices: FloatArray, shapes: FloatArray, steepness: FloatArray) -> float:
         """`prices` are the knots before the range cuts them. `shapes` has a row per member."""
@@ -105,3 +104,17 @@ class WinsorizedLane:
 
 def find_root(prices: FloatArray, slopes: FloatArray) -> float:
     return float(np.interp(0, np.maximum.accumulate(slopes), prices))
+
+
+def _find_cubic_root(prices: FloatArray, slopes: FloatArray) -> float:
+    """Return the root of the Fritsch-Carlson spline, rounded down to 2^-24 of its interval."""
+    from scipy.interpolate import CubicHermiteSpline
+
+    secants, derivatives = np.diff(slopes) / np.diff(prices), np.gradient(slopes, prices)
+    derivatives[1:-1] = np.minimum(derivatives[1:-1], 3 * np.minimum(secants[:-1], secants[1:]))
+    spline, index = CubicHermiteSpline(prices, slopes, derivatives), np.count_nonzero(slopes < 0)
+    lower, upper = prices[index - 1 : index + 1]
+    for _ in range(24):
+        middle = (lower + upper) / 2
+        lower, upper = (middle, upper) if spline(middle) < 0 else (lower, middle)
+    return float(upper if upper == prices[index] else lower)

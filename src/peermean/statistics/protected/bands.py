@@ -9,6 +9,8 @@ from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
 
 # What weighs a member on a lane: its volume, or the steepness of its cost curve.
 WeightName = Literal["volume", "steepness"]
+# What a history stores for each lane: the cap of a weight, or a ratio that the lane's last grid showed.
+CapName = Literal["volume", "steepness", "magnitude", "tail"]
 
 # A band's upper half-width relative to its center. A thin lane's center is uncertain, and a busy lane can
 # afford a wider band.
@@ -35,14 +37,14 @@ class Bands:
     centers: FloatArray
     counts: FloatArray
     peak_counts: FloatArray
-    caps: dict[WeightName, FloatArray]
+    caps: dict[CapName, FloatArray]
     prices: FloatArray
 
     @property
     def has_band(self) -> BooleanArray:
         return self.counts > 0
 
-    def get_caps(self, name: WeightName) -> FloatArray:
+    def get_caps(self, name: CapName) -> FloatArray:
         return self.caps.get(name, np.zeros_like(self.centers))
 
     def remove_lanes(self, is_removed: BooleanArray) -> "Bands":

@@ -13,8 +13,8 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 from peermean.crypto.batch_hashing import hash_names
-from peermean.statistics.protected.bands import Bands, WeightName
-from peermean.statistics.spec import BooleanArray, SessionSpec
+from peermean.statistics.protected.bands import Bands, CapName
+from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
 from peermean.statistics.version2 import history as version2_history
 
 # An entry that this many sessions have not confirmed is forgotten.
@@ -39,7 +39,7 @@ class EncodedHistory(msgspec.Struct, array_like=True):
     unused: bytes
     """Version 1 has a digest here."""
     entries: bytes
-    caps: dict[WeightName, bytes]
+    caps: dict[CapName, bytes]
     prices: bytes = b""
 
 
@@ -92,7 +92,7 @@ class History:
         retired_indexes = np.flatnonzero(is_retired)[:_MAX_RETIRED_LANE_COUNT]
         retired = self._entries[retired_indexes]
         retired["age"] += 1
-        caps: dict[WeightName, bytes] = {}
+        caps: dict[CapName, bytes] = {}
         for name in sorted(bands.caps):
             stored_caps = self._caps.get(name, np.zeros(len(self._entries)))
             caps[name] = np.append(bands.caps[name], stored_caps[retired_indexes]).astype("<f4").tobytes()
@@ -116,6 +116,7 @@ def _compute_keys(spec: SessionSpec) -> NDArray[np.uint64]:
 def _convert_history(spec: SessionSpec, encoded: bytes) -> bytes:
     """Return a history of outcome format 2 in the current version, for the lanes of `spec`."""
     old = version2_history.History(spec, encoded).read_bands()
+    caps: dict[CapName, FloatArray] = dict(old.caps.items())
     # By default, a session serves as history if it counts half of the members.
-    bands = Bands(old.centers, old.counts, 2 * old.counts, old.caps, np.full(spec.lane_count, np.nan))
+    bands = Bands(old.centers, old.counts, 2 * old.counts, caps, np.full(spec.lane_count, np.nan))
     return History(spec, b"").encode_update(bands, old.has_band)

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermean.crypto.field import FieldVector
-from peermean.statistics.protected.bands import Bands, WeightName, compute_target_fills
+from peermean.statistics.protected.bands import Bands, CapName, WeightName, compute_target_fills
 from peermean.statistics.protected.encoding import ClassEncoding
 from peermean.statistics.protected.packing import ClassVector
 from peermean.statistics.protected.sums import MAX_OUTERMOST_SHARE, ClassSums
@@ -151,7 +151,7 @@ def compute_next_bands(bands: Bands, classes: Sequence[OpenedClass], turnout: fl
     has_center = merge_columns(classes, lambda item: item.has_center)
     counts = merge_columns(classes, lambda item: item.counts)
     lags = bands.has_band * np.clip(_COUNT_MEMORY * (bands.counts - counts), -_MAX_COUNT_LAG, _MAX_COUNT_LAG)
-    caps = {
+    caps: dict[CapName, FloatArray] = {
         name: np.where(
             has_center,
             merge_columns(classes, methodcaller("compute_next_caps", name)),
