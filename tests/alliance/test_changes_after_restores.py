@@ -11,6 +11,7 @@ from peermean.alliance.drafts import RosterChanges
 from peermean.protocol.liveness.witness import COMPLETE_KEY
 from peermean.storage.backup import back_up_database, back_up_store
 from peermean.storage.database import DATABASE_FILE_NAME, Database
+from tests.alliance.support import run_alliance
 from tests.alliance.test_live_changes import (
     adopt_changes,
     assert_genesis_records,
@@ -98,3 +99,14 @@ def test_one_batch_after_a_current_backup_makes_a_complete_witness_of_the_next_v
         wait_for_version(cluster.nodes, 2)
         assert len(finish_session(clients, *open_session(clients, seed=2)).counted) == 9
         assert [client.get_node().state_loss for client in clients[:6]] == [None] * 6
+
+
+def test_amendment_right_after_three_lost_disks_reports_no_loss_on_intact_nodes(tmp_path):
+    with run_alliance(tmp_path, node_count=9) as alliance:
+        for index in (6, 7, 8):
+            alliance.replace_state(index)
+            alliance.start_nodes()
+        alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
+        losses = [client.get_node().state_loss for client in alliance.clients]
+        assert [loss and loss.cause for loss in losses[:6]] == [None] * 6
+        assert all(losses[6:])

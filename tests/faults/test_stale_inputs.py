@@ -198,11 +198,18 @@ def test_unchecked_input_is_not_counted_while_two_witnesses_stay_unreachable(sim
     simulation.crash(MEMBER)
     replace_disk(simulation, wiped, {})
     simulation.partition([MEMBER], unreachable)
-    restart_with_disk(simulation, simulation.nodes[MEMBER].disk)
+    causes = restart_with_disk(simulation, simulation.nodes[MEMBER].disk)
     simulation.submit(MEMBER, session.id, session.market.get_submission(0))
     simulation.run_for(150)
     assert not close_and_check_counted(stale_session)
+    assert get_owner(simulation).get_submission(stale_session.id) == stale_session.market.get_submission(
+        MEMBER
+    )
     assert get_owner(simulation).get_submission(session.id) == session.market.get_submission(0)
+    simulation.heal()
+    simulation.run_for(10)
+    assert causes == []
+    assert close_and_check_counted(session)
 
 
 def test_no_input_changes_after_closes_at_although_the_organizer_is_off(simulation):

@@ -17,16 +17,6 @@ from tests.open_bugs.test_statistics import BUDGET, RANGE, expect_failure
 from tests.statistics.support import create_spec
 
 
-@expect_failure("three replaced disks start the next version without records")
-def test_amendment_right_after_three_lost_disks_reports_no_loss_on_intact_nodes(tmp_path):
-    with run_alliance(tmp_path, node_count=9) as alliance:
-        for index in (6, 7, 8):
-            alliance.replace_state(index)
-            alliance.start_nodes()
-        alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
-        assert alliance.clients[0].get_node().state_loss is None
-
-
 @expect_failure("a node without the first roster version needs five replies about the period")
 def test_member_without_the_first_version_takes_an_input_with_four_neighbors_down(tmp_path):
     with run_alliance(tmp_path, node_count=9, late_indexes=[8]) as alliance:

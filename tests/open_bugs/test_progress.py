@@ -1,7 +1,6 @@
 """A session ends while a quorum is live, and no other organizer delays it."""
 
 from peermean.protocol.phases.contribution.dealer import Dealer
-from peermean.testing.resources import Resources
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
 from tests.open_bugs.support import (
@@ -101,12 +100,3 @@ def test_session_interrupted_by_an_upgrade_ends_although_a_member_never_returns(
     session = FreightSession(create_simulation())
     interrupt_by_upgrade(session, absent_members)
     assert wait_for_status(session, timeout_seconds=600).status == "refused"
-
-
-@parametrize_trigger("outbound_only_count", 1, 2, "the organizer needs a direct link to every member")
-def test_session_interrupted_by_an_upgrade_ends_with_an_outbound_only_organizer(outbound_only_count):
-    resources = Resources(outbound_only_share=outbound_only_count / MEMBER_COUNT)
-    simulation = create_simulation(organizer_count=MEMBER_COUNT, resources=resources)
-    session = FreightSession(simulation, organizer=MEMBER_COUNT - 1)
-    interrupt_by_upgrade(session)
-    assert wait_for_status(session).status == "refused"

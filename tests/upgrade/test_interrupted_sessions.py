@@ -120,7 +120,7 @@ def test_half_opened_session_waits_for_every_member_and_blocks_no_later_period(h
     assert status.awaited_members == [simulation.roster.members[HOLDER].name]
     if has_outcome:
         for member in OTHERS:  # Only the organizer may ask for a denial, which would stop the outcome.
-            query = OutcomeQuery(bytes.fromhex(session.id), needs_denial=True)
+            query = OutcomeQuery(bytes.fromhex(session.id), needs_denial=True, member=member)
             simulation.nodes[member].engine.receive_frames(HOLDER, [encode(query)])
         store_version2_outcome(session)
     simulation.restart(HOLDER)
@@ -162,7 +162,7 @@ def test_forged_denial_does_not_replace_that_of_a_member():
     simulation, denial = session.simulation, sign_cancellation(session, [2]).denial
     simulation.run_for(20.0)
     simulation.nodes[0].engine.receive_frames(
-        HOLDER, [encode(MissingOutcome(bytes.fromhex(session.id), denial))]
+        HOLDER, [encode(MissingOutcome(bytes.fromhex(session.id), denial, HOLDER))]
     )
     simulation.restart(HOLDER)
     assert wait_for_reasons(session, MEMBERS) == {HALF_OPENED_REASON}
@@ -172,7 +172,9 @@ def test_cheaters_cannot_split_the_members_with_an_outcome_that_they_have_denied
     session = restart_with_half_opened_session(absent_members=[HOLDER])
     simulation, session_id = session.simulation, bytes.fromhex(session.id)
     simulation.run_for(20.0)
-    simulation.nodes[2].engine.receive_frames(0, [encode(OutcomeQuery(session_id, needs_denial=True))])
+    simulation.nodes[2].engine.receive_frames(
+        0, [encode(OutcomeQuery(session_id, needs_denial=True, member=2))]
+    )
     simulation.run_for(1.0)
     simulation.restart(2)
     frames = [

@@ -50,6 +50,8 @@ class RosterEngine:
     engine: Engine
     transition: RosterTransition | None = None
     """Set once a later version is installed."""
+    is_first_run: bool = False
+    """Whether this process has started the version with genesis records."""
 
     def check_input_allowed(
         self, session_id: str, is_standing: bool = False, submission: Submission | None = None
@@ -174,6 +176,8 @@ class EngineGroup:
         if needs_genesis:
             for key, value in GENESIS_RECORDS.items():
                 host.write(key, value)
+            for previous in self.versions[-1:]:  # Its check then exposes a disk from before this start.
+                previous.engine.services.rollback_detector.record_action(None)
         engine = self._engine_class(roster, identity, host)
         engine.owner.add_status_listener(
             lambda key: self.session_log.log_change(engine.owner.get_status(key))
@@ -181,7 +185,7 @@ class EngineGroup:
         engine.owner.set_statistics_listener(self.statistics_listener)
         for listener in self.status_listeners:
             engine.owner.add_status_listener(listener)
-        version = RosterEngine(roster, engine)
+        version = RosterEngine(roster, engine, is_first_run=needs_genesis)
         engine.owner.add_status_listener(partial(self._handle_status_change, version))
         engine.owner.add_loss_listener(partial(self._handle_loss, version))
         self._supersede_versions(roster)
@@ -206,9 +210,16 @@ class EngineGroup:
             self._update_members()
 
     def _handle_loss(self, version: RosterEngine, cause: LossCause) -> None:
-        """The witnesses of a superseded version may have left, which matters only to its own sessions."""
+        """The witnesses of a superseded version may have left, which matters only to its own sessions.
+
+        A version's first run has nothing to lose, unless the previous version has failed its check too.
+        """
         is_idle = version.transition is not None and not version.engine.lifecycle.registry.unfinished
-        if not (is_idle and cause == "unverified-disk"):
+        earlier_versions = [item for item in self.versions if item.roster.version < version.roster.version]
+        is_unused = version.is_first_run and not any(
+            item.engine.services.rollback_detector.loss_cause for item in earlier_versions[-1:]
+        )
+        if cause != "unverified-disk" or not (is_idle or is_unused):
             for listener in self.loss_listeners:
                 listener(cause)
 

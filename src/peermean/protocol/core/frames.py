@@ -222,15 +222,18 @@ class ReplicationAnswer(_Frame, tag=51, frozen=True):
 
 
 class OutcomeQuery(_Frame, tag=34, frozen=True):
-    """The organizer of a half-opened session asks whether the receiver has its outcome."""
+    """The organizer of a half-opened session asks whether a member has its outcome."""
 
     session_id: bytes
     needs_denial: bool
+    member: int
+    """The one that is asked. Its neighbors forward the query if the organizer cannot connect to it."""
 
 
 class MissingOutcome(_Frame, tag=35, frozen=True):
     session_id: bytes
     denial: bytes
+    member: int
 
 
 class WitnessStore(_Frame, tag=16, frozen=True):

@@ -9,7 +9,8 @@ disk has ever failed a check, takes an earlier release's outcome only from F + 1
 honest member with that outcome has not denied and never will, and no cancellation exists.
 
 The organizer asks for denials only once all members have reported, unsigned, that they lack the outcome.
-Until then, the outcome of a member that upgrades late spreads like any other.
+Until then, the outcome of a member that upgrades late spreads like any other. An outbound-only organizer
+asks an outbound-only member through that one's neighbors, of which F + 1 must forward an unsigned frame.
 """
 
 from collections import defaultdict
@@ -37,6 +38,8 @@ class OutcomePoll:
         self._cancel_session = cancel_session
         self._reports: defaultdict[bytes, dict[int, bytes]] = defaultdict(dict)
         """Per session and member that has reported, its denial if it has sent one."""
+        self._query_forwarders: defaultdict[OutcomeQuery, set[int]] = defaultdict(set)
+        self._report_senders: defaultdict[tuple[bytes, int], set[int]] = defaultdict(set)
         self._outcome_senders: defaultdict[bytes, set[int]] = defaultdict(set)
         self._is_denial_witnessed: dict[bytes, bool] = {}
         services.rollback_detector.check_listeners.append(self._record_failed_check)
@@ -56,28 +59,43 @@ class OutcomePoll:
             ):
                 peers, reports = self.list_awaited_members(record), self._reports[session_id]
                 for peer in peers:
-                    services.host.send_frame(
-                        peer, encode(OutcomeQuery(session_id, needs_denial=peer in reports))
-                    )
+                    self._send_query(OutcomeQuery(session_id, needs_denial=peer in reports, member=peer))
                 if not peers and (denial := self._prepare_denial(record)):
                     self._cancel_session(record, aggregate_signatures([denial, *reports.values()]))
 
     def handle_query(self, peer: int, query: OutcomeQuery) -> None:
-        host, record = self._services.host, self._registry.get_record(query.session_id)
-        if record is None or record.organizer != peer:
+        services, record = self._services, self._registry.get_record(query.session_id)
+        if record is None:
             return
-        if record.finished_at is not None:
-            host.send_frame(peer, encode(Finished(record.session_id)))
-        else:
-            denial = self._prepare_denial(record) if query.needs_denial else b""
-            host.send_frame(peer, encode(MissingOutcome(record.session_id, denial)))
+        if query.member != services.own_index:
+            if peer == record.organizer and query.member in services.neighbors:
+                services.host.send_frame(query.member, encode(query))
+        elif peer == record.organizer:
+            self._answer_query(record, query, [peer])
+        elif peer in services.neighbors:
+            forwarders = self._query_forwarders[query]
+            forwarders.add(peer)
+            if len(forwarders) > FAULT_BOUND:
+                self._answer_query(record, query, sorted(forwarders))
 
     def handle_report(self, peer: int, report: MissingOutcome) -> None:
-        reports = self._reports.get(report.session_id)
-        if reports is not None and not reports.get(peer):
-            if report.denial:
-                verify_denial(self._services.roster, report.session_id, report.denial, [peer])
-            reports[peer] = report.denial
+        services, member = self._services, report.member
+        record = self._registry.unfinished.get(report.session_id)
+        if record is None or (member != peer and member not in services.roster.neighbors[peer]):
+            return
+        reports = self._reports[report.session_id]
+        if reports.get(member):
+            return
+        if report.denial:
+            verify_denial(services.roster, report.session_id, report.denial, [member])
+        if record.organizer != services.own_index:
+            if member == peer:
+                services.host.send_frame(record.organizer, encode(report))
+            return
+        senders = self._report_senders[report.session_id, member]
+        senders.add(peer)
+        if report.denial or member in senders or len(senders) > FAULT_BOUND:
+            reports[member] = report.denial
 
     def accept_earlier_outcome(self, peer: int, record: SessionRecord) -> bool:
         """Note that `peer` has sent a valid outcome of an earlier release, and return whether it is final."""
@@ -91,6 +109,21 @@ class OutcomePoll:
         if is_final := len(senders.intersection(services.neighbors)) > FAULT_BOUND:
             del self._outcome_senders[record.session_id]
         return is_final
+
+    def _send_query(self, query: OutcomeQuery) -> None:
+        roster = self._services.roster
+        has_link = roster.members[query.member].address or roster.members[self._services.own_index].address
+        for peer in [query.member] if has_link else roster.neighbors[query.member]:
+            self._services.host.send_frame(peer, encode(query))
+
+    def _answer_query(self, record: SessionRecord, query: OutcomeQuery, peers: list[int]) -> None:
+        if record.finished_at is not None:
+            answer = encode(Finished(record.session_id))
+        else:
+            denial = self._prepare_denial(record) if query.needs_denial else b""
+            answer = encode(MissingOutcome(record.session_id, denial, query.member))
+        for peer in peers:
+            self._services.host.send_frame(peer, answer)
 
     def _prepare_denial(self, record: SessionRecord) -> bytes:
         """Return this member's denial, or nothing until it is witnessed."""
