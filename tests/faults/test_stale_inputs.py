@@ -199,13 +199,13 @@ def test_unchecked_input_is_not_counted_while_two_witnesses_stay_unreachable(sim
     replace_disk(simulation, wiped, {})
     simulation.partition([MEMBER], unreachable)
     causes = restart_with_disk(simulation, simulation.nodes[MEMBER].disk)
-    simulation.submit(MEMBER, session.id, session.market.get_submission(0))
+    simulation.submit(MEMBER, session.id, session.market.get_submission(MEMBER))
     simulation.run_for(150)
     assert not close_and_check_counted(stale_session)
     assert get_owner(simulation).get_submission(stale_session.id) == stale_session.market.get_submission(
         MEMBER
     )
-    assert get_owner(simulation).get_submission(session.id) == session.market.get_submission(0)
+    assert get_owner(simulation).get_submission(session.id) == session.market.get_submission(MEMBER)
     simulation.heal()
     simulation.run_for(10)
     assert causes == []
