@@ -128,3 +128,9 @@ def test_remark_that_may_be_a_charge_or_a_unit_names_the_deciding_option(text, o
     with pytest.raises(InvalidInputError, match=f"set {option_name} to keep"):
         read_costs(text, **options)
     assert read_costs(text, **options, **{option_name: "keep"}) == {"SEA-PDX": 700, "DEN-SLC": 2900}
+
+
+def test_error_about_a_summed_volume_names_the_volume():
+    text = "lane,cost,volume,notes\nSEA-PDX,1800,1,a\nSEA-PDX,1800,1,b\nSEA-PDX,1800,2,\n"
+    with pytest.raises(InvalidInputError, match=r"volume 2(\.0)? is the sum of 2 adjacent rows"):
+        read_costs(text, duplicates="weighted-mean")

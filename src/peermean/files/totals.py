@@ -95,13 +95,13 @@ def _reject_unmarked_sums(lanes: dict[int, list[Record]], spec: SessionSpec, fin
     # A load number proves a load, unless the sums recur: a report may add up the load numbers too.
     if len(sums) < 2 or 2 * len(sums) <= len(results):
         sums = {
-            index: (record, term_count)
-            for index, (record, term_count) in sums.items()
-            if record.load_id not in _find_own_load_ids(lanes[index])
+            index: result
+            for index, result in sums.items()
+            if result[0].load_id not in _find_own_load_ids(lanes[index])
         }
-    for index, (record, term_count) in sums.items():
+    for index, (record, term_count, value) in sums.items():
         if term_count > 2 or 2 * len(sums) >= len(results):
-            problem = f"{record.cost:f} is the sum of {term_count} adjacent rows, so it may be a subtotal"
+            problem = f"{value} is the sum of {term_count} adjacent rows, so it may be a subtotal"
             findings.reject_records([record], spec.lane_names[index], f"{problem}; {_HINT}")
 
 
@@ -116,13 +116,13 @@ def _find_own_load_ids(records: Sequence[Record]) -> set[str]:
     return {load_id for load_id, form in forms.items() if counts[load_id] == 1 and form_counts[form] > 1}
 
 
-def _find_unmarked_sum(records: Sequence[Record]) -> tuple[Record, int] | None:
-    """Return a record that is the sum of all records before it or after it, and their count."""
+def _find_unmarked_sum(records: Sequence[Record]) -> tuple[Record, int, str] | None:
+    """Return a record that is the sum of all records before or after it, their count, and that sum."""
     min_empty_count = min(record.empty_cell_count for record in records)
     for index in (0, len(records) - 1) if records[0].quantity != records[-1].quantity else ():
         is_sparse = records[index].empty_cell_count > min_empty_count
         if (is_sparse or not _has_one_cost(records)) and _find_volume_totals(records, [index]):
-            return records[index], len(records) - 1
+            return records[index], len(records) - 1, f"volume {records[index].quantity}"
     max_total = 2 * max(record.cost for record in records)
     for ordered in (records, reversed(records)):
         total, count = Decimal(0), 0
@@ -130,7 +130,7 @@ def _find_unmarked_sum(records: Sequence[Record]) -> tuple[Record, int] | None:
             if total > max_total:
                 break
             if is_sum(record.cost, [Run(total, count)]):
-                return record, count
+                return record, count, f"{record.cost:f}"
             total += record.cost
             count += record.cost != 0
     return None
