@@ -198,7 +198,7 @@ class Client:
         )
 
     def cancel_session(self, session_id: str) -> SessionInfo:
-        """Ask the members to refuse the session. After a close it may be too late: see `wait_until_final`."""
+        """Return once the members have refused the session. Raise ConflictError if it is too late."""
         body = self._request_bytes("POST", f"/v1/sessions/{session_id}/cancel")
         return msgspec.json.decode(body, type=SessionInfo)
 

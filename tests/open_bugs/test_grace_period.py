@@ -1,8 +1,6 @@
 """A submitter is counted if its absence around the close is at most `grace_seconds`."""
 
-from peermean.testing.engine_adapter import get_slot_leader
 from peermean.testing.scenario import FreightSession
-from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
 from tests.open_bugs.support import (
     MEMBER,
     MEMBER_COUNT,
@@ -12,7 +10,6 @@ from tests.open_bugs.support import (
     require_condition,
     wait_for_exclusions,
 )
-from tests.protocol import test_grace_period
 
 TCP_RETRANSMISSION_SECONDS = (0.2, 0.6, 1.4, 3.0, 6.2)
 """When Linux resends a lost segment on a fast link, counted from the first loss."""
@@ -30,17 +27,6 @@ def test_member_that_restarts_before_the_close_is_counted(absent_count):
     assert MEMBER not in wait_for_exclusions(session)
 
 
-@parametrize_trigger("failure_count", 1, 2, "a live member that two attempts miss is excluded")
-def test_live_member_that_fails_in_attempts_after_the_period_is_counted(monkeypatch, failure_count):
-    session, attempts = test_grace_period.fail_last_attempts(
-        monkeypatch, lambda index: MEMBER if index < failure_count else None
-    )
-    session.close()
-    exclusions = wait_for_exclusions(session)
-    require_condition(len(attempts) >= failure_count, "fewer attempts than failure_count ran")
-    assert MEMBER not in exclusions
-
-
 @parametrize_trigger("broken_count", 2, 3, "a member with 3 broken links gets no grace period")
 def test_member_with_broken_links_gets_the_grace_period(broken_count):
     simulation = create_simulation()
@@ -51,20 +37,6 @@ def test_member_with_broken_links_gets_the_grace_period(broken_count):
     require_condition(not wait_for_exclusions(earlier_session), "the broken links alone exclude a member")
     pause_member(simulation, MEMBER, 5)
     session.close()
-    assert MEMBER not in wait_for_exclusions(session)
-
-
-@parametrize_trigger("is_deferred", False, True, "only the attempt after the grace period counts")
-def test_member_that_is_up_throughout_the_grace_period_is_counted(is_deferred):
-    simulation, idle_member = create_simulation(), 9
-    session = FreightSession(
-        simulation, submitters=sorted(set(range(MEMBER_COUNT)) - {idle_member}), grace_seconds=10
-    )
-    if is_deferred:
-        simulation.crash(idle_member)
-    session.close()
-    simulation.run_for(session.spec.grace_seconds)
-    pause_member(simulation, MEMBER, 4)
     assert MEMBER not in wait_for_exclusions(session)
 
 
@@ -79,16 +51,3 @@ def test_network_outage_within_the_grace_period_excludes_nobody(outage_seconds):
     simulation.run_for(0.6)
     session.close()
     assert MEMBER not in wait_for_exclusions(session)
-
-
-@parametrize_trigger("skew_seconds", 0, 40, "a coordinator with a fast clock ends the grace period early")
-def test_clock_of_another_member_does_not_shorten_the_grace_period(skew_seconds):
-    simulation, close_seconds = create_simulation(), 50
-    coordinator = get_slot_leader(simulation.roster, 0, "manifest")
-    proposer = get_slot_leader(simulation.roster, 0, "composition")
-    member = max(set(range(MEMBER_COUNT)) - {coordinator, proposer})
-    session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + close_seconds, grace_seconds=30)
-    simulation.nodes[coordinator].clock_skew_seconds = skew_seconds
-    simulation.run_for(close_seconds - 1 - simulation.now_seconds)
-    pause_member(simulation, member, 20)
-    assert member not in wait_for_exclusions(session)

@@ -2,7 +2,6 @@
 
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.testing.scenario import FreightSession
-from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
 from tests.open_bugs.support import (
     MEMBER,
     MEMBER_COUNT,
@@ -10,7 +9,6 @@ from tests.open_bugs.support import (
     parametrize_trigger,
     require_condition,
     set_commit_latency,
-    wait_for_exclusions,
     wait_for_status,
 )
 from tests.privacy.test_beyond_fault_bound import RosterOrderAssigner, create_engine_class
@@ -69,21 +67,6 @@ def test_session_ends_after_the_only_honest_holder_of_a_block_loses_its_disk(mon
     simulation.nodes[holder].disk = {}
     simulation.restart(holder)
     assert wait_for_status(session, simulation.list_live_members()[0]).is_final
-
-
-@parametrize_trigger("lead_seconds", 5, 0.03, "the cancellation fails a slot, which costs 2 s")
-def test_cancellation_before_closes_at_delays_no_session_of_another_organizer(lead_seconds):
-    simulation, close_seconds = create_simulation(organizer_count=2), 20
-    closes_at = UNIX_EPOCH_SECONDS + close_seconds
-    session = FreightSession(simulation, dense=True, closes_at=closes_at)
-    cancelled_session = FreightSession(simulation, 1, submitters=(), organizer=1, closes_at=closes_at)
-    proposer = simulation.nodes[0].engine.chain.head.exchange.clock.leader
-    simulation.nodes[proposer].clock_skew_seconds = 0.05
-    simulation.run_for(close_seconds - lead_seconds - simulation.now_seconds)
-    node = simulation.nodes[cancelled_session.organizer]
-    node.execute(node.host, lambda: node.engine.owner.cancel_session(cancelled_session.id))
-    wait_for_exclusions(session)
-    assert simulation.now_seconds - close_seconds < 1
 
 
 def interrupt_by_upgrade(session, absent_members=()):

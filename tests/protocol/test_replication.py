@@ -64,8 +64,8 @@ def test_answers_of_other_members_and_repeated_answers_do_not_count():
     simulation = Simulation(MEMBER_COUNT, seed=1)
     session, neighbors = FreightSession(simulation), simulation.roster.neighbors[0]
     simulation.partition([0], OTHERS)
-    _, acknowledgements = send_request(session, "cancellation")
-    answer = frames.ReplicationAnswer(frames.ReplicationQuery(bytes.fromhex(session.id), False, True))
+    _, acknowledgements = send_request(session, "close")
+    answer = frames.ReplicationAnswer(frames.ReplicationQuery(bytes.fromhex(session.id), True, False))
     for peer in [*set(OTHERS) - set(neighbors), *neighbors[:FAULT_BOUND] * 2]:
         simulation.nodes[0].engine.receive_frames(peer, [frames.encode(answer)])
     assert not acknowledgements
@@ -106,7 +106,6 @@ def test_announcement_after_a_cancellation_that_lost_returns_the_finished_sessio
     assert simulation.announce(session.spec) == session.id
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="three neighbors need not meet the quorum")
 def test_cancellation_that_is_acknowledged_before_closes_at_wins_after_a_partition():
     simulation = Simulation(20, seed=1)
     session = FreightSession(simulation, closes_at=simulation.nodes[0].host.get_unix_seconds() + 30)

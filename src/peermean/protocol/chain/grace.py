@@ -4,9 +4,11 @@
 |---------------------------|----------------------------------------------------------------------------|
 | Within the period         | Was up at some time from one period before the close                       |
 | Within its *extension*    | Is up, and has not been missed while up in an earlier such attempt         |
+| Before `recovery_seconds` | Is up, or had an entry in an earlier attempt                               |
+| of the extension ended    |                                                                            |
 
-So a member that is back in time is excluded only after two failures of its own, and cheaters can use up only
-the extension. Each coordinator applies this by its own clock, and voters accept any deferral.
+Cheaters can use up only the extension. Each coordinator applies this by its own monotonic clock, and voters
+accept any deferral.
 """
 
 from dataclasses import dataclass, field
@@ -32,6 +34,14 @@ class GracePeriod:
     attempt_seconds: float = 0.0
     """From the close to the start of the latest attempt."""
     missed_members: set[int] = field(default_factory=set)
+    present_members: set[int] = field(default_factory=set)
+    """Those with an entry in a deferred attempt."""
+
+    @property
+    def recovery_seconds(self) -> float:
+        """In a large roster some member is always down, so half of the extension is left for live ones."""
+        is_deferrable = self.duration_seconds > MAX_IN_SLOT_GRACE_SECONDS
+        return min(self.duration_seconds, MAX_DEFERRAL_SECONDS / 2) if is_deferrable else 0.0
 
     @property
     def is_extended(self) -> bool:
@@ -50,12 +60,17 @@ class GracePeriod:
 
     def should_defer(self, manifest: Manifest, downtime_seconds: float) -> bool:
         """`downtime_seconds` is the shortest time for which a member without an entry has been down."""
+        if self.attempt_seconds < self.duration_seconds + self.recovery_seconds:
+            members = self.present_members - {item.accused for item in manifest.columns.accusations}
+            if find_missed_members(manifest) or not manifest.input_mask[list(members)].all():
+                return True
         if self.attempt_seconds < self.duration_seconds:
             return downtime_seconds < self.get_closed_seconds() + self.duration_seconds
         return self.is_extended and not find_missed_members(manifest) <= self.missed_members
 
     def record_deferral(self, manifest: Manifest) -> float:
         """Return the seconds until the next attempt."""
+        self.present_members.update(np.flatnonzero(manifest.input_mask).tolist())
         if self.is_extended:
             self.missed_members |= find_missed_members(manifest)
         closed_seconds = self.get_closed_seconds()

@@ -65,6 +65,8 @@ class Chain:
         self.slots: dict[int, Slot] = {}
         self.failure_reasons: dict[bytes, str] = {}
         """Per unfinished session, why its last slot did not open it."""
+        self.delay_reasons: dict[bytes, str] = {}
+        """Per unfinished session, the reason of the latest `delayed` status."""
         self._services = services
         self._registry = registry
         self._slot_class, instance_class = classes
@@ -135,7 +137,7 @@ class Chain:
     def is_session_closed(self, record: SessionRecord) -> bool:
         return (
             not record.is_open
-            or self.eligibility.is_closed(record)
+            or record.is_past_deadline(self._services.host.get_unix_seconds())
             or self.eligibility.may_be_consumed(record)
         )
 
@@ -209,6 +211,7 @@ class Chain:
 
     def handle_session_finished(self, session_id: bytes) -> None:
         self.queue.remove_session(session_id)
+        self.delay_reasons.pop(session_id, None)
         self.failure_reasons.pop(session_id, None)
         self.queue_update()
 

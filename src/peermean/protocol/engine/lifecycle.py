@@ -6,6 +6,7 @@ from functools import partial
 from itertools import filterfalse
 
 from peermean.crypto.hashing import compute_digest
+from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain.replica import Chain
 from peermean.protocol.chain.rules import HALF_OPENED_REASON
 from peermean.protocol.chain.slot import Slot
@@ -87,7 +88,14 @@ class SessionLifecycle:
             services, registry, self.submissions, self.histories, self.router, classes, self._finish_part
         )
         self.catch_up = CatchUp(
-            services, registry, self.outcomes, uploader, downloader, self.add_announcement, self.chain
+            services,
+            registry,
+            self.outcomes,
+            uploader,
+            downloader,
+            self.add_announcement,
+            self.chain,
+            self._handle_deadlines,
         )
         self.replication = Replication(services, registry, self.catch_up.send_inventory)
         self.backfill = Backfill(
@@ -290,14 +298,20 @@ class SessionLifecycle:
         records = [
             item
             for item in self.registry.unfinished.values()
-            if item.signed_close is None and item.is_due(now_seconds)
+            if item.signed_close is None and item.is_past_deadline(now_seconds)
         ]
         earlier_ids, self._due_ids = self._due_ids, {record.session_id for record in records}
+        clock_counts = self.catch_up.attest_deadlines()
         for record in records:
-            if record.organizer == self._services.own_index:
+            if (
+                record.organizer == self._services.own_index
+                and record.signed_cancellation is None
+                and clock_counts[record.session_id] >= FAULT_BOUND  # With its own, F + 1 clocks agree.
+            ):
                 self._run_session_job(record.session_id, partial(self.close_session, record))
-            elif record.session_id not in earlier_ids:
-                self.catch_up.publish_inventory()
+        changed_records = filter(None, map(self.registry.unfinished.get, earlier_ids ^ self._due_ids))
+        if any(record.signed_close is None for record in changed_records):
+            self.catch_up.publish_inventory()
         self.chain.queue_update()
 
     def _offer_decision(self, peer: int, consensus_id: bytes) -> None:
@@ -361,8 +375,15 @@ class SessionLifecycle:
         self.guest_check.confirm_changes()
         self._settle_outcome(record, verified, part)
         self.chain.handle_session_finished(record.session_id)
-        publish_finish = partial(self._publish_finish, record)
-        services.host.call_when_durable(partial(self._run_session_job, record.session_id, publish_finish))
+        self._run_when_durable(self._store_finish_time, record.session_id)
+
+    def _run_when_durable(self, job: Callable[[SessionRecord], None], session_id: bytes) -> None:
+        """`job` gets the record as it is after the commit, because the disk check may have changed it."""
+
+        def run_job() -> None:
+            job(self.registry.read_required_record(session_id))
+
+        self._services.host.call_when_durable(partial(self._run_session_job, session_id, run_job))
 
     def _settle_outcome(
         self, record: SessionRecord, verified: VerifiedOutcome, part: SessionPart | None
@@ -397,12 +418,13 @@ class SessionLifecycle:
         if outcome := self.outcomes.read_outcome(session_id):
             self._defer_history(record, verify_outcome(self._services.roster, outcome), None)
 
+    def _store_finish_time(self, record: SessionRecord) -> None:
+        record.finished_at = self._services.host.get_unix_seconds()  # Now it includes the outcome's commit.
+        self.registry.save_record(record)
+        self._run_when_durable(self._publish_finish, record.session_id)
+
     def _publish_finish(self, record: SessionRecord) -> None:
         services = self._services
-        record = self.registry.read_required_record(record.session_id)  # The disk check may have changed it.
-        record.finished_at = services.host.get_unix_seconds()  # Now it includes the commit.
-        self.registry.save_record(record)
-        services.host.call_when_durable(lambda: None)  # Otherwise the write waits for the next commit.
         self._send_to_neighbors(DeferrableFrame(encode(Finished(record.session_id))), None)
         self.unreported_ids.discard(record.session_id)
         services.counters["refused_sessions" if record.refusal else "completed_sessions"] += 1

@@ -40,6 +40,10 @@ def describe_session(
             reason = _describe_delay(
                 services, slot or chain.head, chain.queue.get_closed_seconds(record.session_id)
             )
+        if slot is not None and slot.decided is not None:
+            chain.delay_reasons.pop(record.session_id, None)
+        elif reason := reason or chain.delay_reasons.get(record.session_id):
+            chain.delay_reasons[record.session_id] = reason  # Only a decision shows that the delay has ended.
         if reason and record.signed_cancellation is not None:
             reason += "; the organizer's cancellation takes effect when a quorum agrees before any opening"
         age_seconds = int(chain.queue.get_closed_seconds(record.session_id))

@@ -82,7 +82,7 @@ def plan_manifest(
     if guest_entries:
         draft = build_manifest(roster, [*kept_entries, *guest_entries.values()], ())
     issuers = select_lane_mask_issuers(roster, rotation_seed, kept)
-    if issuers is None or draft.contributor_count < max(roster.quorum, roster.policy.minimum_inputs):
+    if issuers is None or draft.contributor_count < roster.quorum:
         return retry
     is_pruned = (
         np.isin(range(roster.member_count), [entry.member for entry in non_guest_entries]) & ~draft.input_mask

@@ -94,6 +94,7 @@ class CatchUp:
         downloader: Downloader,
         on_announcement: Callable[[Announcement, SessionSpec], SessionRecord],
         chain: ChainView,
+        on_deadline_report: Callable[[], None],
     ) -> None:
         self._roster = services.roster
         self._neighbors = services.neighbors
@@ -106,6 +107,7 @@ class CatchUp:
         self._registry = registry
         self._on_announcement = on_announcement
         self._chain = chain
+        self._on_deadline_report = on_deadline_report
         self._peer_inventories: dict[int, Inventory] = {}
         self._announcement_fetches: dict[int, int] = {}
         self._outcome_fetches: dict[bytes, int] = {}
@@ -166,6 +168,21 @@ class CatchUp:
             and not any(map(self._registry.is_finished, inventory.open_ids + inventory.closed_ids))
         )
 
+    def attest_deadlines(self) -> Counter[bytes]:
+        """Apply the live neighbors' clocks, and return per session how many of them are past `closes_at`.
+
+        F + 1 of them, or all if fewer are live, confirm this member's clock. Only a majority overrules it.
+        """
+        live_peers = [peer for peer in self._neighbors if not self._failure_detector.peers[peer].is_down]
+        inventories = filter(None, map(self._peer_inventories.get, live_peers))
+        counts = Counter(session_id for item in inventories for session_id in set(item.due_ids))
+        for session_id, record in self._registry.unfinished.items():
+            count = counts[session_id]
+            record.is_deadline_attested = count > FAULT_BOUND or 0 < count == len(live_peers)
+            if count > max(FAULT_BOUND, len(live_peers) // 2):
+                self._registry.mark_closed(session_id)
+        return counts
+
     def handle_round(self) -> None:
         self._uploader.handle_round()
         self._downloader.handle_round()
@@ -212,7 +229,9 @@ class CatchUp:
         ):
             raise ProtocolViolationError("inventory from a non-neighbor or past the limits")
         self._peer_inventories[peer] = frame
-        if frame.due_ids or frame.half_opened_ids or frame.forked_ids:
+        if frame.due_ids:
+            self._on_deadline_report()
+        if frame.half_opened_ids or frame.forked_ids:
             self._adopt_attested_flags()
         other_ids = list(filterfalse(self._registry.unfinished.__contains__, session_ids))
         consensus_ids = self._chain.list_offered_decisions(frame.slot_numbers, set(session_ids))
@@ -319,10 +338,8 @@ class CatchUp:
         self._fetch_outcomes()
 
     def _adopt_attested_flags(self) -> None:
-        """Believe F + 1 neighbors, of which one is honest, despite a slow clock or a lost disk."""
+        """Believe F + 1 neighbors, of which one is honest, despite a lost disk."""
         inventories = self._peer_inventories.values()
-        for session_id in _list_attested(item.due_ids for item in inventories):
-            self._registry.mark_closed(session_id)
         for session_id in _list_attested(item.half_opened_ids for item in inventories):
             self._registry.mark_half_opened(session_id)
         # A majority lists at most twice MAX_FORKED_SESSIONS, so the inventory stays within its limit.
@@ -351,7 +368,7 @@ class CatchUp:
             key for key, record in registry.unfinished.items() if record.signed_close is not None
         )
         now_seconds = self._host.get_unix_seconds()
-        due_ids = tuple(key for key in open_ids if registry.unfinished[key].is_due(now_seconds))
+        due_ids = tuple(key for key in open_ids if registry.unfinished[key].is_past_deadline(now_seconds))
         half_opened_ids = tuple(key for key, record in registry.unfinished.items() if record.is_half_opened)
         slot_numbers, forked_ids = tuple(self._chain.list_slot_numbers()), tuple(registry.forked_ids)
         return encode(

@@ -2,6 +2,8 @@
 
 That holds once F + 1 neighbors have stored it, because one of them is honest and keeps its disk, and
 `catch_up` spreads it from there. It also holds once the session has ended.
+
+A cancellation is confirmed only by the session's end: until then, a quorum that lacks it can open the sums.
 """
 
 from collections.abc import Callable
@@ -70,7 +72,7 @@ class Replication:
     def handle_answer(self, peer: int, answer: ReplicationAnswer) -> None:
         if peer in self._neighbors and (request := self._requests.get(answer.query)):
             request.replicas.add(peer)
-            if len(request.replicas) == REPLICA_COUNT:
+            if len(request.replicas) == REPLICA_COUNT and not answer.query.has_cancellation:
                 self._complete_request(answer.query)
 
     def handle_record_change(self, record: SessionRecord) -> None:
@@ -84,7 +86,7 @@ class Replication:
                 self._complete_request(query)
 
     def _send_query(self, peer: int, query: ReplicationQuery) -> None:
-        if peer not in self._requests[query].replicas:
+        if not query.has_cancellation and peer not in self._requests[query].replicas:
             self._host.send_frame(peer, encode(query))
 
     def _send_answer(self, peer: int, query: ReplicationQuery) -> None:
@@ -96,6 +98,4 @@ class Replication:
 
 
 def _is_satisfied(query: ReplicationQuery, record: SessionRecord) -> bool:
-    return (record.signed_close is not None or not query.has_close) and (
-        record.signed_cancellation is not None or not query.has_cancellation
-    )
+    return record.signed_close is not None or not query.has_close

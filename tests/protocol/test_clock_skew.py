@@ -3,6 +3,8 @@
 import contextlib
 import itertools
 
+import pytest
+
 from peermean.errors import ConflictError
 from peermean.membership.roster import FAULT_BOUND
 from peermean.testing.engine_adapter import get_slot_leader
@@ -12,13 +14,12 @@ from tests.open_bugs.support import (
     MEMBER_COUNT,
     create_simulation,
     get_status,
-    parametrize_trigger,
     wait_for_exclusions,
 )
 
 
 def list_early_members(roster, fast_members):
-    """Return the members that close a session when it is due by the clocks of `fast_members`."""
+    """Return the members that are in `fast_members`, or have F + 1 of them as neighbors."""
     return [
         member
         for member, neighbors in enumerate(roster.neighbors)
@@ -26,7 +27,7 @@ def list_early_members(roster, fast_members):
     ]
 
 
-@parametrize_trigger("skew_seconds", 0, 10, "a quorum runs the session while the others still have it open")
+@pytest.mark.parametrize("skew_seconds", [0, 10])
 def test_three_fast_clocks_exclude_no_member(skew_seconds):
     simulation = create_simulation()
     roster = simulation.roster
@@ -41,7 +42,7 @@ def test_three_fast_clocks_exclude_no_member(skew_seconds):
     assert wait_for_exclusions(session) == {}
 
 
-@parametrize_trigger("skew_seconds", 0, 3600, "the session stays closed on the node whose clock was fast")
+@pytest.mark.parametrize("skew_seconds", [0, 3600])
 def test_input_can_be_withdrawn_after_a_temporary_clock_error(skew_seconds):
     simulation = create_simulation(9)
     node = simulation.nodes[get_slot_leader(simulation.roster, 0, "composition")]
@@ -57,3 +58,15 @@ def test_input_can_be_withdrawn_after_a_temporary_clock_error(skew_seconds):
     simulation.run_for(1)
     status = get_status(session, node.index)
     assert (status.status, status.has_input) == ("open", False)
+
+
+@pytest.mark.parametrize("fast_members", [[0], [0, 1], [1, 2, 3]])
+def test_temporary_clock_errors_close_the_session_on_no_member(fast_members):
+    simulation = create_simulation(9)
+    session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + 60)
+    for skew_seconds in (3600, 0):
+        for member in fast_members:
+            simulation.nodes[member].clock_skew_seconds = skew_seconds
+        simulation.run_for(20)
+    assert {get_status(session, member).status for member in range(9)} == {"open"}
+    assert wait_for_exclusions(session) == {}

@@ -1,19 +1,20 @@
 """A status reports a delay for as long as it lasts, and a final status never changes."""
 
+import pytest
+
 from peermean.testing.scenario import FreightSession
 from tests.open_bugs.support import (
     MEMBER,
     MEMBER_COUNT,
     create_simulation,
     get_status,
-    parametrize_trigger,
     require_condition,
     set_commit_latency,
     wait_for_status,
 )
 
 
-@parametrize_trigger("has_phase_change", False, True, "a phase change resets the status to running for 5 s")
+@pytest.mark.parametrize("has_phase_change", [False, True])
 def test_session_without_a_quorum_stays_delayed(has_phase_change):
     simulation = create_simulation()
     session = FreightSession(simulation)
@@ -32,7 +33,7 @@ def test_session_without_a_quorum_stays_delayed(has_phase_change):
     assert statuses == {"delayed"}
 
 
-@parametrize_trigger("crash_delay_seconds", 1, 0, "finished_at is reported one commit before it is durable")
+@pytest.mark.parametrize("crash_delay_seconds", [1, 0])
 def test_finish_time_survives_a_crash(crash_delay_seconds):
     simulation = create_simulation()
     session = FreightSession(simulation)
