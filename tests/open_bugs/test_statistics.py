@@ -43,16 +43,6 @@ def is_accepted(check, *arguments):
     return False
 
 
-@expect_failure("the margin misses a few costs far beyond the highest knot")
-def test_margin_covers_the_mean_of_widely_spread_costs():
-    spec, topic = create_spec([(0, 100_000)] * 50, mode="protected"), Topic()
-    costs = np.tile([[10_000]] * 7 + [[2_000_000]] * 2, 50)
-    for _ in range(3):
-        session = topic.run_session(spec, create_submissions(costs))
-    errors = np.abs(session.get_column("mean") - costs.mean(axis=0) / 100)
-    assert np.mean(errors <= session.get_column("margin")) >= 0.9
-
-
 @expect_failure("a further statistic discards every lane's band")
 def test_lanes_keep_their_history_if_a_session_adds_weighted_mean():
     spec, topic = create_spec([RANGE] * 10, mode="protected"), Topic()
@@ -128,14 +118,6 @@ def test_cycle_among_other_couplings_leaves_no_feasible_constraint_unapplied():
     inputs = create_inputs(6, served_count=4, cost=100_000)
     prices = Topic().run_session(create_spec([RANGE] * 6, objective=objective), inputs).get_column("price")
     assert 2 * prices[:2].sum() <= 3000.01
-
-
-@expect_failure("a range with a negative part gets a linear grid, whose steps are as large as the costs")
-def test_negative_minimum_does_not_distort_the_first_means():
-    spec = create_spec([(-5000, 100_000)] * 50, mode="protected")
-    costs = np.rint(50_000 * np.random.default_rng(1).lognormal(0, 0.15, (12, 50))).astype(np.int64)
-    means = Topic().run_session(spec, create_submissions(costs)).get_column("mean")
-    assert np.nanmedian(np.abs(100 * means / costs.mean(axis=0) - 1)) < 0.05
 
 
 @expect_failure("the limit against liars draws the price toward the median")

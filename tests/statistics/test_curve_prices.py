@@ -93,3 +93,12 @@ def test_steepness_counts_again_soon_after_a_change_of_unit(factor, period_count
     errors = compute_errors(run_prices(spec, periods)[-1], weighted.compute_prices() / 100)
     unweighted_errors = compute_errors(market.compute_prices(), weighted.compute_prices())
     assert np.median(errors) < 0.75 * np.median(unweighted_errors)
+
+
+def test_tolerance_covers_the_optimum_from_which_the_limit_keeps_a_price():
+    market, topic = generate_market("linear", 10, lane_count=LANE_COUNT), Topic()
+    for _ in range(2):
+        session = topic.run_session(create_curve_spec(), market.create_submissions())
+        prices, tolerances = session.get_column("price"), session.get_column("price_tolerance")
+        assert np.mean(np.abs(prices - market.compute_prices() / 100) <= tolerances) >= 0.95
+        assert np.median(tolerances / prices) < 0.2

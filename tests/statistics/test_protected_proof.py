@@ -9,6 +9,7 @@ import pytest
 from peermean.crypto.circuit import Circuit
 from peermean.crypto.field import MODULUS, combine_vectors
 from peermean.statistics.plan import PassTotals
+from peermean.statistics.protected.bands import MIN_MAGNITUDE
 from peermean.statistics.protected.knots import LaneClass, LaneFormat
 from peermean.statistics.protected.packing import ClassVector
 from peermean.statistics.protected.sums import ClassSums
@@ -43,7 +44,7 @@ def create_plan(member_count, lane_count, has_history, carrier_count=9, **fields
 )
 def test_only_one_level_of_a_counted_member_satisfies_the_constraints(steps, core, is_folded):
     lane_format = LaneFormat(steps, core, 48, (), False, is_folded)
-    lane_class = LaneClass(lane_format, np.arange(1), None, None, None)
+    lane_class = LaneClass(lane_format, np.arange(1), None, None, np.full(1, MIN_MAGNITUDE))
     vector = ClassVector(lane_class, 48, 0)
     circuit = Circuit(vector.build_blocks(), vector.end)
     witness, inputs = circuit.create_witness(), []

@@ -234,6 +234,13 @@ def test_subtraction_reveals_little_about_an_absent_or_new_member(participation,
     assert protected.lane_accuracy <= 0.7
 
 
+@pytest.mark.parametrize("kind", ["mean", "median", "penalty price", "curve price"])
+def test_subtraction_gains_no_more_from_any_statistic_than_is_promised(kind):
+    score = attack_member(generate_table(lane_count=8000), [1, 1, 1, 0], kind, skipped_count=2)
+    assert score.rms_error >= 0.85
+    assert score.lane_accuracy <= 0.63
+
+
 @pytest.mark.parametrize(("member_count", "liar_count"), [(12, 0), (40, 1), (300, 6)])
 def test_a_topic_publishes_its_lanes_month_after_month(member_count, liar_count):
     market, generator, topic = (

@@ -105,7 +105,7 @@ def split_contributions(
     max_knot_count = max((len(item.sums.lane_class.prices) for item in classes), default=0)
     for item in classes:
         lane_class, units = (
-            item.sums.lane_class,
+            item.encoding.lane_class,
             1 if item.encoding.has_band else item.compute_weight_units("volume"),
         )
         shifts = (

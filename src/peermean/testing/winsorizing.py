@@ -24,6 +24,9 @@ class WinsorizedLane:
         fills = np.clip((costs[:, np.newaxis] - knots[:-1]) / np.maximum(self._widths, 1e-9), 0, 1)
         self._sums, self._penalty = fills.sum(axis=0).tolist(), penalty
         self._fills, self._min_magnitude = fills, min_magnitude
+        if not core:
+            first, third = (self._compute_quantile(fills.mean(axis=0), above) for above in (0.75, 0.25))
+            min_magnitude = min(max(4 * (third - first), 8), min_magnitude)
         preliminary = self._integrate(self._winsorize([0.48 * self._count] * len(self._widths)))
         midpoints = knots[:-1] + self._widths / 2
         magnitudes = np.maximum(np.abs(midpoints), min_magnitude) + max(abs(preliminary), min_magnitude)
@@ -73,7 +76,7 @@ class WinsorizedLane:
     def _limit_knots(self, shares: FloatArray) -> tuple[FloatArray, tuple[float, float]]:
         """Return the weight of each knot after winsorizing at the limits of a price, and those limits."""
         first, median, third = (
-            self._integrate(np.interp(item, (above - 0.15, above + 0.15), (0, 1)))
+            self._compute_quantile(item, above)
             for item, above in (
                 (self._unweighted_shares, 0.75),
                 (shares, 0.5),
@@ -88,6 +91,9 @@ class WinsorizedLane:
             np.clip((limit - self._knots[:-1]) / np.maximum(self._widths, 1e-9), 0, 1) for limit in limits
         )
         return -np.diff([1, *(lower + (upper - lower) * shares), 0]), limits
+
+    def _compute_quantile(self, shares: FloatArray, above: float) -> float:
+        return self._integrate(np.interp(shares, (above - 0.15, above + 0.15), (0, 1)))
 
     def _integrate(self, shares: FloatArray) -> float:
         return float(self._knots[0] + self._widths @ shares)

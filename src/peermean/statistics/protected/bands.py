@@ -32,6 +32,8 @@ class Bands:
 
     `centers` and the last published `prices` (or NaN) are in fixed-point units. `peak_counts` estimate the
     contributors if every member takes part. `caps` limit each kind of weight, and are 0 if unknown.
+    They also have two ratios from the lane's last grid: `magnitude` scales the range's minimum magnitude, and
+    `tail` is 1 plus the relative distance from the mean to the highest cost.
     """
 
     centers: FloatArray
@@ -46,6 +48,10 @@ class Bands:
 
     def get_caps(self, name: CapName) -> FloatArray:
         return self.caps.get(name, np.zeros_like(self.centers))
+
+    def scale_min_magnitudes(self, min_magnitudes: FloatArray) -> FloatArray:
+        ratios = self.get_caps("magnitude")
+        return np.maximum(np.where(ratios > 0, ratios, 1) * min_magnitudes, MIN_MAGNITUDE)
 
     def remove_lanes(self, is_removed: BooleanArray) -> "Bands":
         return replace(self, counts=np.where(is_removed, 0, self.counts))

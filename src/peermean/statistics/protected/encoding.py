@@ -27,6 +27,8 @@ _MIN_ROUNDING_VARIANCE = 0.15
 
 # Omitting a cost near the center hides who serves the lane as well as any other, and barely moves the mean.
 _OMISSION_WINDOW, _DISTANT_OMISSION_SHARE = 0.1, 0.125
+# An unfolded band has more outer segments, which locate a distant cost better.
+_UNFOLDED_OMISSION_FACTOR = 2
 _OMITTED_COUNT = 3.2
 _MIN_OMISSION_RATE, _MAX_OMISSION_RATE = 0.008, 0.22
 # The rate per contributor that the lane can lose and still open. The first counts twice.
@@ -44,6 +46,7 @@ class ClassEncoding:
         self.has_band = bool(lane_class.format.core)
         lanes = lane_class.lanes
         self.centers = bands.centers[lanes] * self.has_band
+        self.tail_ratios = bands.get_caps("tail")[lanes]
         self.weight_ranges = list_weight_ranges(spec, lane_class.format.is_legacy)
         self.caps = {
             name: np.clip(bands.get_caps(name)[lanes], *ends) for name, ends in self.weight_ranges.items()
@@ -52,6 +55,12 @@ class ClassEncoding:
         self._counts = bands.counts[lanes] if self.has_band else np.full(len(lanes), grid_count)
         self._variances = np.minimum(_LANE_VARIANCE / self._counts, _MAX_MEMBER_VARIANCE)
         self.contributor_threshold = contributor_threshold
+
+    @property
+    def distant_omission_factor(self) -> int:
+        lane_format = self.lane_class.format
+        is_unfolded = self.has_band and not (lane_format.is_folded or lane_format.is_legacy)
+        return _UNFOLDED_OMISSION_FACTOR if is_unfolded else 1
 
     @property
     def max_noise_amplitudes(self) -> FloatArray:
@@ -159,7 +168,9 @@ class ClassEncoding:
         spare_counts += np.minimum(spare_counts, 1)
         rates = np.minimum(_OMITTED_COUNT / self._counts, _SPARE_OMISSION_RATE * spare_counts)
         distances = np.abs(costs - self.centers) / self.lane_class.compute_magnitudes(self.centers)
-        shares = np.where(distances < _OMISSION_WINDOW, 1, _DISTANT_OMISSION_SHARE)
+        shares = np.where(
+            distances < _OMISSION_WINDOW, 1, self.distant_omission_factor * _DISTANT_OMISSION_SHARE
+        )
         member_rates: FloatArray = shares * np.clip(rates, _MIN_OMISSION_RATE, _MAX_OMISSION_RATE)
         return member_rates
 

@@ -34,6 +34,10 @@ _OUTERMOST_EXCESS = 0.15
 _DOUBLING_SPREAD = 0.33
 # In that spread, a cost at the lowest knot counts as this logarithmic distance below it.
 _LOWEST_EXCESS = 0.5
+# A lane's highest cost may have grown by this factor relative to the mean since its last grid.
+_TAIL_GROWTH = 1.25
+# Stands in for the ratio `tail` of a band that an exact session or outcome format 3 located.
+_USUAL_TAIL_RATIO = 1.5
 _BISECTION_STEP_COUNT = 32
 
 
@@ -116,7 +120,7 @@ def _list_sums_without_one(sums: ClassSums) -> Iterator[ClassSums]:
             is_below = np.arange(len(sums.segments))[:, np.newaxis] < level
             yield replace(
                 sums, counts=sums.counts - is_removed, segments=sums.segments - is_below * is_removed
-            )
+            ).fit_magnitudes()
 
 
 def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise: float) -> FloatArray:
@@ -137,7 +141,7 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
     # An omission outside the core removes a large squared distance from the mean.
     squares = np.abs(np.diff(np.square(lane_class.knots - means), axis=0))
     squares[lane_class.core_rows] = 0
-    variances += _DISTANT_OMISSION_RATE * add_rows(minorities * squares)
+    variances += encoding.distant_omission_factor * _DISTANT_OMISSION_RATE * add_rows(minorities * squares)
     # Errors in one direction offset those in the other, so the changes are added with their signs.
     changes, (lower, upper) = sums.plain_means - means, sums.segment_bounds
     if encoding.spec.noise and not lane_class.format.is_legacy:
@@ -147,7 +151,10 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
         changes += (
             _OUTERMOST_EXCESS * (sums.segments[-1] * highest - (counts - sums.segments[0]) * lowest) / counts
         )
-        tail_excesses = np.maximum(_estimate_tail_lengths(sums) - _OUTERMOST_EXCESS * highest, 0)
+        tail_lengths = _estimate_tail_lengths(sums)
+        if not lane_class.format.is_legacy:
+            tail_lengths = np.maximum(tail_lengths, _bound_tail_lengths(encoding, sums))
+        tail_excesses = np.maximum(tail_lengths - _OUTERMOST_EXCESS * highest, 0)
         changes = np.maximum(-changes, changes + tail_excesses * upper[-1] / counts)
         # If most costs are beyond an outermost knot, their mean can be anywhere up to the end of the range.
         has_majority = sums.outermost_counts > MAX_OUTERMOST_SHARE * counts
@@ -199,6 +206,21 @@ def _estimate_tail_lengths(sums: ClassSums) -> FloatArray:
         magnitudes[-1] * np.square(np.square(spreads / _DOUBLING_SPREAD)),
         lane_class.bounds[1] - lane_class.knots[-1],
     )
+    return lengths
+
+
+def _bound_tail_lengths(encoding: ClassEncoding, sums: ClassSums) -> FloatArray:
+    """Return the distance from a band's highest knot to the highest cost that the lane's last grid showed.
+
+    If that cost is too low to be rounded to the knot, a member there can be anywhere in the range.
+    """
+    lane_class, ratios = (
+        sums.lane_class,
+        np.where(encoding.tail_ratios > 0, encoding.tail_ratios, _USUAL_TAIL_RATIO),
+    )
+    magnitudes, maximums = lane_class.compute_magnitudes(sums.means), lane_class.bounds[1]
+    highest = np.minimum(sums.means + (_TAIL_GROWTH * ratios - 1) * magnitudes, maximums)
+    lengths: FloatArray = np.where(highest > lane_class.knots[-2], highest, maximums) - lane_class.knots[-1]
     return lengths
 
 

@@ -88,6 +88,27 @@ def compute_grid_prices(
     return prices
 
 
+@compile_kernel(INPUT_FLOATS, INPUT_FLOATS, INPUT_FLOATS, INPUT_FLOATS, INTEGER)
+def compute_mirrored_prices(
+    minimums: FloatArray, maximums: FloatArray, offsets: FloatArray, ratios: FloatArray, size: int
+) -> FloatArray:
+    """On each side of 0, the magnitudes of adjacent knots plus the lane's offset differ by its ratio."""
+    prices = np.empty((size + 1, len(minimums)))
+    for lane in range(len(minimums)):
+        factor, substitute = 1 + abs(maximums[lane]) / offsets[lane], minimums[lane]
+        factor = 1 / factor if maximums[lane] < 0 else factor
+        prices[size - 1, lane] = maximums[lane]
+        for row in range(size - 2, 0, -1):
+            factor /= ratios[lane]
+            price = offsets[lane] * (factor - 1 if factor >= 1 else 1 - 1 / factor)
+            if price <= minimums[lane] or row == 1:
+                price, substitute = substitute, substitute - 1
+            prices[row, lane] = price
+        prices[0, lane] = 2 * prices[1, lane] - prices[2, lane]
+        prices[size, lane] = 2 * prices[size - 1, lane] - prices[size - 2, lane]
+    return prices
+
+
 @compile_kernel(INPUT_FLOAT_MATRIX, INPUT_FLOAT_MATRIX, INPUT_FLOATS, INPUT_FLOATS)
 def compute_fractional_levels(
     prices: FloatArray, bounds: FloatArray, steps: FloatArray, costs: FloatArray

@@ -25,6 +25,7 @@ from peermean.statistics.protected.geometry import (
     compute_band_prices,
     compute_fractional_levels,
     compute_grid_prices,
+    compute_mirrored_prices,
     count_members_beyond,
     integrate_segments,
 )
@@ -41,12 +42,15 @@ _MAX_COMPACT_PEAK_COUNT, _COMPACT_CAPACITY = 80, 106
 _PRICE_SEGMENT_COUNT = 6
 # A penalty multiplies a liar's effect on the price, and a narrower band offsets that.
 _PENALTY_WIDTH_FACTOR = 0.88
+# A quartile is the mean cost of this share of the members around it, so that it moves continuously.
+_QUARTILE_WINDOW = 0.3
 
 # The ratio of adjacent grid knots.
 _GRID_RATIO = 1.18
 # The waves of `tiers` need a period that is wider than a lane's costs.
 _MIN_WEIGHTED_GRID_RATIO = 1.12
-# The last size covers every valid range.
+_MIN_MIRRORED_GRID_RATIO = 1.001
+# The last size covers every valid range from 0.
 _GRID_SIZES, _LEGACY_GRID_SIZES = (18, 24, 36, 54, 72, 84, 108, 132, 180), (18, 24, 36, 54, 84, 162)
 # The segments of all wide lanes together, unless the minimum size gives more.
 _MAX_GRID_SEGMENTS, _LEGACY_MAX_GRID_SEGMENTS, _MIN_LIMITED_GRID_SIZE = 1_440_000, 84_000, 54
@@ -152,10 +156,14 @@ class LaneClass:
             )
         return integrate_segments(self.knots, np.ascontiguousarray(shares))
 
+    def estimate_quantiles(self, shares: FloatArray, share_above: float) -> FloatArray:
+        return self.integrate_shares(np.clip((shares - share_above) / _QUARTILE_WINDOW + 0.5, 0, 1))
+
     def _compute_band(
         self, centers: FloatArray, half_widths: FloatArray, ratios: tuple[float, ...]
     ) -> FloatArray:
-        is_signed, factors = _find_signed_ranges(self.bounds), np.array([1.0, *ratios])
+        is_signed = _find_symmetric_bands(self.bounds, centers, self.min_magnitudes, self.format.is_legacy)
+        factors = np.array([1.0, *ratios])
         return compute_band_prices(centers, self.min_magnitudes, half_widths, is_signed, factors, 1)
 
 
@@ -170,20 +178,22 @@ def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands, is_legacy
     has_penalty = spec.objective is not None and spec.objective.below_cost_penalty != 1
     width_factor = _PENALTY_WIDTH_FACTOR if has_penalty else 1
     half_widths = width_factor * compute_half_widths(bands.counts)
-    is_signed, classes = _find_signed_ranges(bounds), []
+    band_magnitudes = min_magnitudes if is_legacy else bands.scale_min_magnitudes(min_magnitudes)
+    is_signed, classes = _find_symmetric_bands(bounds, bands.centers, band_magnitudes, is_legacy), []
     for is_selected, ratios, lane_format in _list_band_formats(spec, member_count, bands, is_legacy):
         if len(lanes := np.flatnonzero(is_selected & bands.has_band)):
-            columns = bands.centers[lanes], min_magnitudes[lanes], half_widths[lanes], is_signed[lanes]
+            columns = bands.centers[lanes], band_magnitudes[lanes], half_widths[lanes], is_signed[lanes]
             prices = compute_band_prices(*columns, np.array([1.0, *ratios]), len(lane_format.core))
             classes.append(
                 LaneClass(
-                    lane_format, lanes, prices, bounds.take(lanes, 1), min_magnitudes[lanes], width_factor
+                    lane_format, lanes, prices, bounds.take(lanes, 1), band_magnitudes[lanes], width_factor
                 )
             )
     for lanes, even_size in _list_grid_sizes(bounds, np.flatnonzero(~bands.has_band), is_legacy):
         lane_bounds = bounds.take(lanes, 1)
-        # Ranks need the exact segments. On a linear grid or a finer one, honest members would cancel.
-        needs_exact_sums = spec.needs_buckets or _find_signed_ranges(lane_bounds).any()
+        # Ranks need the exact segments. With both signs or on a finer grid, honest members would cancel.
+        has_both_signs = _find_signed_ranges(lane_bounds) if is_legacy else _find_mirrored_ranges(lane_bounds)
+        needs_exact_sums = spec.needs_buckets or has_both_signs.any()
         is_folded = spec.lane_count > _SMALL_LANE_COUNT and not needs_exact_sums
         size, ranges = even_size - is_folded, list_weight_ranges(spec, is_legacy)
         min_ratio = _GRID_RATIO if is_folded else _MIN_WEIGHTED_GRID_RATIO if ranges else 1
@@ -195,6 +205,8 @@ def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands, is_legacy
             (1,) * size, range(0), member_count, cap_counts, spec.needs_curves, is_folded, is_legacy
         )
         prices = _compute_grid(lane_bounds, size, min_ratio)
+        if not is_legacy and has_both_signs.any():
+            prices = np.where(has_both_signs, _compute_mirrored_grid(lane_bounds, size, min_ratio), prices)
         classes.append(
             LaneClass(lane_format, lanes, prices, lane_bounds, min_magnitudes[lanes], width_factor)
         )
@@ -227,9 +239,29 @@ def _list_band_formats(
 
 
 def _find_signed_ranges(bounds: FloatArray) -> BooleanArray:
-    """Return the ranges of which over a sixteenth is negative. Their knots are spaced linearly."""
+    """Return the ranges of which over a sixteenth is negative. Format 3 divides them linearly."""
     is_signed: BooleanArray = -16 * bounds[0] > bounds[1] - bounds[0]
     return is_signed
+
+
+def _find_mirrored_ranges(bounds: FloatArray) -> BooleanArray:
+    """Return the ranges whose grid is geometric on both sides of 0."""
+    is_mirrored: BooleanArray = -4 * bounds[0] > MIN_MAGNITUDE
+    return is_mirrored
+
+
+def _find_symmetric_bands(
+    bounds: FloatArray, centers: FloatArray, min_magnitudes: FloatArray, is_legacy: bool
+) -> BooleanArray:
+    return _find_signed_ranges(bounds) if is_legacy else (bounds[0] < 0) & (2 * centers < min_magnitudes)
+
+
+def _compute_mirrored_spans(bounds: FloatArray, offsets: FloatArray | float) -> FloatArray:
+    """Return the product of the ratios of all steps of a mirrored grid that is linear within `offsets`."""
+    factors = 1 + np.abs(bounds) / offsets
+    lower, upper = np.where(bounds < 0, 1 / factors, factors)
+    spans: FloatArray = upper / lower
+    return spans
 
 
 def _list_grid_sizes(
@@ -244,6 +276,8 @@ def _list_grid_sizes(
     reaches = np.cumprod(np.full(sizes[-1], _GRID_RATIO))[np.array(sizes[:-1]) - 3]
     indexes = np.searchsorted(reaches, (maximums + MIN_MAGNITUDE) / (np.abs(minimums) + MIN_MAGNITUDE))
     indexes[_find_signed_ranges(bounds)[lanes]] = 2
+    if not is_legacy:
+        indexes = np.searchsorted(reaches, _compute_mirrored_spans(bounds[:, lanes], MIN_MAGNITUDE))
     if (indexes == 0).any():
         yield lanes[indexes == 0], sizes[0]
     if wide_count := int(np.count_nonzero(indexes)):
@@ -260,3 +294,13 @@ def _compute_grid(bounds: FloatArray, size: int, min_ratio: float) -> FloatArray
     stops = starts + (maximums - minimums)
     ratios = np.clip(compute_powers(stops / starts, 1 / (size - 2)), min_ratio, _GRID_RATIO)
     return compute_grid_prices(minimums, maximums, offsets, ratios, is_linear, size)
+
+
+def _compute_mirrored_grid(bounds: FloatArray, size: int, min_ratio: float) -> FloatArray:
+    """Like `_compute_grid`, on both sides of 0. Its linear part around 0 grows until `size` suffices."""
+    bounds = np.stack([bounds[0], np.maximum(bounds[1], bounds[0] + 1)])
+    offsets, reach = np.full(bounds.shape[1], MIN_MAGNITUDE), np.cumprod(np.full(size - 2, _GRID_RATIO))[-1]
+    while ((spans := _compute_mirrored_spans(bounds, offsets)) > reach).any():
+        offsets[spans > reach] *= 2
+    ratios = np.maximum(compute_powers(spans, 1 / (size - 2)), max(min_ratio, _MIN_MIRRORED_GRID_RATIO))
+    return compute_mirrored_prices(bounds[0], bounds[1], offsets, ratios, size)

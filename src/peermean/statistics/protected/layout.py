@@ -13,7 +13,13 @@ from peermean.statistics.component import Totals
 from peermean.statistics.contribution import Contribution, Limit
 from peermean.statistics.layout import BLINDING_GROUP, Layout
 from peermean.statistics.prices import SummedCost
-from peermean.statistics.protected.bands import Bands, WeightName, list_weight_ranges
+from peermean.statistics.protected.bands import (
+    MIN_MAGNITUDE,
+    Bands,
+    WeightName,
+    compute_min_magnitudes,
+    list_weight_ranges,
+)
 from peermean.statistics.protected.costs import build_cost
 from peermean.statistics.protected.encoding import ClassEncoding
 from peermean.statistics.protected.figures import (
@@ -49,6 +55,9 @@ class ProtectedLayout(Layout):
         self._weight_ranges = list_weight_ranges(spec, self._is_legacy)
         for name in self._weight_ranges:
             bands = bands.remove_lanes(bands.get_caps(name) == 0)
+        if not self._is_legacy:  # Only a grid shows how wide a band near 0 must be.
+            is_near_zero = np.maximum(np.abs(bands.centers), MIN_MAGNITUDE) < compute_min_magnitudes(spec)
+            bands = bands.remove_lanes(is_near_zero & (bands.get_caps("magnitude") == 0))
         self.bands, self.persistent_noise = bands, persistent_noise
         self._member_count = member_count
         self._contributor_threshold = max(contributor_threshold, 1)

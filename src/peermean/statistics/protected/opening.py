@@ -8,7 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermean.crypto.field import FieldVector
-from peermean.statistics.protected.bands import Bands, CapName, WeightName, compute_target_fills
+from peermean.statistics.protected.bands import (
+    MIN_MAGNITUDE,
+    Bands,
+    CapName,
+    WeightName,
+    compute_target_fills,
+)
 from peermean.statistics.protected.encoding import ClassEncoding
 from peermean.statistics.protected.packing import ClassVector
 from peermean.statistics.protected.sums import MAX_OUTERMOST_SHARE, ClassSums
@@ -117,6 +123,16 @@ class OpenedClass:
         caps: FloatArray = self.encoding.caps[name] * changes
         return caps
 
+    def compute_grid_ratios(self) -> FloatArray:
+        """Return the ratios `magnitude` and `tail` of `Bands`, or 0 where this session does not show them."""
+        sums, lane_class = self.sums, self.sums.lane_class
+        distances = lane_class.integrate_shares(np.sign(sums.segments)) - sums.means
+        ratios = (
+            lane_class.min_magnitudes / sums.encoded_class.min_magnitudes,
+            1 + distances / lane_class.compute_magnitudes(sums.means),
+        )
+        return np.where(self.has_center & (not self.encoding.has_band), ratios, 0.0)
+
     def _compute_cap_changes(self, name: WeightName) -> FloatArray:
         """Return the ratio of the mean capped weight to the intended one, on a band."""
         counts = self.sums.counts
@@ -128,8 +144,10 @@ class OpenedClass:
         lane_class, means = self.sums.lane_class, self.sums.means
         if self.encoding.has_band or lane_class.format.is_legacy:
             return False
-        is_coarse = lane_class.widths > _MAX_PUBLISHED_STEP * lane_class.compute_magnitudes(
-            lane_class.knots[:-1]
+        # Rounding alone can give a lane a minimum magnitude of 4 steps.
+        min_magnitudes = np.maximum(lane_class.min_magnitudes / 3, MIN_MAGNITUDE)
+        is_coarse = lane_class.widths > _MAX_PUBLISHED_STEP * np.maximum(
+            np.abs(lane_class.knots[:-1]), min_magnitudes
         )
         has_mean = (lane_class.knots[:-1] <= means) & (means <= lane_class.knots[1:])
         lanes: BooleanArray = np.logical_or.reduce(is_coarse & has_mean)
@@ -159,6 +177,10 @@ def compute_next_bands(bands: Bands, classes: Sequence[OpenedClass], turnout: fl
         )
         for name in classes[0].sums.weights
     }
+    if not classes[0].sums.lane_class.format.is_legacy:
+        names: tuple[CapName, ...] = "magnitude", "tail"
+        for name, ratios in zip(names, merge_columns(classes, OpenedClass.compute_grid_ratios), strict=True):
+            caps[name] = np.where(ratios > 0, ratios, bands.get_caps(name))
     is_lost = merge_columns(classes, OpenedClass.find_lost_bands)
     return Bands(
         np.where(has_center, np.rint(merge_columns(classes, lambda item: item.sums.means)), bands.centers),

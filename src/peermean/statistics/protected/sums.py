@@ -6,14 +6,19 @@ market that moves is followed.
 """
 
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, reduce
 from typing import Self
 
 import numpy as np
 
 from peermean.crypto.modular import INPUT_FLOAT_MATRIX, INPUT_FLOATS, INTEGER, compile_inline, compile_kernel
 from peermean.statistics.columns import Interval
-from peermean.statistics.protected.bands import WeightName, compute_half_widths, compute_target_fills
+from peermean.statistics.protected.bands import (
+    MIN_MAGNITUDE,
+    WeightName,
+    compute_half_widths,
+    compute_target_fills,
+)
 from peermean.statistics.protected.folding import bound_band_segments, unfold_band, unfold_grid
 from peermean.statistics.protected.geometry import clip_value
 from peermean.statistics.protected.knots import LaneClass
@@ -35,6 +40,8 @@ _RECOVERY_SLOPE = 2
 MAX_OUTERMOST_SHARE = 0.6
 # Equal weights are added until the total is this share of the intended one, which limits a liar's part of it.
 _MIN_WEIGHT_SHARE = 0.6
+# The minimum magnitude that a grid gives a lane, in interquartile ranges. That is about an ordinary cost.
+_MAGNITUDE_PER_SPREAD = 4
 
 
 @dataclass(frozen=True)
@@ -44,7 +51,9 @@ class ClassSums:
     `ambiguous_counts` has the members that unfolding cannot locate.
     Each of `weights` has a matrix per cap: a row for the sum of the shares of that cap, then one for each of
     their products. `slopes` has the sums of `shapes`; in outcome format 3, a contributor adds from -1 to 1 at
-    each knot. `tiers` is empty unless it is a grid.
+    each knot. `tiers` is empty unless it is a grid. On a grid, `lane_class` has the minimum magnitudes that
+    the spread of the costs gives, and `encoded_class` those that the members used. After `remove_members`,
+    these can be anywhere within `magnitude_bounds`, and `is_lowest` says which extreme `winsorized` takes.
     """
 
     lane_class: LaneClass
@@ -54,6 +63,9 @@ class ClassSums:
     weights: dict[WeightName, FloatArray]
     slopes: FloatArray
     tiers: dict[WeightName, TierEstimate]
+    encoded_class: LaneClass
+    magnitude_bounds: tuple[FloatArray, ...] = ()
+    is_lowest: bool = False
 
     @classmethod
     def from_fields(
@@ -82,7 +94,9 @@ class ClassSums:
             )
         else:
             segments, ambiguous_counts = unfold_grid(counts, segments)
-        sums = cls(lane_class, counts, segments, ambiguous_counts, {}, slopes, {})
+        sums = cls(
+            lane_class, counts, segments, ambiguous_counts, {}, slopes, {}, lane_class
+        ).fit_magnitudes()
         for name, _ in lane_format.cap_counts:
             rows = read_rows(name) / lane_format.weight_steps
             rows = sums.weights[name] = rows.reshape(-1, 1 + lane_format.count_products(name), len(counts))
@@ -91,6 +105,19 @@ class ClassSums:
             elif lane_format.count_products(name):
                 rows[0, 1:] /= lane_class.steps[lane_class.core_rows]
         return sums
+
+    def fit_magnitudes(self) -> Self:
+        """Return the sums with the minimum magnitudes that their spread gives."""
+        if not self._has_fitted_magnitudes:
+            return self
+        return replace(
+            self, lane_class=replace(self.lane_class, min_magnitudes=_compute_min_magnitudes(self, self))
+        )
+
+    @property
+    def _has_fitted_magnitudes(self) -> bool:
+        lane_format, magnitudes = self.encoded_class.format, self.encoded_class.min_magnitudes
+        return not (lane_format.core or lane_format.is_legacy or np.all(magnitudes == MIN_MAGNITUDE))
 
     def has_weighted_core(self, name: WeightName) -> bool:
         lane_format = self.lane_class.format
@@ -139,14 +166,15 @@ class ClassSums:
         lane_class, counts, core = self.lane_class, self.counts, self.lane_class.format.core
         removed_counts = np.tile(_PRELIMINARY_SHARE * counts, (len(self.segments), 1))
         segments = _winsorize_segments(counts, self.segments, removed_counts, core.start, core.stop)
-        removed_counts = _compute_removed_counts(
-            lane_class.knots,
-            lane_class.min_magnitudes,
-            lane_class.integrate_shares(segments / counts),
-            lane_class.width_factor * compute_half_widths(counts),
-            counts,
-        )
-        return _winsorize_segments(counts, self.segments, removed_counts, core.start, core.stop)
+        centers = lane_class.integrate_shares(segments / counts)
+        half_widths, variants = lane_class.width_factor * compute_half_widths(counts), []
+        for magnitudes in self.magnitude_bounds or [lane_class.min_magnitudes]:
+            removed_counts = _compute_removed_counts(
+                lane_class.knots, magnitudes, centers, half_widths, counts
+            )
+            variants.append(_winsorize_segments(counts, self.segments, removed_counts, core.start, core.stop))
+        winsorized: FloatArray = reduce(np.minimum if self.is_lowest else np.maximum, variants)
+        return winsorized
 
     @cached_property
     def means(self) -> FloatArray:
@@ -216,8 +244,6 @@ class ClassSums:
         """Return the lowest sums (or else the highest) without up to `member_count` contributors."""
         removed = np.minimum(member_count, self.counts - 1)
         counts, signed = self.counts - removed, removed if are_highest else -removed
-        lower, upper = self.segment_bounds
-        segments = np.maximum(lower - removed, 0) if are_highest else np.minimum(upper, counts)
         weights = {name: np.maximum(rows - removed, 0) for name, rows in self.weights.items()}
         if not are_highest:
             weights = {name: np.minimum(rows, weights[name][:, :1]) for name, rows in self.weights.items()}
@@ -231,7 +257,25 @@ class ClassSums:
             slopes = np.concatenate(
                 [flattest[:2], steepest[2:]] if are_highest else [steepest[:2], flattest[2:]]
             )
-        return replace(self, counts=counts, segments=segments, weights=weights, slopes=slopes, tiers=tiers)
+        sums = replace(self._remove_levels(removed, are_highest), weights=weights, slopes=slopes, tiers=tiers)
+        if not self._has_fitted_magnitudes:
+            return sums
+        opposite = self._remove_levels(removed, not are_highest)
+        bounds = _compute_min_magnitudes(sums, opposite), _compute_min_magnitudes(opposite, sums)
+        return replace(sums, magnitude_bounds=bounds, is_lowest=are_highest)
+
+    def _remove_levels(self, removed: FloatArray, are_highest: bool) -> Self:
+        counts, (lower, upper) = self.counts - removed, self.segment_bounds
+        segments = np.maximum(lower - removed, 0) if are_highest else np.minimum(upper, counts)
+        return replace(self, counts=counts, segments=segments)
+
+
+def _compute_min_magnitudes(lower: ClassSums, upper: ClassSums) -> FloatArray:
+    """The first quartile comes from `lower`, and the third from `upper`."""
+    lane_class = lower.encoded_class
+    first = lane_class.estimate_quantiles(lower.segments / lower.counts, 0.75)
+    third = lane_class.estimate_quantiles(upper.segments / upper.counts, 0.25)
+    return np.clip(_MAGNITUDE_PER_SPREAD * (third - first), MIN_MAGNITUDE, lane_class.min_magnitudes)
 
 
 @compile_kernel(INPUT_FLOATS, INPUT_FLOAT_MATRIX, INPUT_FLOAT_MATRIX, INTEGER, INTEGER)

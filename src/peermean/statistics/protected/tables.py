@@ -24,8 +24,6 @@ from peermean.statistics.spec import FloatArray, Objective
 
 # The largest distance from the median to a price, in interquartile ranges, on a lane with 10 to 20 members.
 _MAX_SPREAD_COUNT = 0.9
-# A quartile is the mean cost of this share of the members around it, so that it moves continuously.
-_QUARTILE_WINDOW = 0.3
 _BISECTION_STEP_COUNT = 16
 
 
@@ -117,7 +115,7 @@ class ClassTable:
 
     def _tabulate_variants(self, prices: FloatArray) -> list[FloatArray]:
         """`prices` are the result of `_extend_knots` minus its shifts."""
-        lane_class, tables = self._sums.lane_class, []
+        lane_class, tables = self._sums.encoded_class, []
         for sums, shares in zip(self._variants, self._shares, strict=True):
             totals, slopes = sums.compute_total_weights(self.weight_name), sums.slopes
             if self._objective.type != "curve":
@@ -137,11 +135,10 @@ class ClassTable:
 
     def _compute_limits(self) -> FloatArray:
         """Return the lowest and the highest price of each variant, before the shift of a grid's weights."""
-        lane_class = self._sums.lane_class
+        lane_class = self._sums.encoded_class
 
         def estimate_quantiles(shares: FloatArray, share_above: float) -> FloatArray:
-            windows = np.clip((shares - share_above) / _QUARTILE_WINDOW + 0.5, 0, 1)
-            return np.array(list(map(lane_class.integrate_shares, windows)))
+            return np.array([lane_class.estimate_quantiles(item, share_above) for item in shares])
 
         unweighted = np.array([item.winsorized / item.counts for item in self._variants])
         firsts, thirds = estimate_quantiles(unweighted, 0.75), estimate_quantiles(unweighted, 0.25)
@@ -168,7 +165,7 @@ class ClassTable:
         highest = np.minimum(steps * upper, np.vstack([np.ones_like(upper[0]), upper[:-1]]))
         lowest = np.maximum(1 - steps * (1 - lower), np.vstack([lower[1:], np.zeros_like(lower[0])]))
         if self._objective.type == "curve":
-            magnitudes = lane_class.compute_magnitudes(lane_class.knots)
+            magnitudes = sums.encoded_class.compute_magnitudes(lane_class.knots)
             shapes = bound_shapes(sums.slopes, sums.counts)
         else:  # With these magnitudes, every price is within the linear part of the shape.
             span = self.prices[-1] - self.prices[0] + lane_class.bounds[1] - lane_class.bounds[0]

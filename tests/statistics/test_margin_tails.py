@@ -1,0 +1,41 @@
+"""The margin of a lane with a few costs far beyond the highest knot of its band."""
+
+import numpy as np
+import pytest
+
+from peermean.testing.topic import Topic
+from tests.statistics.markets import generate_table
+from tests.statistics.support import create_spec, create_submissions
+
+
+@pytest.mark.parametrize("lane_count", [50, 600])
+@pytest.mark.parametrize("first_period", [0, 2])
+@pytest.mark.parametrize("distant_costs", [[2_000_000] * 2, [150_000]])
+def test_margin_covers_the_mean_of_widely_spread_costs(distant_costs, first_period, lane_count):
+    spec, topic = create_spec([(0, 100_000)] * lane_count, mode="protected"), Topic()
+    for period in range(4):
+        costs = np.outer([10_000] * 7 + distant_costs * (period >= first_period), np.ones(lane_count))
+        session = topic.run_session(spec, create_submissions(costs))
+        errors = np.abs(session.get_column("mean") - costs.mean(axis=0) / 100)
+        assert period < 2 or np.mean(errors <= session.get_column("margin")) >= 0.9
+
+
+@pytest.mark.parametrize("lane_count", [600, 2000])
+def test_margins_of_an_ordinary_market_do_not_follow_a_wide_range(lane_count):
+    table, topic = generate_table(lane_count=lane_count).replace_ranges(0, 100_000), Topic()
+    spec, generator = table.create_spec(), np.random.default_rng(0)
+    for _ in range(4):
+        period = table.scale_costs(generator.lognormal(0, 0.1, table.costs.shape))
+        session = topic.run_session(spec, period.create_submissions(spec))
+        margins = session.get_column("margin") / session.get_column("mean")
+        assert np.all(np.nanquantile(margins, (0.5, 0.99)) < (0.06, 0.3))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the highest knot hides an outlier's growth")
+def test_margin_covers_an_outlier_that_grew_since_the_grid():
+    spec, topic = create_spec([(0, 100_000)] * 50, mode="protected"), Topic()
+    for outlier in (50_000, 2_000_000):
+        costs = np.outer([10_000] * 8 + [outlier], np.ones(50))
+        session = topic.run_session(spec, create_submissions(costs))
+    errors = np.abs(session.get_column("mean") - costs.mean(axis=0) / 100)
+    assert np.mean(errors <= session.get_column("margin")) >= 0.9
