@@ -73,3 +73,21 @@ def test_burst_is_announced_once_and_counts_every_member(tmp_path):
             assert len(result.counted) == NODE_COUNT
             expected = market.compute_expected(range(NODE_COUNT))
             assert [lane.mean for lane in result.lanes] == list(map(expected.get_mean, range(LANE_COUNT)))
+
+
+def test_burst_of_price_sessions_counts_every_member_without_a_grace_period(tmp_path):
+    """They need several batches, and each deals while the uplinks carry the vectors of the previous one."""
+    fields = {"mode": "protected", "objective": {"type": "quadratic"}, "max_volume": 500}
+    with run_throttled_cluster(tmp_path) as (clients, _):
+        session_ids = []
+        for index in range(SESSION_COUNT):
+            market = generate_market(NODE_COUNT, LANE_COUNT, index, dense=True)
+            document = market.get_spec_document(f"topic-{index}", "2027-01", **fields)
+            session_ids.append(wait_until(partial(clients[0].create_session, document)))
+            for member, client in enumerate(clients):
+                wait_until(lambda client=client: len(client.list_sessions()) == len(session_ids))
+                client.submit_file(session_ids[-1], market.get_csv(member))
+        for session_id in session_ids:
+            wait_until(partial(clients[0].close_session, session_id))
+        for session_id in session_ids:
+            assert clients[0].wait_for_result(session_id, TIMEOUT_SECONDS).excluded == {}

@@ -8,9 +8,7 @@ from tests.open_bugs.support import (
     MEMBER_COUNT,
     create_simulation,
     parametrize_trigger,
-    pause_member,
     require_condition,
-    set_commit_latency,
     wait_for_exclusions,
     wait_for_status,
 )
@@ -20,22 +18,6 @@ def collect_observations(session):
     statuses = [wait_for_status(session, member) for member in range(MEMBER_COUNT)]
     require_condition(all(status.status == "done" for status in statuses), "a member has no result")
     return {observation for status in statuses for observation in status.observations}
-
-
-@parametrize_trigger("pause_seconds", 0, 0.6, "the coordinator is blamed for an entry that came too late")
-def test_pause_during_the_dealing_causes_no_observation(pause_seconds):
-    """The pause starts at several times, because it must just precede the certificate of the entry."""
-    observations = set()
-    for start_seconds in (0.14, 0.15, 0.16, 0.17, 0.18):
-        simulation = create_simulation()
-        session = FreightSession(simulation)
-        for member in range(MEMBER_COUNT):
-            set_commit_latency(simulation, member, 0.06)
-        session.close()
-        simulation.run_for(start_seconds)
-        pause_member(simulation, MEMBER, pause_seconds)
-        observations |= collect_observations(session)
-    assert observations == set()
 
 
 def create_history(submitters):

@@ -1,5 +1,7 @@
 """A submitter is counted if its absence around the close is at most `grace_seconds`."""
 
+import pytest
+
 from peermean.testing.scenario import FreightSession
 from tests.open_bugs.support import (
     MEMBER,
@@ -40,7 +42,7 @@ def test_member_with_broken_links_gets_the_grace_period(broken_count):
     assert MEMBER not in wait_for_exclusions(session)
 
 
-@parametrize_trigger("outage_seconds", 1.3, 1.8, "the grace period has no margin for TCP's backoff")
+@pytest.mark.parametrize("outage_seconds", [1.3, 1.8])
 def test_network_outage_within_the_grace_period_excludes_nobody(outage_seconds):
     """The simulator has no TCP, so the partition lasts until the first retransmission after the outage."""
     simulation = create_simulation()

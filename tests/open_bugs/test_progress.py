@@ -8,22 +8,11 @@ from tests.open_bugs.support import (
     create_simulation,
     parametrize_trigger,
     require_condition,
-    set_commit_latency,
     wait_for_status,
 )
 from tests.privacy.test_beyond_fault_bound import RosterOrderAssigner, create_engine_class
 from tests.protocol.chain_support import filter_frames
 from tests.upgrade.test_interrupted_sessions import store_released_close
-
-
-@parametrize_trigger("commit_seconds", 0.1, 8, "the dealing's timeouts do not grow, so every attempt fails")
-def test_session_ends_with_slow_disks_on_most_members(commit_seconds):
-    simulation = create_simulation(9)
-    session = FreightSession(simulation)
-    for member in range(2, 7):
-        set_commit_latency(simulation, member, commit_seconds)
-    session.close()
-    assert wait_for_status(session, timeout_seconds=540).status == "done"
 
 
 def wait_until_decided(simulation):

@@ -76,9 +76,6 @@ class TableContribution:
     def set_suspended(self, is_suspended):
         pass
 
-    def list_silent_neighbors(self):
-        return []
-
     def list_guest_certificates(self):
         return []
 

@@ -19,6 +19,7 @@ from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.certificates import verify_entry_certificate
 from peermean.protocol.core.dealers import get_member, is_guest
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.core.uplink import compute_dealing_seconds
 from peermean.protocol.instance.endpoint import MESSAGE_TYPES
 from peermean.protocol.manifest.guest_rule import find_guest_violation
 from peermean.protocol.manifest.mixing_graph import MixingGraph, list_preferred_holders
@@ -80,6 +81,7 @@ class Member(HarnessContext):
         self.instance_id = self.consensus_id = SESSION_ID
         self.rotation_seed = ROTATION_SEED
         self.layout = network.layout
+        self.upload_seconds = compute_dealing_seconds(self.layout)
         self.storage = storage
         self.is_witnessed = True
         self.report_ticks = []

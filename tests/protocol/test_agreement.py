@@ -229,7 +229,7 @@ def test_member_is_named_as_a_cheater_only_on_three_complaints(complaint_count, 
     assert network.start().run_to_decision().get_exclusions()[accused].startswith(reason)
 
 
-def test_weakly_connected_entry_is_pruned_and_observed():
+def test_weakly_connected_entry_is_pruned_and_recorded_without_blame():
     network = Network(40)
     (victim,) = pick_followers(network, 1)
     cut_neighbors = network.roster.neighbors[victim][2:]
@@ -239,7 +239,8 @@ def test_weakly_connected_entry_is_pruned_and_observed():
     exclusions = network.start().run_to_decision().get_exclusions()
     assert list(exclusions) == [victim]
     assert exclusions[victim].startswith("omitted for the privacy rule")
-    assert {observer for observer, _, _ in network.observations} == {
+    assert network.observations == []
+    assert {member for member, slot in network.agreements.items() if slot.agreement.omitted_entries} == {
         victim,
         *network.roster.neighbors[victim],
     }

@@ -25,12 +25,15 @@ def run_session(session, members):
     return counted, session.simulation.now_seconds - started_at_seconds
 
 
-@pytest.mark.parametrize(("fields", "is_counted"), [({"grace_seconds": 1.2}, True), ({}, False)])
-def test_pause_of_one_second_at_the_close(fields, is_counted):
+@pytest.mark.parametrize(
+    ("pause_seconds", "fields", "is_counted"),
+    [(1, {"grace_seconds": 1.2}, True), (1, {}, True), (3, {"grace_seconds": 3.6}, True), (3, {}, False)],
+)
+def test_pause_at_the_close(pause_seconds, fields, is_counted):
     simulation = Simulation(MEMBER_COUNT, seed=1)
     session = FreightSession(simulation, **fields)
     simulation.pause(MEMBER)
-    simulation.call_later(1, lambda: simulation.resume(MEMBER))
+    simulation.call_later(pause_seconds, lambda: simulation.resume(MEMBER))
     counted, _ = run_session(session, EVERYONE)
     assert counted == [member for member in EVERYONE if is_counted or member != MEMBER]
 
@@ -152,7 +155,7 @@ def test_default_of_stored_sessions_is_not_encoded_and_other_values_are_bounded(
         FreightSession(simulation, 1, grace_seconds=601)
 
 
-def test_member_that_answers_probes_but_never_deals_is_reported_instead_of_awaited():
+def test_member_that_answers_probes_but_never_deals_is_awaited_until_the_deadline():
     simulation = Simulation(MEMBER_COUNT, seed=1)
     session = FreightSession(simulation)
     simulation.drop_frames(
@@ -160,7 +163,7 @@ def test_member_that_answers_probes_but_never_deals_is_reported_instead_of_await
     )
     session.close()
     (reason,) = session.wait_for_result([0]).excluded.values()
-    assert "its neighbors reported it" in reason
+    assert "it did not report in time" in reason
 
 
 def test_member_that_returns_last_from_a_restart_of_everybody_is_counted():

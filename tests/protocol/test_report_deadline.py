@@ -16,12 +16,13 @@ def test_deadline_grows_with_the_spread_of_the_reports(awaited_counts, expected_
     times, deadlines = [0.0], []
     context = SimpleNamespace(
         roster=SimpleNamespace(member_count=1000),
+        timeout_factor=1,
+        upload_seconds=2.0,
         get_monotonic_seconds=lambda: times[-1],
         get_round_trip_seconds=lambda: 0.3,
         call_later=lambda delay_seconds, _: deadlines.append(times[-1] + delay_seconds),
     )
     timer = HedgeTimer(context)
-    timer.compute_upload_seconds = lambda: 2.0
     deadline = ReportDeadline(context, timer, lambda: None)
     for seconds, count in awaited_counts.items():
         times.append(seconds)

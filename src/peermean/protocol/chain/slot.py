@@ -15,7 +15,11 @@ from peermean.protocol.chain.queue import SessionQueue
 from peermean.protocol.chain.rules import SlotRules, decode_chain_record
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.slots import compute_consensus_id
-from peermean.protocol.core.timeouts import MAX_IN_SLOT_GRACE_SECONDS, PROPOSAL_ROUND_TRIPS
+from peermean.protocol.core.timeouts import (
+    MAX_IN_SLOT_GRACE_SECONDS,
+    MAX_TIMEOUT_DOUBLINGS,
+    PROPOSAL_ROUND_TRIPS,
+)
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.instance.results import SessionProgress
@@ -186,6 +190,9 @@ class Slot(Endpoint):
         self.instance = environment.instance_class(
             environment.services, self.number, composition, batch, self._finish_parts
         )
+        doubling_count = max(self._eligibility.checkpoint.retry_count - 1, 0)
+        self.instance.context.timeout_factor = 2 ** min(doubling_count, MAX_TIMEOUT_DOUBLINGS)
+        self.context.upload_seconds = self.instance.context.upload_seconds  # The coordinator deals too.
         environment.router.add_endpoint(self.instance)
         return self.instance
 

@@ -43,6 +43,10 @@ class Context(Protocol):
     """Public randomness that the organizer cannot choose. It selects coordinators and committees."""
     is_retry: bool
     """Whether an earlier attempt failed. Only then are there ring masks, and more spare masks."""
+    timeout_factor: int
+    """Multiplies the hedges and the coordinator's deadline. It grows with the consecutive retries."""
+    upload_seconds: float
+    """How long the slowest supported uplink takes for a dealing, and for earlier instances' vectors."""
 
     @property
     def layout(self) -> "BatchLayout":
@@ -76,6 +80,7 @@ class Context(Protocol):
     def is_down(self, peer: int) -> bool:
         """Return whether `peer` has stopped answering probes. Asking probes a silent peer once.
 
+        While its link is intact, it has `upload_seconds` more, because the answer may follow its vectors.
         A change calls `Step.handle_peer_change`. To keep probing a peer, use `Step.list_awaited_peers`.
         """
 
@@ -83,7 +88,10 @@ class Context(Protocol):
         """Like `is_down`, but sooner and more often wrong. For reactions that cost only traffic."""
 
     def list_down_neighbors(self) -> list[int]:
-        """Return the neighbors that are known to be down, without probing any."""
+        """Return the neighbors that have stopped answering probes, busy ones too, without probing any."""
+
+    def list_busy_neighbors(self) -> list[int]:
+        """Return the down neighbors with an intact link whose silence a live member could still cause."""
 
     def get_downtime_seconds(self, peer: int) -> int:
         """Return for how long `peer` has been down, up to a day, or 0."""

@@ -43,6 +43,8 @@ SLOW_MEMBER_SECONDS_PER_PERCENT = 5 * IDLE_ROUND_SECONDS
 MAX_SLOW_MEMBER_SECONDS = MAX_ROUND_TRIP_SECONDS
 MIN_UPLINK_BYTES_PER_SECOND = 2.5e6
 """A live member has this long to deal for each percent of the roster that it is, plus time to upload."""
+MAX_TIMEOUT_DOUBLINGS = 5
+"""That time and the hedges double with each consecutive retry after the first, at most this often."""
 REPORT_ROUND_TRIPS = 5 * STALL_ROUND_TRIPS
 VIEW_ROUND_TRIPS = 2 * REPORT_ROUND_TRIPS
 """A coordinator has one half for the reports, and the other to fetch, plan and propose."""

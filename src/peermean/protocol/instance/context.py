@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property, partial
 
 from peermean.membership.identity import Identity
@@ -15,6 +15,8 @@ from peermean.protocol.core.job_guard import SLOT_KIND, Scope
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_rotation_seed
 from peermean.protocol.core.step import Callback, Message
+from peermean.protocol.core.timeouts import TOLERATED_LATENESS_SECONDS
+from peermean.protocol.core.uplink import UplinkEstimator, compute_slow_member_seconds
 from peermean.protocol.delivery.gossip import Broadcaster
 from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES, Relay
@@ -44,6 +46,7 @@ class Services:
     rollback_detector: RollbackDetector
     vote_witnesses: VoteWitnesses
     counters: Counter[str]
+    uplink_estimator: UplinkEstimator = field(default_factory=UplinkEstimator)
 
     @cached_property
     def own_index(self) -> int:
@@ -80,6 +83,14 @@ class InstanceContext:
         self._layout = layout
         self.rotation_seed = compute_rotation_seed(self.roster, slot_number)
         self.is_retry = False
+        self.timeout_factor = 1
+        self.upload_seconds = 0.0
+        if layout is not None:
+            now_seconds = services.host.get_monotonic_seconds()
+            self.upload_seconds = services.uplink_estimator.add_instance(instance_id, layout, now_seconds)
+        self.on_peer_change: Callback = lambda: None
+        """Called when `is_down` changes without the failure detector, because `upload_seconds` are over."""
+        self._uploading_peers: set[int] = set()
         self.slot_number = self.priority = slot_number
         self.outbox = Outbox(services.host, services.failure_detector)
         self.broadcaster = Broadcaster(self, self.outbox)
@@ -110,6 +121,7 @@ class InstanceContext:
         """Cancel every callback."""
         self._has_ended = True
         self._deferred_callbacks.clear()
+        self._services.uplink_estimator.end_instance(self.instance_id, self.get_monotonic_seconds())
 
     def send(self, peer: int, message: Message) -> None:
         self.multicast((peer,), message)
@@ -161,13 +173,29 @@ class InstanceContext:
         self.broadcaster.broadcast(message, origin)
 
     def is_down(self, peer: int) -> bool:
-        return peer != self.own_index and self._watch_peer(peer).is_down
+        if peer == self.own_index or not (state := self._watch_peer(peer)).is_down:
+            return False
+        remaining_seconds = self._compute_remaining_seconds(state, self.upload_seconds)
+        if remaining_seconds > 0 and peer not in self._uploading_peers:
+            self._uploading_peers.add(peer)
+            self.call_later(remaining_seconds + TOLERATED_LATENESS_SECONDS, partial(self._end_upload, peer))
+        return remaining_seconds <= 0
 
     def is_suspected(self, peer: int) -> bool:
         return peer != self.own_index and self._watch_peer(peer).is_suspected
 
     def list_down_neighbors(self) -> list[int]:
         return self._services.failure_detector.list_down_neighbors()
+
+    def list_busy_neighbors(self) -> list[int]:
+        # A member needs the other half of its time to deal.
+        max_seconds = self.upload_seconds + compute_slow_member_seconds(self.roster.member_count) / 2
+        states = self._services.failure_detector.peers
+        return [
+            peer
+            for peer in self.list_down_neighbors()
+            if self._compute_remaining_seconds(states[peer], max_seconds) > 0
+        ]
 
     def get_downtime_seconds(self, peer: int) -> int:
         state = self._watch_peer(peer)
@@ -221,6 +249,15 @@ class InstanceContext:
 
     def _watch_peer(self, peer: int) -> PeerState:
         return self._services.failure_detector.watch_peer(get_member(self.roster, peer))
+
+    def _compute_remaining_seconds(self, state: PeerState, downtime_seconds: float) -> float:
+        """Return the time until a down peer has been so for `downtime_seconds`, or 0 if its link is lost."""
+        end_seconds = state.down_at_seconds + downtime_seconds
+        return end_seconds - self.get_monotonic_seconds() if state.is_connected else 0.0
+
+    def _end_upload(self, peer: int) -> None:
+        self._uploading_peers.remove(peer)
+        self.on_peer_change()
 
     def _defer_callback(self, callback: Callback) -> Callback:
         """Return a trigger that queues `callback` as a job, and does not keep it alive after `end`."""

@@ -60,6 +60,7 @@ def decode_message(body: msgspec.Raw | bytes) -> Message:
 class Endpoint:
     def __init__(self, context: InstanceContext) -> None:
         self.context = context
+        context.on_peer_change = self._notify_peer_change
         self._steps: list[Step] = []
         self._handlers: defaultdict[type[Message], list[Callable[[int, Any], None]]] = defaultdict(list)
         self._resend_counts: Counter[int] = Counter()

@@ -2,6 +2,7 @@
 
 1. It waits for a quorum of reports, however long that takes.
 2. It waits for each other member until that has an entry, abstains, or is absent according to its neighbors.
+   A silent member is not absent while an upload or a long round trip could explain its silence.
    The deadline grows with the share of the members that it would exclude. It is never before a slow member
    can have dealt, also one that returns at the end of the grace period. No other timeout excludes a member.
 3. It fetches the certificate of each used dealing that no entry certificate implies, and drops the users of
@@ -88,6 +89,9 @@ class ReportCollector(Step):
         self._is_suspected = self._is_finished.copy()
         self._downtimes: defaultdict[int, dict[int, int]] = defaultdict(dict)
         """By suspect and reporting neighbor."""
+        self._absence_reporters: defaultdict[int, set[int]] = defaultdict(set)
+        """Per suspect, the neighbors according to which it is not merely busy."""
+        self._is_reported_absent = self._is_finished.copy()
         self._reported_dealings: dict[int, tuple[DealingCertificate, ...]] = {}
         """By sender. They are verified only if their dealer gets no entry."""
         self._grace_end_seconds = 0.0
@@ -210,10 +214,14 @@ class ReportCollector(Step):
             self._complaints[accused][sender] = complaint
         downtimes = dict(zip_longest(report.suspects, report.downtimes[: len(report.suspects)], fillvalue=0))
         for neighbor in neighbors:
-            claims = self._downtimes[neighbor]
+            claims, reporters = self._downtimes[neighbor], self._absence_reporters[neighbor]
             claims.pop(sender, None)
+            reporters.discard(sender)
             if neighbor in downtimes:
                 claims[sender] = downtimes[neighbor]
+                if neighbor not in report.busy_suspects or sender in self._complaints.get(neighbor, ()):
+                    reporters.add(sender)
+            self._is_reported_absent[neighbor] = len(reporters) > FAULT_BOUND
             self._is_suspected[neighbor] = len(claims) > FAULT_BOUND
         self._is_isolated[sender] = len(neighbors) - len(downtimes) < RECEIPT_THRESHOLD
         self._has_certificate[sender] |= report.certificate is not None
@@ -228,11 +236,11 @@ class ReportCollector(Step):
 
     def _list_awaited_members(self) -> list[int]:
         roster = self.context.roster
-        is_certifiable = compute_coverage(roster, self._has_reported | ~self._is_suspected)
+        is_certifiable = compute_coverage(roster, self._has_reported | ~self._is_reported_absent)
         may_be_guest = self._has_reported.copy()
         for member in np.flatnonzero(~is_certifiable).tolist():
             may_be_guest[member] |= len(self._list_reported_neighbors(member)) > 2 * len(
-                self._downtimes[member]
+                self._absence_reporters[member]
             )
         is_awaited = (is_certifiable | may_be_guest) & ~self._is_finished
         if self._max_awaited_downtime_seconds:
@@ -245,10 +253,9 @@ class ReportCollector(Step):
         ]
 
     def _is_absent(self, member: int) -> bool:
-        """A member with a saturated uplink appears down, but only to the neighbors that get its vectors."""
-        if not self._is_suspected[member]:
+        if not self._is_reported_absent[member]:
             return False
-        vouching_count = len(self._list_reported_neighbors(member)) - len(self._downtimes[member])
+        vouching_count = len(self._list_reported_neighbors(member)) - len(self._absence_reporters[member])
         return len(self._complaints[member]) > FAULT_BOUND or (
             vouching_count <= FAULT_BOUND
             and self._get_downtime_seconds(member) >= self._max_awaited_downtime_seconds

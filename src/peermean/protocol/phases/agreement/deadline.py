@@ -6,6 +6,7 @@ from peermean.protocol.core import timeouts
 from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.step import Callback, Context
 from peermean.protocol.core.timeouts import VICTIM_DELAY_HEDGES
+from peermean.protocol.core.uplink import compute_slow_member_seconds
 
 SHARE_PER_HEDGE = 0.01
 """For each such share of awaited members, the deadline is one hedge later."""
@@ -34,10 +35,8 @@ class ReportDeadline:
         share_seconds = elapsed_seconds + max(hedge_seconds * awaited_share / SHARE_PER_HEDGE, tail_seconds)
         # A later deadline would outlast this view, and likewise every further view.
         max_seconds = self._quorum_seconds + timeouts.REPORT_ROUND_TRIPS * context.get_round_trip_seconds()
-        min_seconds = max(grace_end_seconds, timer.compute_upload_seconds()) + min(
-            timeouts.SLOW_MEMBER_SECONDS_PER_PERCENT * 100 / context.roster.member_count,
-            timeouts.MAX_SLOW_MEMBER_SECONDS,
-        )
+        slow_seconds = context.timeout_factor * compute_slow_member_seconds(context.roster.member_count)
+        min_seconds = max(grace_end_seconds, context.upload_seconds) + slow_seconds
         deadline_seconds = max(min(max(victim_seconds, share_seconds), max_seconds), min_seconds)
         if deadline_seconds < self._deadline_seconds:
             self._deadline_seconds = deadline_seconds

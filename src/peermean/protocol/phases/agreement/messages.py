@@ -29,13 +29,15 @@ class Report(Message, tag=49, frozen=True):
     evidence: CertificateSet
     """What the member has of the certificates of `suspects`, and of neighbors without an entry."""
     suspects: tuple[int, ...]
-    """The neighbors that are down at the time of the report, have not begun to deal, or have cheated."""
+    """The neighbors that are down at the time of the report, or have cheated."""
     complaints: tuple[tuple[int, Receipt], ...]
     """Its signed complaints, each with the accused neighbor."""
     downtimes: tuple[int, ...] = ()
     """Per suspect, the seconds for which it has been down."""
     is_dealing: bool = False
     """Whether it may yet get an entry, although it lacks answers of its neighbors."""
+    busy_suspects: tuple[int, ...] = ()
+    """Those that may be live; see `Context.list_busy_neighbors`."""
 
 
 MESSAGE_TYPES: tuple[type[Message], ...] = (

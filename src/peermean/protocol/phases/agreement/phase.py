@@ -142,6 +142,7 @@ class ManifestAgreement:
                 on_valid()
 
     def _record_omissions(self, manifest: Manifest) -> None:
+        """They are no observations, because an entry may have reached the coordinator after its deadline."""
         context, roster = self.context, self.context.roster
         certificates = self._contribution.list_guest_certificates()
         for member in (context.own_index, *context.neighbors):
@@ -150,6 +151,3 @@ class ManifestAgreement:
             member = get_member(roster, certificate.entry.member)
             if not manifest.input_mask[member]:
                 self.omitted_entries.append(certificate)
-                cause = " for the privacy rule" if manifest.pruned_mask[member] else ""
-                description = f"omitted the certified entry of {roster.members[member].name}{cause}"
-                context.record_observation(manifest.coordinator, description)

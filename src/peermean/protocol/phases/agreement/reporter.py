@@ -1,14 +1,12 @@
 """A member's report to the coordinator of the current view, sent again whenever there is more to report.
 
-The first report waits up to one hedge for the neighbors' certificates, in order to attest them. A neighbor
-that answers probes, but has not begun to deal long after this member has finished, is a suspect too.
+The first report waits up to one hedge for the neighbors' certificates, in order to attest them.
 """
 
 from peermean.protocol.core.certificates import Entry
 from peermean.protocol.core.dealers import get_member
 from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.step import Callback, Context, Handlers, Step
-from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
 from peermean.protocol.phases.agreement.attestation import compute_attestation
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
 from peermean.protocol.phases.agreement.messages import CertificateSet, Report
@@ -36,7 +34,6 @@ class Reporter(Step):
         self._is_ready = False
         self._is_awaiting_neighbors = True
         self._is_refresh_scheduled = False
-        self._refresh_count = 0
         self._suspects: set[int] = set()
         self.attested_entries: list[Entry] = []
         """Those of unsuspected neighbors and guests in the view's first report. The leader can get them."""
@@ -78,8 +75,6 @@ class Reporter(Step):
             self._is_refresh_scheduled = True
             self._timer.call_after_hedges(1, self._refresh_report)
         self._suspects = {*context.list_down_neighbors(), *contribution.complaints}
-        if self._refresh_count > 1 and self._timer.get_elapsed_seconds() > IDLE_ROUND_SECONDS:
-            self._suspects.update(contribution.list_silent_neighbors())
         certified = set(filter(contribution.get_entry_certificate, context.neighbors))
         guests = [
             get_member(context.roster, item.entry.member) for item in contribution.list_guest_certificates()
@@ -92,6 +87,7 @@ class Reporter(Step):
             len(self._suspects & certified),
             len(contribution.complaints),
             len(guests),
+            len(context.list_busy_neighbors()),
             *sorted(self._suspects),
         )
         if state == self._reported_state or self._is_awaiting_neighbors:
@@ -135,6 +131,7 @@ class Reporter(Step):
             complaints,
             downtimes,
             contribution.is_in_progress,
+            tuple(context.list_busy_neighbors()),
         )
 
     def _attest_entries(self, neighbors: set[int]) -> bool:
@@ -150,6 +147,5 @@ class Reporter(Step):
         return selected_entries is not None
 
     def _refresh_report(self) -> None:
-        self._refresh_count += 1
         self._is_refresh_scheduled = self._is_awaiting_neighbors = False
         self.send_report()

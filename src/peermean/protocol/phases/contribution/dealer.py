@@ -171,12 +171,6 @@ class Dealer(Step):
         if self._assigner is not None:
             self._assigner.replace_holders()
 
-    def list_silent_holders(self) -> list[int]:
-        """Return those that have neither offered a mask nor abstained."""
-        return [
-            holder for holder in self.holders if holder not in self._offers and holder not in self._abstainers
-        ]
-
     def start(self, submissions: Submissions) -> None:
         """Run the rounds once 2F + 1 holders are up, unless an earlier process has started them."""
         context = self.context

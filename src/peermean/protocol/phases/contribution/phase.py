@@ -13,6 +13,7 @@ from peermean.protocol.phases.contribution.guest_search import GuestSearch
 from peermean.protocol.phases.contribution.guests import GuestRouter
 from peermean.protocol.phases.contribution.holder import Holder
 from peermean.protocol.phases.contribution.late_bindings import BindingHolder
+from peermean.protocol.phases.contribution.rounds import is_isolated
 from peermean.statistics.submission import Submission
 
 
@@ -78,7 +79,10 @@ class Contribution:
     @property
     def is_in_progress(self) -> bool:
         """Whether this member may yet get an entry, at its own vertex or as a guest."""
-        return self.dealer.may_finish or self.search.is_in_progress
+        context, dealer = self._context, self.dealer
+        return self.search.is_in_progress or (
+            dealer.is_in_progress and not is_isolated(context, dealer.holders, context.list_busy_neighbors())
+        )
 
     @property
     def complaints(self) -> dict[int, Receipt]:
@@ -91,9 +95,6 @@ class Contribution:
 
     def get_dealing_certificate(self, dealer: int, digest: bytes) -> DealingCertificate | None:
         return self._directory.dealing_certificates.get((dealer, digest))
-
-    def list_silent_neighbors(self) -> list[int]:
-        return self.dealer.list_silent_holders()
 
     def list_guest_certificates(self) -> list[EntryCertificate]:
         """Return those of this member and its neighbors as guests."""

@@ -26,8 +26,8 @@ def require_dealer(context: Context, sender: int, allowed_members: Collection[in
         require_member(sender, allowed_members)
 
 
-def is_isolated(context: Context, holders: Collection[int]) -> bool:
-    return sum(not context.is_down(holder) for holder in holders) < RECEIPT_THRESHOLD
+def is_isolated(context: Context, holders: Collection[int], busy_holders: Collection[int] = ()) -> bool:
+    return sum(not context.is_down(peer) or peer in busy_holders for peer in holders) < RECEIPT_THRESHOLD
 
 
 class Round:
