@@ -21,9 +21,11 @@ def is_rejected(error_class, submit, *arguments):
     return False
 
 
-@expect_failure("the budget connects costs only by lane name")
-def test_renamed_lanes_share_one_exposure_budget():
-    cost_sets = [{f"{name}/{index}": cost for name, cost in COSTS.items()} for index in range(70)]
+@expect_failure("under other lane names, only equal costs can be told from unrelated ones")
+def test_renamed_lanes_with_drifting_costs_share_one_exposure_budget():
+    cost_sets = [
+        {f"{name}/{index}": cost * 1.0002**index for name, cost in COSTS.items()} for index in range(70)
+    ]
     assert Member().count_accepted(cost_sets) <= 60
 
 

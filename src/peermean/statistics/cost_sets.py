@@ -7,8 +7,13 @@ is a repeat only if at least half of the set's shared lanes are close too, and o
 - The two costs are equal.
 - The lane is close in MIN_CLOSE_SET_COUNT sets, and in most that have it and are not evidently unrelated.
 - The same holds for MIN_CLOSE_USE_COUNT of those sets' contributions.
+
+Under another lane name, only an equal cost is a repeat. Round costs are often equal by chance, so the set and
+the submission must have the same costs throughout, or share MIN_RENAMED_SHARE of the smaller one's as costs
+that occur once in each.
 """
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numba
@@ -23,6 +28,10 @@ MIN_CLOSE_LANE_COUNT = 8
 MIN_CLOSE_SET_COUNT = 6
 MIN_CLOSE_USE_COUNT = 110
 """More than two weekly topics have in a year."""
+MIN_RENAMED_SHARE = 0.8
+MAX_RENAMED_CHANCE = 1e-12
+MIN_RENAMED_DIGIT_COUNT = 5
+"""Significant digits, in all distinct costs of a file. Unrelated files often agree on fewer."""
 SAMPLE_SIZE = 32
 MAX_USE_COUNT = 255
 
@@ -32,6 +41,7 @@ Records = NDArray[np.void]
 
 _UNKNOWN_COST = 1e30
 _SLOTS_PER_LANE = 32
+_COST_TABLE_SIZE = 262_139
 
 
 class Comparison(NamedTuple):
@@ -92,12 +102,61 @@ class CostSetIndex:
             is_match[rows] | (records["cost"][indexes] == submitted["cost"][lanes]) | is_recurring[lanes]
         )
         is_repeat &= (is_close > 0) & (2 * close_counts >= shared_counts)[rows]
+        repeats = [pairs[is_repeat, :3], *_join_costs(submitted, records, self.sizes)]
+        rows, indexes, lanes = np.concatenate(repeats, dtype=np.int32).T
         return Comparison(
-            rows[is_repeat],
-            lanes[is_repeat],
-            records["use_count"][indexes[is_repeat]],
+            rows,
+            lanes,
+            records["use_count"][indexes],
             {row: shared_counts.item(row) for row in np.flatnonzero(is_match).tolist()},
         )
+
+
+def _join_costs(
+    submitted: Records, records: Records, sizes: NDArray[np.int64]
+) -> Iterator[NDArray[np.int64]]:
+    """For each set that `submitted` repeats under any names, yield rows and indexes like `_join_lanes`."""
+    costs, stops = submitted["cost"], np.cumsum(sizes)
+    table = np.zeros(_COST_TABLE_SIZE, np.bool_)
+    table[costs[costs != np.float32(_UNKNOWN_COST)].view(np.uint32) % _COST_TABLE_SIZE] = True
+    candidates = np.flatnonzero(table[records["cost"].view(np.uint32) % _COST_TABLE_SIZE])
+    candidate_counts = np.diff(candidates.searchsorted(stops), prepend=0)
+    min_counts = MIN_RENAMED_SHARE * np.minimum(sizes, len(costs))
+    for row in np.flatnonzero(candidate_counts >= np.maximum(min_counts, 1)).tolist():
+        start = stops[row] - sizes[row]
+        indexes, lanes = _pair_equal_costs(records["cost"][start : stops[row]], costs, min_counts[row])
+        yield np.column_stack([np.full(len(lanes), row), start + indexes, lanes])
+
+
+def _pair_equal_costs(
+    earlier: NDArray[np.float32], costs: NDArray[np.float32], min_count: float
+) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return the indexes of the repeated costs in `earlier` and in `costs`."""
+    if len(earlier) == len(costs) and np.array_equal(np.sort(earlier), np.sort(costs)):
+        mantissas = (
+            np.format_float_scientific(abs(cost)).partition("e")[0]
+            for cost in np.unique(costs)[:MIN_RENAMED_DIGIT_COUNT]
+        )
+        if len("".join(mantissas).replace(".", "")) >= MIN_RENAMED_DIGIT_COUNT:
+            return earlier.argsort(), costs.argsort()
+    earlier_indexes, indexes = _find_unique_indexes(earlier), _find_unique_indexes(costs)
+    _, left, right = np.intersect1d(earlier[earlier_indexes], costs[indexes], return_indices=True)
+    if len(left) >= max(min_count, MIN_CLOSE_LANE_COUNT):
+        larger, positions = (costs, right) if len(costs) > len(earlier) else (earlier, left)
+        if _estimate_densities(larger)[positions].prod() < MAX_RENAMED_CHANCE:
+            return earlier_indexes[left], indexes[right]
+    return left[:0], right[:0]
+
+
+def _estimate_densities(costs: NDArray[np.float32]) -> NDArray[np.float64]:
+    """For each cost that occurs once, estimate the chance that a nearby unrelated one equals it."""
+    gaps = np.gradient(costs[_find_unique_indexes(costs)])
+    return np.asarray(np.diff(np.unique(costs)).min() / gaps, np.float64)
+
+
+def _find_unique_indexes(costs: NDArray[np.float32]) -> NDArray[np.intp]:
+    _, indexes, counts = np.unique(costs, return_index=True, return_counts=True)
+    return np.compress(counts == 1, indexes)
 
 
 def _find_majorities(
