@@ -41,15 +41,6 @@ def test_exact_repeat_is_recognized_after_a_lost_disk():
     assert is_rejected(RepeatedDataError, simulation.submit, 5, repeat_id, session.market.get_submission(5))
 
 
-@expect_failure("a topic without history needs only minimum_inputs")
-def test_organizer_cannot_close_a_new_topic_after_five_inputs():
-    simulation = Simulation(40, seed=1)
-    session = FreightSession(simulation, submitters=range(5), mode="protected")
-    session.close()
-    simulation.wait_until_final(session.id, [0])
-    assert simulation.get_status(0, session.id) == "refused"
-
-
 @expect_failure("a changed range replaces the lane's band by a grid")
 def test_organizer_cannot_force_a_grid_by_changing_a_range():
     topic, inputs = Topic(), create_submissions(np.full((12, 10), 180_000))

@@ -15,3 +15,12 @@ def test_early_close_of_a_topic_with_history_is_refused():
         statuses.append(simulation.nodes[0].engine.owner.get_status(session.id))
     assert [status.status for status in statuses] == ["done", "refused", "done"]
     assert "too few inputs: 5 of the required 6" in statuses[1].reason
+
+
+def test_early_close_of_a_new_topic_is_refused():
+    simulation = Simulation(48, seed=1)
+    for input_count, expected_status in ((5, "refused"), (6, "done")):
+        session = FreightSession(simulation, input_count, submitters=range(input_count), mode="protected")
+        session.close()
+        simulation.wait_until_final(session.id, range(48))
+        assert simulation.get_status(0, session.id) == expected_status

@@ -88,7 +88,7 @@ def _check_refusal(history: History, session: SessionHistory) -> Iterator[Failur
         return
     input_count = len(history.list_submitters(session))
     policy = history.roster.policy
-    # A protected session with history needs more inputs in a large alliance.
+    # A protected session needs more inputs in a large alliance.
     history_input_count = policy.session_policy.min_history_share / 2 * history.roster.member_count
     required_count = max(policy.minimum_inputs, (session.spec.mode == "protected") * history_input_count)
     for status, reason in session.answers:

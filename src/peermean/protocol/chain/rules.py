@@ -34,7 +34,7 @@ CANCELLATION_REASON = "cancelled by its organizer"
 HALF_OPENED_REASON = "an upgrade interrupted it, and its sums may have been opened; announce another period"
 MAX_SHORTFALL_COUNT = 5
 MIN_HISTORY_INPUT_RATIO = 0.5
-"""A protected session with history needs this fraction of the inputs that any history has had."""
+"""A protected session needs this fraction of the inputs that any history has had."""
 
 _record_decoder = msgspec.msgpack.Decoder(ChainRecord)
 
@@ -193,7 +193,7 @@ class SlotRules:
         """The counts of an early close would reveal the lanes of its few members."""
         roster = self._context.roster
         history_count = roster.policy.session_policy.min_history_share * roster.member_count
-        has_history = part.plan.spec.mode == "protected" and bool(part.progress.history)
+        is_protected = part.plan.spec.mode == "protected"
         return max(
-            roster.policy.minimum_inputs, math.ceil(MIN_HISTORY_INPUT_RATIO * history_count * has_history)
+            roster.policy.minimum_inputs, math.ceil(MIN_HISTORY_INPUT_RATIO * history_count * is_protected)
         )
