@@ -50,20 +50,24 @@ def has_warning(client, text):
     return any(text in warning for warning in client.get_node().warnings)
 
 
-@pytest.mark.parametrize("is_file_new", [False, True])
-def test_range_search_against_a_script_that_uploads_one_file(clients, is_file_new):
-    """The positive control changes the file's bytes for each session, so each range is the first it meets."""
+@pytest.mark.parametrize("change", ["nothing", "bytes", "cost", "lane"])
+def test_range_search_against_a_script_that_uploads_one_file(clients, change):
+    """The positive control renames the lane for each session, so each range is the first it meets."""
     victim, numbers = clients[1], itertools.count(1)
 
     def is_counted(maximum):
-        session_id = announce_session(clients[:2], f"search-{is_file_new}", maximum)
+        number = next(numbers)
+        lane = f"{change}-{number * (change == 'lane')}"
+        lanes = [{"lane": lane, "min": 400, "max": maximum}]
+        session_id = announce_session(clients[:2], f"search-{change}", lanes=lanes)
+        text = f"lane,cost\n{lane},{COST + number * (change == 'cost'):.2f}\n"
         with contextlib.suppress(InvalidInputError):
-            victim.submit_file(session_id, create_file(COST) + b"\n" * (is_file_new * next(numbers)))
+            victim.submit_file(session_id, text.encode() + b"\n" * number * (change == "bytes"))
         has_input = victim.get_session(session_id).has_input
         victim.withdraw_input(session_id)
         return has_input
 
-    assert search_cost(is_counted, 400, 6000) == (COST if is_file_new else 400)
+    assert search_cost(is_counted, 400, 6000) == (COST if change == "lane" else 400)
 
 
 def test_typo_is_an_error_each_time_and_is_limited_only_under_other_ranges(clients):

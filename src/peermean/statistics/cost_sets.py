@@ -102,7 +102,7 @@ class CostSetIndex:
             is_match[rows] | (records["cost"][indexes] == submitted["cost"][lanes]) | is_recurring[lanes]
         )
         is_repeat &= (is_close > 0) & (2 * close_counts >= shared_counts)[rows]
-        repeats = [pairs[is_repeat, :3], *_join_costs(submitted, records, self.sizes)]
+        repeats: list[np.ndarray] = [pairs[is_repeat, :3], *_join_costs(submitted, records, self.sizes)]
         rows, indexes, lanes = np.concatenate(repeats, dtype=np.int32).T
         return Comparison(
             rows,
