@@ -46,3 +46,11 @@ def test_organizer_cannot_force_a_grid_by_changing_a_range():
     topic, inputs = Topic(), create_submissions(np.full((12, 10), 180_000))
     topic.run_session(create_spec([RANGE] * 10, mode="protected"), inputs)
     assert topic.create_plan(create_spec([(400, 6001)] * 10, mode="protected")).layout.bands.has_band.all()
+
+
+@expect_failure("one close cost in few catalogs looks like a lane that unrelated topics share")
+def test_one_varying_lane_in_changing_small_catalogs_gets_one_budget():
+    cost_sets = [
+        dict(list(COSTS.items())[index // 40 :: 50]) | {"DAL-ATL": 1234 + index / 100} for index in range(80)
+    ]
+    assert Member().count_accepted(cost_sets) <= 60
