@@ -13,7 +13,8 @@
 Histories had the same defect, from all neighbors at once; now they offer a digest and one sends the record. The frames of a session go to each member
 once: in a simulated burst at 20 Mbit/s, 0.01% of the bytes in large frames were duplicates.
 
-**Follow-up.** With chunks of 64 KiB, a model that retested it saw a member with a round trip of 200 ms take 26 s for 40 announcements, and be excluded. Chunks now double, up to 1 MiB, while that does not delay their acknowledgement. It takes 14 s, against 5 s in 0.3.0, and is still too late for a session that closes after 12 s. Several requests at once are left to try.
+**Follow-up.** With chunks of 64 KiB, a model that retested it saw a member with a round trip of 200 ms take 26 s for 40 announcements, and be excluded. Chunks now double, up to 1 MiB, while that does not delay their acknowledgement. It still took 14 s, against 5 s in 0.3.0, because each reply of 256 KiB started with small chunks again.
+A reply now has up to 2 MiB (4 MiB outlasted the 10 s, and doubled the traffic at 20 Mbit/s), unless the member is near the organizer's limit. Sixty simulated announcements take 3.7 s instead of 12.3 (`test_many_missed_announcements_arrive_within_seconds`). A further source does not interrupt a slow download, but a lost link restarts its reply.
 
 **Cost.** A transfer moves one chunk per round trip and source. One that takes over 10 s can arrive up to three times. Two cheating neighbors can
 delay a member's fetches by about 20 s each, again after two minutes.

@@ -303,8 +303,35 @@ def test_chunks_grow_to_fill_a_long_round_trip(monkeypatch):
     assert duration_seconds < 0.6 * measure_catch_up(10, 10_000)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a source sends 256 KiB of announcements per request"
-)
 def test_many_missed_announcements_arrive_within_seconds():
     assert measure_catch_up(60, 2000) < 5
+
+
+def test_slow_download_of_a_large_announcement_is_not_restarted():
+    simulation = create_simulation()
+    simulation.crash(8)
+    session_id = simulation.announce(create_spec(0, 50_000))
+    assert_status_spreads(simulation, session_id, "open", range(8))
+    simulation.max_delay_seconds, first_chunk_sources = 3, []
+
+    def record_first_chunk(source, _destination, data):
+        frame = decode_frame(data)
+        if isinstance(frame, ReplyChunk) and frame.data and frame.offset == 0:
+            first_chunk_sources.append(source)
+
+    simulation.frame_listeners.append(record_first_chunk)
+    simulation.restart(8)
+    channels, sizes = simulation.nodes[8].engine.lifecycle.downloader._channels, []
+
+    def has_announcement():
+        if simulation.get_status(8, session_id):
+            return True
+        downloads = [item for channel in channels.values() for item in channel.downloads.values()]
+        sizes.append(max((len(item.data) for item in downloads), default=0))
+        return False
+
+    simulation.run_until(lambda: first_chunk_sources)
+    start_seconds = simulation.now_seconds
+    simulation.run_until(has_announcement, 600)
+    assert simulation.now_seconds - start_seconds > downloader.SOLE_SOURCE_SECONDS
+    assert sizes == sorted(sizes)

@@ -56,6 +56,8 @@ from peermean.protocol.sessions.registry import (
 from peermean.statistics.spec import SessionSpec
 
 ANNOUNCEMENT_BATCH_BYTES = 262_144
+UNCOUNTED_BATCH_BYTES = 2 * 2**20
+"""For a request without `max_count`. Each reply starts with small chunks, which cost several round trips."""
 MAX_OUTCOME_FETCHES = 8
 INVENTORY_BURST_COUNT = 4
 MAX_LISTED_SESSIONS = 3 * (MAX_UNFINISHED_SESSIONS + MAX_FORKED_SESSIONS)
@@ -261,7 +263,9 @@ class CatchUp:
             organizer = announcement.organizer
             if self._registry.can_add(announcement, missing_ids, self._lacks_consumed_sequence(organizer)):
                 violation = self._add_announcement(announcement) or violation
-                self._downloader.cancel_request(AnnouncementRequest(organizer, announcement.sequence))
+                for max_count in (None, MAX_UNFINISHED_SESSIONS):
+                    request = AnnouncementRequest(organizer, announcement.sequence, max_count)
+                    self._downloader.cancel_request(request)
                 advanced_organizers.add(organizer)
         for organizer in advanced_organizers:
             self._announcement_fetches.pop(organizer, None)
@@ -306,11 +310,13 @@ class CatchUp:
         self, request: AnnouncementRequest, durable_count: int
     ) -> AnnouncementReply:
         announcements: list[bytes] = []
-        for sequence in range(max(request.first_sequence, 0), durable_count)[: request.max_count]:
+        max_bytes = UNCOUNTED_BATCH_BYTES if request.max_count is None else ANNOUNCEMENT_BATCH_BYTES
+        max_count = MAX_UNFINISHED_SESSIONS if request.max_count is None else request.max_count
+        for sequence in range(max(request.first_sequence, 0), durable_count)[:max_count]:
             if self._registry.skipped.find_range(request.organizer, sequence):
                 break
             announcements.append(self._registry.read_encoded_announcement(request.organizer, sequence))
-            if sum(map(len, announcements)) >= ANNOUNCEMENT_BATCH_BYTES:
+            if sum(map(len, announcements)) >= max_bytes:
                 break
         return AnnouncementReply(tuple(announcements))
 
@@ -421,7 +427,12 @@ class CatchUp:
             )
         ):
             self._source_counts[organizer] += 1
-            request = AnnouncementRequest(organizer, self._registry.announcement_counts.get(organizer, 0))
+            # Near the organizer's limit, most of a large reply would be discarded and fetched again.
+            is_near_limit = self._registry.count_free_sessions(organizer) < MAX_UNFINISHED_SESSIONS // 4
+            sequence = self._registry.announcement_counts.get(organizer, 0)
+            request = AnnouncementRequest(
+                organizer, sequence, MAX_UNFINISHED_SESSIONS if is_near_limit else None
+            )
             self._downloader.send_request(sources[self._source_counts[organizer] % len(sources)], request)
             self._track_request(self._announcement_fetches, organizer, self._fetch_announcements)
 

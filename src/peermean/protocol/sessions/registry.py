@@ -205,11 +205,15 @@ class Registry:
         ]
 
     def is_below_session_limit(self, organizer: int, is_session_missing: bool = False) -> bool:
+        return self.count_free_sessions(organizer, is_session_missing) > 0
+
+    def count_free_sessions(self, organizer: int, is_session_missing: bool = False) -> int:
+        """Return how many further announcements of `organizer` are within its limit."""
         count = sum(
             record.organizer == organizer and not (record.is_fork or record.is_backfilled)
             for record in self.unfinished.values()
         )
-        return count + len(self._invalid_ids[organizer]) < MAX_UNFINISHED_SESSIONS * (1 + is_session_missing)
+        return MAX_UNFINISHED_SESSIONS * (1 + is_session_missing) - count - len(self._invalid_ids[organizer])
 
     def is_filled_by_pending(self, organizer: int, consumed_sequences: list[range]) -> bool:
         """Return whether the organizer is at its limit without the sessions that a slot has consumed."""
