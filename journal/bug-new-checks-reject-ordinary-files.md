@@ -10,7 +10,9 @@ A corner with arrows was transposed, `usd` passed beside `cad`, and a further sh
 **Fix.** An enclosed row must have the header's width, and split cents need bare digits in a column that is not named for small numbers. Among equal costs, a row with the summed volume and an empty cell is an error. A header's currency applies to all amounts.
 A down arrow or the word "rows" names the rows' axis, codes count in lower case, and a formula without a result is an amount.
 
-A mark between two axes decides nothing. An added column with the name or size of a rate is an error. A row with a catalog lane is no header, and a random load code needs no digit.
+Two marks apply to the axes in order. A value in an added surcharge column that may be a rate is an error, and a row with a catalog lane is no header.
+
+**Failed attempts.** A model that retested them found two wrong readings: giving a mark to the nearest axis transposed `O/D (rows/columns)`, and accepting load codes without a digit joined two loads named `MANUAL`.
 
 **Still errors.** `Tarp` on a lane far shorter than the rest may be that fee alone, and `per contract` beside two cost columns may be a unit. Each error names the option that settles it.
 

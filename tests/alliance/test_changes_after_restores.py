@@ -106,7 +106,8 @@ def test_amendment_right_after_three_lost_disks_reports_no_loss_on_intact_nodes(
         for index in (6, 7, 8):
             alliance.replace_state(index)
             alliance.start_nodes()
-        alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
+        for budget in (61, 62):
+            alliance.install_version(alliance.assemble_amendment(f"exposure_budget={budget}"))
         losses = [client.get_node().state_loss for client in alliance.clients]
         assert [loss and loss.cause for loss in losses[:6]] == [None] * 6
         assert all(losses[6:])

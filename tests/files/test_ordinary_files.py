@@ -65,7 +65,8 @@ def test_bare_cents_in_a_column_of_another_name_are_ambiguous():
         "From (columns) / To (rows)",
         "Origin \u2192 Destination \u2193",
         "To \u2193 From \u2192",
-        "Origin \u2192 / Destination",
+        "Destination \u2193 / Origin",
+        "From/To (across/down)",
         "Origins across and destinations down",
     ],
 )
@@ -88,14 +89,40 @@ def test_further_sheet_of_formulas_without_results_is_not_skipped():
         read_costs(save_workbook(workbook))
 
 
-def test_single_mark_between_two_axes_is_ambiguous():
+def read_matrix(corner):
+    return read_costs(f"{corner},PDX,SEA\nSEA,650,\nPDX,,700\n".encode(), create_spec("SEA-PDX", "PDX-SEA"))
+
+
+@pytest.mark.parametrize(
+    "corner", ["From \u2193 To", "Origin \u2192 / Destination", "From (>100 loads) / To", "O/D (rows/col.)"]
+)
+def test_single_mark_that_may_have_another_meaning_is_ambiguous(corner):
     with pytest.raises(InvalidInputError, match="may be origins or destinations"):
-        read_costs("From \u2193 To,PDX,SEA\nSEA,650,\nPDX,,700\n".encode(), create_spec("SEA-PDX", "PDX-SEA"))
+        read_matrix(corner)
 
 
-@pytest.mark.parametrize(("name", "value"), [("fuel rate", 0.45), ("FSC rate", 25), ("fuel", 0.45)])
+@pytest.mark.parametrize(
+    "corner",
+    [
+        "Origin x Destination (rows x cols)",
+        "To/From \u2192/\u2193",
+        "O/D (rows/columns)",
+        "From/To (down/across)",
+    ],
+)
+def test_marks_after_both_axes_apply_in_order(corner):
+    assert read_matrix(corner) == {"SEA-PDX": 650, "PDX-SEA": 700}
+
+
+def test_word_with_the_length_of_a_load_code_does_not_join_loads():
+    text = "load,lane,cost\nAB3XQZ,SEA-PDX,700\nMANUAL,DEN-SLC,1400\nMANUAL,DEN-SLC,1500\n"
+    with pytest.raises(InvalidInputError, match="does not identify one load"):
+        read_costs(text, load_column="load")
+
+
+@pytest.mark.parametrize(("name", "value"), [("fuel rate", 0.45), ("FSC rate", 45), ("fuel", 0.45)])
 def test_fuel_rate_without_a_unit_is_not_added_to_an_amount(name, value):
-    data = f"lane,linehaul,{name},miles\nSEA-PDX,700,{value},174\nDEN-SLC,880,0,520\n"
+    data = f"lane,linehaul,{name},miles\nSEA-PDX,700,{value},174\nDEN-SLC,880,180,520\n"
     with pytest.raises(InvalidInputError, match="may be a rate that cannot be added to 700"):
         read_costs(data, cost_column=("linehaul", name))
     assert read_costs(data, cost_column=("linehaul", name), unit_rates="keep")["SEA-PDX"] == 700 + value
@@ -104,12 +131,9 @@ def test_fuel_rate_without_a_unit_is_not_added_to_an_amount(name, value):
 @pytest.mark.parametrize(
     ("text", "options"),
     [
-        (
-            "load,lane,cost\nAB3XQZ,SEA-PDX,700\nKQWMRT,DEN-SLC,2600\nKQWMRT,DEN-SLC,300\n",
-            {"load_column": "load"},
-        ),
         ("lane,,cost\nSEA-PDX,Seattle,\nDEN-SLC,Denver,2900\n", {}),
-        ("lane,linehaul,fuel\nSEA-PDX,700,1.5\nDEN-SLC,2800,100\n", ADDED),
+        ("lane,linehaul,tolls\nSEA-PDX,700,1.75\nDEN-SLC,2900,0\n", {"cost_column": ("linehaul", "tolls")}),
+        ("lane,base rate,fuel rate\nDEN-SLC,2780,120\n", {"cost_column": ("base rate", "fuel rate")}),
     ],
 )
 def test_unusual_valid_file_is_read(text, options):

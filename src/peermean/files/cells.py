@@ -93,7 +93,7 @@ class Record(msgspec.Struct, gc=False):
 
     `cost_decimals` and `quantity_decimals` are the decimals that a worksheet displays: 0 for a formula, whose
     result may be rounded to any precision, and None for text. `empty_cell_count` and `label` mark totals.
-    `sheet` is set if several worksheets are read. `cost_parts` has the non-zero terms of a sum of columns.
+    `sheet` is set if several worksheets are read. `cost_parts` has the terms of a sum of columns.
     """
 
     row_number: int

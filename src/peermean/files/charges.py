@@ -27,7 +27,6 @@ _MIN_MINOR_COUNT, _MIN_MINOR_SHARE = 2, 0.8
 _LANE_EVIDENCE_WEIGHT, _FILE_EVIDENCE_WEIGHT = 4, 2
 """A quarter of a word's rows must be small for their lane, or half for the file, which has longer lanes."""
 _NONZERO_DIGIT = re.compile("[1-9]")
-_RANDOM_CODE = re.compile("[a-z]+[0-9][a-z]{2,}", re.I)
 _ROUNDED_NUMBER = re.compile(r"[0-9](?:[.,][0-9]+)?[eE]\+[0-9]+")
 
 
@@ -41,11 +40,11 @@ def combine_charges(
             lanes.pop(index, None)
     if not options.load_column:
         return
-    unnumbered_ids = _find_unnumbered_ids({row.load_id for rows in lanes.values() for row in rows})
+    has_load_numbers = any(_NONZERO_DIGIT.search(row.load_id) for rows in lanes.values() for row in rows)
     for index, records in list(lanes.items()):
         loads = []
         for rows in _group_by_load(records):
-            if load_problem := _find_load_problem(rows, unnumbered_ids):
+            if load_problem := _find_load_problem(rows, has_load_numbers):
                 findings.reject_records(rows, spec.lane_names[index], load_problem)
             loads.append(_sum_load(rows, spec.lane_names[index], findings))
         lanes[index] = list(filter(None, loads))
@@ -66,22 +65,15 @@ def _group_by_load(records: list[Record]) -> list[list[Record]]:
     return list(loads.values())
 
 
-def _find_unnumbered_ids(load_ids: set[str]) -> set[str]:
-    """Return those without a digit beside others with one, unless all are random codes of their length."""
-    numbered_ids = set(filter(_NONZERO_DIGIT.search, load_ids))
-    code_lengths = {len(item) for item in numbered_ids if _RANDOM_CODE.fullmatch(item)}
-    are_codes = len({len(item) for item in load_ids}) == 1 and code_lengths
-    return {item for item in load_ids - numbered_ids if numbered_ids and not (are_codes and item.isalpha())}
-
-
-def _find_load_problem(records: list[Record], unnumbered_ids: set[str]) -> str | None:
+def _find_load_problem(records: list[Record], has_load_numbers: bool) -> str | None:
     """Return why `records`, which share a cell in `load_column`, cannot be added up."""
     load_id = records[0].load_id
     if not load_id:
         return "load_column is empty"
     if len(records) == 1:
         return None
-    if is_placeholder(load_id) or load_id in unnumbered_ids or _ROUNDED_NUMBER.fullmatch(load_id):
+    is_unnumbered = is_placeholder(load_id) or (has_load_numbers and not _NONZERO_DIGIT.search(load_id))
+    if is_unnumbered or _ROUNDED_NUMBER.fullmatch(load_id):
         return f"{load_id[:40]!r} in load_column does not identify one load; give each load its own number"
     if any(record.is_merged_copy for record in records):
         return "the rows of one load share a merged cost; give each row its own amount"

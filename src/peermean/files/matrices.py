@@ -20,7 +20,7 @@ OTHER_QUANTITY = re.compile(r"\b(?:miles?|mileage|km|distances?|transit|volumes?
 _AXIS = re.compile(r"\b(?:(?P<origin>origins?|orig|from|o)|destinations?|dest|to|d)\b")
 _RIGHT_ARROW = re.compile("[>\u2192\u21d2\u25b6\u25ba\u2794\u27a1\u27f6]")
 _ROW_MARK = re.compile(r"[\u2193\u21d3\u25bc\u2b07]|\b(?:rows|down)\b")
-_COLUMN_MARK = re.compile(rf"{_RIGHT_ARROW.pattern}|\b(?:columns|across)\b")
+_COLUMN_MARK = re.compile(rf"{_RIGHT_ARROW.pattern}|\b(?:columns|cols|across)\b")
 _MAX_SCANNED_COLUMN_COUNT = 50
 _MAX_SCANNED_CELL_COUNT = 5000
 _MIN_SYMMETRIC_CELL_COUNT = 6
@@ -152,24 +152,27 @@ def _parse_row_axis(text: str) -> bool | None:
     if not any(map(_AXIS.match, lines)):
         return None
     if len({axis for line in axes for axis in line}) > 1:
-        if marked_axes := _find_marked_row_axes(text.lower()):
-            return marked_axes.pop() if len(marked_axes) == 1 else None
-        return next(filter(None, reversed(axes)))[0] or None
+        return _apply_axis_marks(text.lower(), next(filter(None, reversed(axes)))[0] or None)
     return None if _RIGHT_ARROW.search(text) else next(filter(None, axes))[0]
 
 
-def _find_marked_row_axes(text: str) -> set[bool]:
-    """Return, for each reading of the marks in `text`, whether the rows are origins."""
-    readings = set()
-    for part in re.split(r"[/\\|\n]", text):
-        axes = list(_AXIS.finditer(part))
-        row_mark, column_mark = _ROW_MARK.search(part), _COLUMN_MARK.search(part)
-        for mark in filter(None, (row_mark, column_mark)) if axes else ():
-            # A mark between two axes may belong to either, or be the lane's direction.
-            if not axes[0].start() < mark.start() < axes[-1].start():
-                axis = axes[0] if mark.start() < axes[0].start() else axes[-1]
-                readings.add(bool(axis["origin"]) == (mark is row_mark))
-    return readings or ({False, True} if _ROW_MARK.search(text) else set())
+def _apply_axis_marks(text: str, default: bool | None) -> bool | None:
+    """Two marks apply to the two axes in order. A single one can apply only to the first axis."""
+    axes, row_mark, column_mark = (
+        list(_AXIS.finditer(text)),
+        _ROW_MARK.search(text),
+        _COLUMN_MARK.search(text),
+    )
+    if not (mark := row_mark or column_mark):
+        return default
+    if len(axes) != 2 or len(_COLUMN_MARK.findall(text)) > 1:
+        return None
+    if row_mark and column_mark:
+        return bool(axes[column_mark.start() < row_mark.start()]["origin"])
+    is_on_first_axis = re.search(r"[/\\|\n]", text[mark.end() : axes[1].start()])
+    if row_mark:
+        return bool(axes[0]["origin"]) if is_on_first_axis else None
+    return None if is_on_first_axis else default
 
 
 def _find_distance_evidence(matrix: _Matrix, lanes: LaneMatcher, catalog: Catalog) -> str | None:

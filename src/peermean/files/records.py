@@ -311,7 +311,7 @@ class RecordReader:
             self._charges.parse_distance(cells, marks.unit, self._parser),
             row_number in self._hidden.row_numbers,
             self._charges.get_charge_label(texts),
-            tuple(filter(None, values)) if len(values) > 1 else (),
+            tuple(values) if len(values) > 1 else (),
             is_merged_copy(cells[self._cost_indexes[0]]),
         )
         self._cost_sum += record.cost

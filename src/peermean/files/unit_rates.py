@@ -19,9 +19,10 @@ from peermean.statistics.spec import FloatArray, SessionSpec
 _MIN_RANGE_TO_RATE_RATIO = 100
 """A marked amount above this fraction of its lane's maximum is already in the session's unit."""
 _MIN_FLAT_TO_RATE_RATIO = 20
-_MAX_SURCHARGE_RATE = Decimal(2)
-"""As a fraction, or per mile."""
-_SURCHARGE_RATE_COLUMN = re.compile(r"(?:fuel|fsc|surcharge|tax|vat|discount)[ _-]?(?:rate|factor)", re.I)
+_MAX_SURCHARGE_RATE, _MAX_PERCENTAGE = 2, 100
+_SURCHARGE_COLUMN = re.compile(
+    r"(?:\b(?:fuel|fsc|surcharge|tax|vat|discount)[ _-]?)+(?P<rate>rate|factor)?", re.I
+)
 
 
 def select_rate_ranges(first_ranges: FloatArray, own_ranges: FloatArray) -> FloatArray:
@@ -98,7 +99,7 @@ def _select_rates(
 
 def _has_ambiguous_unit(record: Record, has_unit_cells: bool, max_rate: Decimal | None) -> bool:
     """`has_unit_cells` is set if other rows state a rate's unit. `max_rate` is that of whole loads."""
-    marks, parts = record.marks, record.cost_parts
+    marks, parts = record.marks, list(filter(None, record.cost_parts))
     if marks.unit in ("conflicting", "unknown") or (parts and max(parts) > parts[0]):
         return True
     if marks.has_unit_cell or not record.cost:
@@ -111,22 +112,30 @@ def _reject_mixed_units(
     rows: list[tuple[int, Record]], spec: SessionSpec, options: ReadOptions, findings: Findings
 ) -> None:
     """Only one of several cost columns may hold a rate, which is then far below the others."""
-    sums = [(index, record, list(map(abs, record.cost_parts))) for index, record in rows]
-    sums = [item for item in sums if len(item[2]) > 1]
-    has_rate_column = any(map(_SURCHARGE_RATE_COLUMN.search, options.cost_columns)) or all(
-        min(parts) < min(_MAX_SURCHARGE_RATE, max(parts) / _MIN_RANGE_TO_RATE_RATIO) for *_, parts in sums
-    )
-    for index, record, parts in sums:
-        marks = record.marks
+    limits = list(map(_get_max_rate, options.cost_columns))
+    for index, record in rows if len(limits) > 1 else ():
+        parts, marks = list(map(abs, record.cost_parts)), record.marks
         has_unit = marks.unit == "unknown" or (marks.has_unit_cell and marks.unit != "flat_rate")
-        if (has_unit or has_rate_column) and min(parts) * _MIN_FLAT_TO_RATE_RATIO < max(parts):
-            evidence = "the row states a unit" if has_unit else "a cost column has the name or size of a rate"
+        for name, limit, part in zip(options.cost_columns, limits, parts, strict=True):
+            if has_unit and 0 < part * _MIN_FLAT_TO_RATE_RATIO < max(parts):
+                evidence = "the row states a unit"
+            elif 0 < part < limit and max(parts) >= _MAX_PERCENTAGE:
+                evidence = f"its column is {name!r}"
+            else:
+                continue
             findings.reject_records(
                 [record],
                 spec.lane_names[index],
-                f"{evidence}, so {min(parts):f} may be a rate that cannot be added to "
+                f"{evidence}, so {part:f} may be a rate that cannot be added to "
                 f"{max(parts):f}; give amounts in all cost columns, or set unit_rates to keep if they are",
             )
+
+
+def _get_max_rate(column_name: str) -> int:
+    """Return the value below which an added column may hold a percentage, a fraction or a rate per mile."""
+    if match := _SURCHARGE_COLUMN.search(column_name):
+        return _MAX_PERCENTAGE if match["rate"] else _MAX_SURCHARGE_RATE
+    return 0
 
 
 def _are_below_load_costs(

@@ -52,6 +52,7 @@ class RosterEngine:
     """Set once a later version is installed."""
     is_first_run: bool = False
     """Whether this process has started the version with genesis records."""
+    may_have_lost_state: bool = False
 
     def check_input_allowed(
         self, session_id: str, is_standing: bool = False, submission: Submission | None = None
@@ -217,8 +218,9 @@ class EngineGroup:
         is_idle = version.transition is not None and not version.engine.lifecycle.registry.unfinished
         earlier_versions = [item for item in self.versions if item.roster.version < version.roster.version]
         is_unused = version.is_first_run and not any(
-            item.engine.services.rollback_detector.loss_cause for item in earlier_versions[-1:]
+            item.may_have_lost_state for item in earlier_versions[-1:]
         )
+        version.may_have_lost_state = cause != "unverified-disk" or not is_unused
         if cause != "unverified-disk" or not (is_idle or is_unused):
             for listener in self.loss_listeners:
                 listener(cause)
