@@ -158,7 +158,6 @@ def test_member_that_installs_its_rotation_first_is_counted(tmp_path):
         assert rotated.name in alliance.finish_session(session_id, index=23).counted
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all roster versions share a topic's history")
 def test_expelled_member_gets_no_later_result_as_history(tmp_path):
     with run_alliance(tmp_path) as alliance:
         alliance.submit_costs(session_id := alliance.announce_session("van", "2027-Q1"))

@@ -4,6 +4,8 @@ from peermean.protocol.core.frames import encode
 from peermean.protocol.core.quorum import get_leader
 from peermean.protocol.core.slots import compute_rotation_seed
 from peermean.protocol.phases.composition.messages import Composition, Participant
+from peermean.protocol.sessions.history import compute_summary_digest
+from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.versions import FORMAT_VERSION
 from peermean.testing.engine_adapter import describe_frame
 from peermean.testing.scenario import FreightSession
@@ -40,7 +42,12 @@ def assert_all_counted(sessions, members=MEMBERS):
 
 def create_composition(*sessions, history=None, is_retry=False):
     history_id = bytes.fromhex(history.id) if history else b""
-    participants = tuple(Participant(bytes.fromhex(item.id), history_id) for item in sessions)
+    digests = ()
+    if history:  # Reading the member's record instead would end its deferral.
+        roster, owner = history.simulation.roster, history.simulation.nodes[0].engine.owner
+        summary = verify_outcome(roster, owner.get_outcome(history.id)).compute_summary(roster)
+        digests = (compute_summary_digest(summary),)
+    participants = tuple(Participant(bytes.fromhex(item.id), history_id, (), digests) for item in sessions)
     return Composition(participants, is_retry, FORMAT_VERSION)
 
 

@@ -119,8 +119,8 @@ def verify_result(
     result_file: Annotated[
         Path | None, typer.Option("--result", help="A JSON, CSV or xlsx export that must match.")
     ] = None,
-    previous_file: Annotated[
-        Path | None, typer.Option("--previous", help="The outcome from which the bands must derive.")
+    previous_files: Annotated[
+        list[Path] | None, typer.Option("--previous", help="Each outcome from which the bands must derive.")
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -131,8 +131,8 @@ def verify_result(
     roster, verified = _verify_outcome(outcome, roster_path)
     if verified.refusal is not None:
         raise SessionRefusedError(f"the outcome is valid, and certifies a refusal: {verified.refusal}")
-    if previous_file is not None:
-        _verify_history(verified, previous_file, roster_path)
+    if previous_files:
+        _verify_history(verified, previous_files, roster_path)
     document = msgspec.json.decode(render_result(roster, outcome))
     if result_file is not None and not is_export_of(read_file(result_file), document):
         raise VerificationError(
@@ -148,10 +148,13 @@ def verify_result(
     _print_protections(document)
     for name, reason in describe_omissions(roster, outcome).items():
         print(escape_text(f"Proven: {name} had a certified input, but the result says: {reason}"))
-    if previous_file is not None:
-        print(escape_text(f"Valid: the session's history is the summary of {previous_file}"))
+    if previous_files:
+        names = ", ".join(map(str, previous_files))
+        print(escape_text(f"Valid: the session's history is the summary of {names}"))
     elif document.get("history_session") and document["protections"]["has_bands"]:
         print("To check the bands too, pass the outcome of history_session as --previous.")
+        for session_id in verified.history_ids[1:]:
+            print(f"Also pass that of the concurrent session {session_id.hex()}.")
 
 
 def propose_next_ranges(
@@ -229,20 +232,27 @@ def _warn_about_limits(client: Client, session_id: str) -> None:
             print(f"The result limited {limit_count} of your values; see `{command}`", file=sys.stderr)
 
 
-def _verify_history(verified: "VerifiedOutcome", previous_file: Path, roster_path: Path) -> None:
-    """Raise VerificationError unless the history of `verified` summarizes the outcome in `previous_file`."""
-    if verified.decoded is None or not verified.decoded.progress.history_id:
+def _verify_history(verified: "VerifiedOutcome", previous_files: list[Path], roster_path: Path) -> None:
+    """Raise VerificationError unless the history of `verified` summarizes the outcomes `previous_files`."""
+    from peermean.protocol.sessions.history import merge_records
+
+    if verified.decoded is None or not verified.history_ids:
         raise VerificationError("the session has no history, so no earlier outcome determines its bands")
-    progress = verified.decoded.progress
-    roster, previous = _verify_outcome(read_file(previous_file), roster_path, f"the outcome {previous_file}")
-    if previous.session_id != progress.history_id:
-        raise VerificationError(
-            f"the history is that of session {progress.history_id.hex()}, "
-            f"but {previous_file} is the outcome of session {previous.session_id.hex()}"
-        )
-    record = previous.summarize_history(roster)
-    if record is None or record.summary != progress.history:
-        raise VerificationError(f"the session's history is not the summary of {previous_file}")
+    description = f"the history is that of session {' and '.join(map(bytes.hex, verified.history_ids))}"
+    records = {}
+    for file in previous_files:
+        roster, previous = _verify_outcome(read_file(file), roster_path, f"the outcome {file}")
+        if previous.session_id not in verified.history_ids:
+            raise VerificationError(
+                f"{description}, but {file} is the outcome of session {previous.session_id.hex()}"
+            )
+        records[previous.session_id] = previous.summarize_history(roster)
+    if records.keys() != set(verified.history_ids):
+        raise VerificationError(f"{description}; pass each outcome with its own --previous")
+    usable = [record for session_id in verified.history_ids if (record := records[session_id])]
+    if len(usable) < len(verified.history_ids) or merge_records(usable) != verified.decoded.progress.history:
+        names = ", ".join(map(str, previous_files))
+        raise VerificationError(f"the session's history is not the summary of {names}")
 
 
 def _verify_outcome(

@@ -97,5 +97,7 @@ class Eligibility:
         latest_record = self._registry.get_record(latest_id)
         finished_at = latest_record.finished_at if latest_record else None
         age_seconds = self._host.get_unix_seconds() - (finished_at or 0.0)
-        is_predecessor = rank.generation >= latest_rank.generation - 1 and rank >= announced_rank
-        return rank >= latest_rank or (is_predecessor and age_seconds < MAX_LAG_SECONDS)
+        is_predecessor = (
+            rank.generation >= latest_rank.generation - 1 and rank.sort_key >= announced_rank.sort_key
+        )
+        return rank.sort_key >= latest_rank.sort_key or (is_predecessor and age_seconds < MAX_LAG_SECONDS)

@@ -8,7 +8,12 @@ from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.instance.results import SessionProgress
 from peermean.protocol.instance.session_part import Batch, SessionPart
 from peermean.protocol.phases.composition.messages import Composition, Participant
-from peermean.protocol.sessions.history import HistoryStore
+from peermean.protocol.sessions.history import (
+    HistoryRecord,
+    HistoryStore,
+    compute_summary_digest,
+    merge_records,
+)
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.statistics.versions import FORMAT_VERSION
 
@@ -52,7 +57,7 @@ class PartLoader:
         self._roster = roster
         self._registry = registry
         self._histories = histories
-        self._unused_parts: dict[bytes, SessionPart] = {}
+        self._unused_parts: dict[bytes, tuple[Participant, SessionPart]] = {}
         self.unopened_batch: Batch | None = None
         """That of the latest slot, if it opened nothing."""
 
@@ -60,18 +65,31 @@ class PartLoader:
         """Return whether this member has every announcement and history of `composition`."""
         return all(
             (record := self._registry.get_record(item.session_id))
-            and self._histories.has_history(record.topic, item.history_id)
+            and not self._list_missing_histories(record, item)
             for item in composition.participants
         )
 
     def request_histories(self, composition: Composition) -> None:
         for item in composition.participants:
-            record = self._registry.get_record(item.session_id)
-            if record is not None and not self._histories.has_history(record.topic, item.history_id):
-                self._histories.request_history(record.topic, item.history_id)
+            if record := self._registry.get_record(item.session_id):
+                for history in self._list_missing_histories(record, item):
+                    self._histories.request_history(record.topic, *history)
+
+    def create_participant(self, record: SessionRecord) -> Participant:
+        """Return `record` with this member's latest histories."""
+        history_ids = self._histories.list_latest_ids(record.topic)
+        summaries = (self._histories.read_history(record.topic, item).summary for item in history_ids)
+        # A damaged record keeps its index until it is repaired. The others must not wait for it.
+        digests = {
+            history_id: compute_summary_digest(summary)
+            for history_id, summary in zip(history_ids, summaries, strict=True)
+            if summary
+        }
+        history_id, *concurrent_ids = digests or [b""]
+        return Participant(record.session_id, history_id, tuple(concurrent_ids), tuple(digests.values()))
 
     def build_latest_part(self, record: SessionRecord) -> SessionPart:
-        return self._build_part(Participant(record.session_id, self._histories.get_latest_id(record.topic)))
+        return self._build_part(self.create_participant(record))
 
     def discard_part(self, session_id: bytes) -> None:
         self._unused_parts.pop(session_id, None)
@@ -81,14 +99,16 @@ class PartLoader:
     def list_unopened_participants(self, records: Sequence[SessionRecord]) -> tuple[Participant, ...]:
         """Return those of `unopened_batch`, if they are distinct `records` with their latest histories."""
         participants = self.unopened_batch.participants if self.unopened_batch else ()
-        latest = {Participant(item.session_id, self._histories.get_latest_id(item.topic)) for item in records}
+        session_ids = {item.session_id for item in participants}
+        latest = {self.create_participant(item) for item in records if item.session_id in session_ids}
         return participants if len(latest.intersection(participants)) == len(participants) else ()
 
     def take_batch(self, composition: Composition) -> Batch | None:
         """Return the batch for one instance, or None if the sessions cannot share one."""
         if composition.is_legacy:  # It is decided, so the limits do not apply.
             return Batch(
-                [self._create_part(item, composition.format_version) for item in composition.participants]
+                composition.participants,
+                [self._create_part(item, composition.format_version) for item in composition.participants],
             )
         if self.unopened_batch and self.unopened_batch.participants == composition.participants:
             batch, self.unopened_batch = self.unopened_batch, None
@@ -99,31 +119,44 @@ class PartLoader:
         for participant in composition.participants:
             if element_count > MAX_SLOT_ELEMENTS or len(parts) == MAX_SESSION_COUNT:
                 return None
+            if len(participant.summary_digests) != len(participant.history_ids):
+                return None
             parts.append(self._build_part(participant))
             self.discard_part(participant.session_id)
             element_count += _count_elements(parts[-1])
-        return Batch(parts) if can_share_instance(parts) and can_share_proof(parts) else None
+        is_valid = can_share_instance(parts) and can_share_proof(parts)
+        return Batch(composition.participants, parts) if is_valid else None
 
     def _build_part(self, participant: Participant) -> SessionPart:
         """The part is kept until a slot takes it, so that the work before the close is not repeated."""
         parts = self._unused_parts
-        part = parts.get(participant.session_id)
-        if part is None or part.progress.history_id != participant.history_id:
+        cached_participant, part = parts.get(participant.session_id, (None, None))
+        if part is None or cached_participant != participant:
             part = self._create_part(participant, FORMAT_VERSION)
-            if sum(map(_count_elements, parts.values())) > MAX_SLOT_ELEMENTS:
+            if sum(_count_elements(item) for _, item in parts.values()) > MAX_SLOT_ELEMENTS:
                 parts.popitem()  # Sessions tend to close in order, so the older parts are needed first.
-            parts[participant.session_id] = part
+            parts[participant.session_id] = participant, part
         return part
+
+    def _list_missing_histories(
+        self, record: SessionRecord, participant: Participant
+    ) -> list[tuple[bytes, bytes]]:
+        histories = participant.list_histories()
+        return [item for item in histories if not self._histories.has_history(record.topic, *item)]
 
     def _create_part(self, participant: Participant, format_version: int) -> SessionPart:
         record = self._registry.read_required_record(participant.session_id)
-        history = self._histories.read_history(record.topic, participant.history_id)
-        rank = history.rank
+        histories = [
+            self._histories.read_history(record.topic, *item) for item in participant.list_histories()
+        ]
+        histories = histories or [HistoryRecord()]
+        rank = histories[0].rank
         progress = SessionProgress(
             record.session_id,
             rank.session_id,
-            history.summary,
+            merge_records(histories),
             rank.generation,
             format_version=format_version,
+            concurrent_history_ids=participant.history_ids[1:],
         )
         return SessionPart(self._roster, self._registry.get_spec(record), progress)

@@ -118,7 +118,7 @@ class SessionQueue:
                 break  # Building further layouts could outlast the view, and a late proposal forces a retry.
             part = self.parts.build_latest_part(record)
             if can_share_instance([*parts.values(), part]):
-                parts[Participant(record.session_id, part.progress.history_id)] = part
+                parts[self.parts.create_participant(record)] = part
             elif index - len(parts) >= MAX_SKIPPED_SESSIONS:
                 break
         while not can_share_proof(list(parts.values())):

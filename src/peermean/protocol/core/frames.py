@@ -107,10 +107,11 @@ class OutcomeReply(_Frame, tag=12, frozen=True):
 
 
 class HistoryRequest(_Frame, tag=23, frozen=True):
-    """An empty `session_id` asks for the topic's newest history."""
+    """An empty `session_id` asks for the topic's newest history, and an empty digest for any summary."""
 
     topic_digest: bytes
     session_id: bytes
+    summary_digest: bytes = b""
 
 
 class HistoryOffer(_Frame, tag=42, frozen=True):
@@ -124,6 +125,7 @@ class HistoryOffer(_Frame, tag=42, frozen=True):
 class HistoryRecordRequest(_Frame, tag=43, frozen=True):
     topic_digest: bytes
     session_id: bytes
+    summary_digest: bytes = b""
 
 
 class HistoryReply(_Frame, tag=24, frozen=True):

@@ -78,7 +78,7 @@ class SessionLifecycle:
         )
         downloader = self.downloader = Downloader(host, services.clock, self._handle_chunked_reply)
         self.histories = HistoryStore(
-            host, neighbors, uploader, downloader, lambda: self.chain.queue_update()
+            host, roster.version, neighbors, uploader, downloader, lambda: self.chain.queue_update()
         )
         self.outcomes = OutcomeStore(roster, host, registry, self.histories)
         self.repair = StoreRepair(services, registry, self.submissions)

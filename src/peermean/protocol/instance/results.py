@@ -40,10 +40,17 @@ class SessionProgress(msgspec.Struct, array_like=True, frozen=True):
     refusal: str | None = None
     format_version: int = LEGACY_FORMAT_VERSION
     """Selects the layout and the formulas. Release 0.3.0 did not encode it, and a refusal needs none."""
+    concurrent_history_ids: tuple[bytes, ...] = ()
+    """The further sessions whose summaries are merged into `history`."""
+
+    @property
+    def legacy_fields(self) -> tuple[object, ...]:
+        return msgspec.structs.astuple(self)[:-2]
 
     @property
     def is_final(self) -> bool:
         return self.opening is not None or self.refusal is not None
 
     def compute_digest(self) -> bytes:
-        return compute_digest(f"session progress {self.format_version}", msgspec.structs.astuple(self)[:-1])
+        fields = (*self.legacy_fields, *self.concurrent_history_ids)
+        return compute_digest(f"session progress {self.format_version}", fields)

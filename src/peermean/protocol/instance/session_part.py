@@ -58,11 +58,9 @@ class SessionPart:
 class Batch:
     """The compiled layout of `parts`, which it consumes. Instances can reuse it until one has opened it."""
 
-    def __init__(self, parts: Sequence[SessionPart]) -> None:
+    def __init__(self, participants: tuple[Participant, ...], parts: Sequence[SessionPart]) -> None:
         self.parts = parts
-        self.participants = tuple(
-            Participant(part.progress.session_id, part.progress.history_id) for part in parts
-        )
+        self.participants = participants
         self.layout = BatchLayout(
             [part.layout for part in parts], [item.session_id for item in self.participants]
         )

@@ -1,12 +1,15 @@
 """Each topic's history: summaries of its results, from which later sessions derive their bands.
 
-A slot's composition names the history of each session, and voters check that it is their newest
-(`chain.eligibility`). A member that lacks it, such as a new one, takes the record whose digest F + 1
-neighbors offer. The records are shared by all roster versions.
+A slot's composition names the history of each session with its digest, and voters check that it is their
+newest (`chain.eligibility`). It also names the concurrent histories, from which no later one derives yet. A
+member that lacks one, such as a new member, takes the record whose digest F + 1 neighbors offer.
+
+All roster versions share the stored records. A version neither uses nor serves those of a later one, from
+which some of its members may have been removed.
 """
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -15,6 +18,7 @@ import msgspec
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.decoding import decode_peer_data
 from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import (
     HistoryOffer,
     HistoryRecordRequest,
@@ -26,21 +30,33 @@ from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.delivery.uploader import Uploader
+from peermean.protocol.phases.composition.messages import MAX_HISTORY_COUNT
 from peermean.statistics.names import normalize_name
+from peermean.statistics.protected.history_merging import merge_histories
 
 MAX_OPEN_REQUESTS = 1024
 MAX_REPAIR_REQUESTS = 4
+MAX_DEFERRED_COUNT = MAX_SESSION_COUNT
+"""Each deferred record holds a layout. The records of one batch fit, so they do not delay its results."""
 HISTORY_PREFIX = f"{LOCK_PREFIX}history/"
 _DEFERRED_PREFIX = "deferred-history/"
 
 
-class HistoryRank(msgspec.Struct, array_like=True, frozen=True, order=True):
+class HistoryRank(msgspec.Struct, array_like=True, frozen=True):
     """Every member orders a topic's sessions alike, whenever it learns of them. The default is no history."""
 
     generation: int = 0
     """One more than that of the session's own history."""
     sequence: int = 0
     session_id: bytes = b""
+    roster_version: int = 0
+    """It is 0, and `parent_ids` is empty, for the outcome formats before 4."""
+    parent_ids: tuple[bytes, ...] = ()
+    """The sessions whose histories this one derives from."""
+
+    @property
+    def sort_key(self) -> tuple[int, int, int, bytes]:
+        return self.roster_version, self.generation, self.sequence, self.session_id
 
 
 class HistoryRecord(msgspec.Struct, array_like=True, frozen=True):
@@ -66,6 +82,7 @@ class HistoryStore:
     def __init__(
         self,
         host: Host,
+        roster_version: int,
         neighbors: tuple[int, ...],
         uploader: Uploader,
         downloader: Downloader,
@@ -74,6 +91,7 @@ class HistoryStore:
         self.listeners: list[Callable[[str], None]] = []
         """Each is called with the topic of a deferred record that has been written."""
         self._host = host
+        self._roster_version = roster_version
         self._neighbors = neighbors
         self._on_fetched = on_fetched
         self._uploader = uploader
@@ -84,20 +102,18 @@ class HistoryStore:
         self._deferred: dict[bytes, _DeferredHistory] = {}
 
     def get_latest_id(self, topic: str) -> bytes:
-        return self._read_latest_rank(compute_topic_digest(topic)).session_id
+        return next(iter(self.list_latest_ids(topic)), b"")
 
-    def read_history(self, topic: str, session_id: bytes) -> HistoryRecord:
-        """Return the record of `session_id`, or an empty one."""
-        stored = self._read_record(compute_topic_digest(topic), session_id)
-        return msgspec.msgpack.decode(stored, type=HistoryRecord) if stored else HistoryRecord()
+    def list_latest_ids(self, topic: str) -> list[bytes]:
+        """Return the newest history's session, followed by the concurrent ones."""
+        return [rank.session_id for rank in self._list_latest_ranks(compute_topic_digest(topic))]
 
-    def has_history(self, topic: str, session_id: bytes) -> bool:
-        topic_digest, deferred = compute_topic_digest(topic), self._deferred.get(session_id)
-        return (
-            not session_id
-            or (deferred is not None and deferred.topic_digest == topic_digest)
-            or bool(self._host.list_keys(_get_key(topic_digest, session_id)))
-        )
+    def read_history(self, topic: str, session_id: bytes, summary_digest: bytes = b"") -> HistoryRecord:
+        """Return the record of `session_id`, or an empty one. By default it is this member's own."""
+        return self._read_record(compute_topic_digest(topic), session_id, summary_digest) or HistoryRecord()
+
+    def has_history(self, topic: str, session_id: bytes, summary_digest: bytes) -> bool:
+        return self.read_history(topic, session_id, summary_digest).rank.session_id == session_id
 
     def add_history(self, topic: str, record: HistoryRecord) -> None:
         self._write_record(compute_topic_digest(topic), record)
@@ -111,6 +127,8 @@ class HistoryStore:
             topic, compute_topic_digest(topic), rank, summarize
         )
         self._host.write(_DEFERRED_PREFIX + rank.session_id.hex(), b"1")
+        if len(self._deferred) > MAX_DEFERRED_COUNT:
+            self.write_deferred_history(next(iter(self._deferred)))
 
     def list_interrupted_ids(self) -> list[bytes]:
         keys = self._host.list_keys(_DEFERRED_PREFIX)
@@ -124,17 +142,17 @@ class HistoryStore:
             for listener in self.listeners:
                 listener(item.topic)
 
-    def request_history(self, topic: str, session_id: bytes) -> None:
+    def request_history(self, topic: str, session_id: bytes, summary_digest: bytes = b"") -> None:
         """Ask the neighbors for the record of `session_id`, or for their newest if that is empty."""
-        self._send_request(HistoryRequest(compute_topic_digest(topic), session_id))
+        self._send_request(HistoryRequest(compute_topic_digest(topic), session_id, summary_digest))
 
     def request_lost_histories(self, round_count: int) -> None:
         """Ask for a few damaged records. They rotate, because the neighbors may lack some."""
         keys = self._host.list_lost_keys(HISTORY_PREFIX)
         for index in range(min(len(keys), MAX_REPAIR_REQUESTS)):
             key = keys[(round_count * MAX_REPAIR_REQUESTS + index) % len(keys)]
-            topic_name, session_name = key.removesuffix("latest").split("/")[2:4]
-            self._send_request(HistoryRequest(bytes.fromhex(topic_name), bytes.fromhex(session_name)))
+            names = key.removeprefix(HISTORY_PREFIX).partition("latest")[0].removesuffix("record").split("/")
+            self._send_request(HistoryRequest(*map(bytes.fromhex, names)))
 
     def retry_fetches(self) -> None:
         for request in self._fetches:
@@ -148,10 +166,7 @@ class HistoryStore:
             self._host.send_frame(neighbor, encode(request))
 
     def handle_request(self, peer: int, request: HistoryRequest | HistoryRecordRequest) -> None:
-        if (
-            peer not in self._neighbors
-            or max(len(request.topic_digest), len(request.session_id)) > DIGEST_SIZE
-        ):
+        if peer not in self._neighbors or max(map(len, msgspec.structs.astuple(request))) > DIGEST_SIZE:
             raise ProtocolViolationError("history request from a non-neighbor or with an oversized field")
         self._uploader.queue_reply(peer, request, partial(self._build_reply, peer, request))
 
@@ -165,9 +180,9 @@ class HistoryStore:
         if len(sources := [source for source in offers if offers[source] == offer]) <= FAULT_BOUND:
             return
         del self._offers[offer.request]
-        request = HistoryRecordRequest(topic_digest, offer.session_id)
-        if stored := self._read_record(topic_digest, offer.session_id):
-            self._update_latest_rank(topic_digest, msgspec.msgpack.decode(stored, type=HistoryRecord).rank)
+        request = HistoryRecordRequest(topic_digest, offer.session_id, offer.request.summary_digest)
+        if record := self._read_record(topic_digest, offer.session_id, request.summary_digest):
+            self._update_latest_ranks(topic_digest, record.rank)
             self._on_fetched()
         elif request not in self._fetches:
             others = (neighbor for neighbor in self._neighbors if neighbor not in sources)
@@ -182,10 +197,14 @@ class HistoryStore:
             raise ProtocolViolationError("the history does not match the offered digest")
         del self._fetches[reply.request]
         self._downloader.cancel_request(reply.request)
-        self._write_record(
-            reply.request.topic_digest,
-            decode_peer_data(reply.record, msgspec.msgpack.Decoder(HistoryRecord), "history"),
-        )
+        record = decode_peer_data(reply.record, msgspec.msgpack.Decoder(HistoryRecord), "history")
+        topic_digest, session_id = reply.request.topic_digest, record.rank.session_id
+        if (own := self._read_record(topic_digest, session_id)) and own.summary != record.summary:
+            # Stored outcomes may refer to this member's own summary, so that stays.
+            key = _get_key(topic_digest, session_id, compute_summary_digest(record.summary))
+            self._host.write(key, reply.record)
+        else:
+            self._write_record(topic_digest, record)
         self._on_fetched()
 
     def _request_record(self, request: HistoryRecordRequest) -> None:
@@ -196,10 +215,11 @@ class HistoryStore:
     def _build_reply(
         self, peer: int, request: HistoryRequest | HistoryRecordRequest
     ) -> HistoryOffer | HistoryReply | None:
-        session_id = request.session_id or self._read_latest_rank(request.topic_digest).session_id
-        record = self._read_record(request.topic_digest, session_id)
-        if record is None:
+        latest_ranks = () if request.session_id else self._list_latest_ranks(request.topic_digest)
+        session_id = latest_ranks[0].session_id if latest_ranks else request.session_id
+        if not (decoded := self._read_record(request.topic_digest, session_id, request.summary_digest)):
             return None
+        record = encode(decoded)  # Release 0.3.0 stored fewer fields, and equal records need equal digests.
         if isinstance(request, HistoryRecordRequest):
             return HistoryReply(request, record)
         self._uploader.charge_peer(peer, len(record))
@@ -207,23 +227,60 @@ class HistoryStore:
 
     def _write_record(self, topic_digest: bytes, record: HistoryRecord) -> None:
         self._host.write(_get_key(topic_digest, record.rank.session_id), encode(record))
-        self._update_latest_rank(topic_digest, record.rank)
+        self._update_latest_ranks(topic_digest, record.rank)
 
-    def _update_latest_rank(self, topic_digest: bytes, rank: HistoryRank) -> None:
-        if rank > self._read_stored_rank(topic_digest):
-            self._host.write(_get_latest_key(topic_digest), encode(rank))
+    def _update_latest_ranks(self, topic_digest: bytes, rank: HistoryRank) -> None:
+        """Add `rank` to the index of its roster version, and to the existing indexes of later versions."""
+        prefix, own_version = _get_latest_key(topic_digest, 0), rank.roster_version
+        versions = {int(key.removeprefix(prefix) or 0) for key in self._host.list_keys(prefix)}
+        for version in sorted({own_version, *(item for item in versions if item > own_version)}):
+            stored = self._read_stored_ranks(topic_digest, version)
+            if (ranks := _select_latest_ranks([*stored, rank])) != stored:
+                self._host.write(
+                    _get_latest_key(topic_digest, version), encode(ranks if version else ranks[0])
+                )
+        for key in self._host.list_lost_keys(prefix):
+            if int(key.removeprefix(prefix) or 0) < own_version:  # Perhaps no running version can repair it.
+                self._host.write(key, b"")
 
-    def _read_record(self, topic_digest: bytes, session_id: bytes) -> bytes | None:
+    def _read_record(
+        self, topic_digest: bytes, session_id: bytes, summary_digest: bytes = b""
+    ) -> HistoryRecord | None:
         self.write_deferred_history(session_id)
-        return self._host.read(_get_key(topic_digest, session_id)) if session_id else None
+        for key_digest in dict.fromkeys((b"", summary_digest)) if session_id else ():
+            if stored := self._host.read(_get_key(topic_digest, session_id, key_digest)):
+                record = msgspec.msgpack.decode(stored, type=HistoryRecord)
+                if not summary_digest or summary_digest == compute_summary_digest(record.summary):
+                    return record if record.rank.roster_version <= self._roster_version else None
+        return None
 
-    def _read_latest_rank(self, topic_digest: bytes) -> HistoryRank:
+    def _list_latest_ranks(self, topic_digest: bytes) -> list[HistoryRank]:
         ranks = [item.rank for item in self._deferred.values() if item.topic_digest == topic_digest]
-        return max([self._read_stored_rank(topic_digest), *ranks])
+        return _select_latest_ranks([*self._read_stored_ranks(topic_digest, self._roster_version), *ranks])
 
-    def _read_stored_rank(self, topic_digest: bytes) -> HistoryRank:
-        stored = self._host.read(_get_latest_key(topic_digest))
-        return msgspec.msgpack.decode(stored, type=HistoryRank) if stored else HistoryRank()
+    def _read_stored_ranks(self, topic_digest: bytes, max_version: int) -> list[HistoryRank]:
+        for version in range(max_version, 0, -1):
+            if stored := self._host.read(_get_latest_key(topic_digest, version)):
+                return msgspec.msgpack.decode(stored, type=list[HistoryRank])
+        stored = self._host.read(_get_latest_key(topic_digest, 0))
+        return [msgspec.msgpack.decode(stored, type=HistoryRank)] if stored else []
+
+
+def _select_latest_ranks(ranks: Iterable[HistoryRank]) -> list[HistoryRank]:
+    """Return those from which no other derives, newest first. Merging an unknown ancestor is harmless."""
+    ordered = sorted(set(ranks), key=lambda rank: rank.sort_key, reverse=True)
+    parent_ids = {parent_id for rank in ordered for parent_id in rank.parent_ids}
+    concurrent = [rank for rank in ordered[1:] if rank.roster_version and rank.session_id not in parent_ids]
+    return [*ordered[:1], *concurrent][:MAX_HISTORY_COUNT]
+
+
+def merge_records(records: Sequence[HistoryRecord]) -> bytes:
+    """Return the history of a session whose composition names `records`, in that order."""
+    return merge_histories([item.summary for item in records], [item.rank.generation for item in records])
+
+
+def compute_summary_digest(summary: bytes) -> bytes:
+    return compute_digest("history summary", summary)
 
 
 def compute_topic_digest(topic: str) -> bytes:
@@ -234,12 +291,13 @@ def _compute_record_digest(record: bytes) -> bytes:
     return compute_digest("history record", record)
 
 
-def _get_key(topic_digest: bytes, session_id: bytes) -> str:
-    return f"{HISTORY_PREFIX}{topic_digest.hex()}/{session_id.hex()}/record"
+def _get_key(topic_digest: bytes, session_id: bytes, summary_digest: bytes = b"") -> str:
+    return f"{HISTORY_PREFIX}{topic_digest.hex()}/{session_id.hex()}/{summary_digest.hex() or 'record'}"
 
 
-def _get_latest_key(topic_digest: bytes) -> str:
-    return f"{HISTORY_PREFIX}{topic_digest.hex()}/latest"
+def _get_latest_key(topic_digest: bytes, roster_version: int) -> str:
+    """Version 0 has the key of release 0.3.0, which holds one rank instead of a list."""
+    return f"{HISTORY_PREFIX}{topic_digest.hex()}/latest{roster_version or ''}"
 
 
 def is_usable_history(roster: Roster, input_count: int) -> bool:

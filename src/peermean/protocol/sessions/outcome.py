@@ -54,7 +54,7 @@ class Outcome(msgspec.Struct):
         """Format version 3 has the bytes that release 0.3.0 gave it."""
         if self.format_version != LEGACY_FORMAT_VERSION:
             return encode(self)
-        return encode(msgspec.structs.replace(self, progress=msgspec.structs.astuple(self.progress)[:-1]))
+        return encode(msgspec.structs.replace(self, progress=self.progress.legacy_fields))
 
     def create_part(self, roster: Roster) -> SessionPart:
         return SessionPart(roster, decode_encoded_spec(self.announcement.encoded_spec), self.progress)
@@ -79,6 +79,14 @@ class VerifiedOutcome:
         """None for the format versions 1 and 2."""
         return self.decoded if isinstance(self.decoded, Outcome) else None
 
+    @property
+    def history_ids(self) -> tuple[bytes, ...]:
+        """The sessions from whose summaries the bands derive."""
+        if self.decoded is None or not self.decoded.progress.history_id:
+            return ()
+        concurrent_ids = self.outcome.progress.concurrent_history_ids if self.outcome else ()
+        return (self.decoded.progress.history_id, *concurrent_ids)
+
     def find_exclusion_reason(self, roster: Roster, member: int) -> str | None:
         """Return why the result does not count `member`, or None if it does. `refusal` must be None."""
         if self.decoded is None:
@@ -94,9 +102,10 @@ class VerifiedOutcome:
             or not is_usable_history(roster, _get_opening(outcome).input_count)
         ):
             return None
-        return HistoryRank(
-            outcome.progress.history_generation + 1, outcome.announcement.sequence, self.session_id
-        )
+        fields = outcome.progress.history_generation + 1, outcome.announcement.sequence, self.session_id
+        if outcome.format_version <= LEGACY_FORMAT_VERSION:  # It must equal the rank that others have stored.
+            return HistoryRank(*fields)
+        return HistoryRank(*fields, roster.version, self.history_ids)
 
     def compute_summary(
         self, roster: Roster, part: SessionPart | None = None, listener: StatisticsListener | None = None

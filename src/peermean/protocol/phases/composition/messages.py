@@ -1,6 +1,7 @@
 """The composition of a slot, and its signed proposal."""
 
 from functools import cached_property
+from itertools import chain, repeat
 from typing import Annotated
 
 import msgspec
@@ -11,13 +12,30 @@ from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.step import Message
 from peermean.statistics.versions import FORMAT_VERSION, LEGACY_FORMAT_VERSION
 
+MAX_HISTORY_COUNT = 12
+"""A lane has history if one of this many latest sessions of its topic opened it."""
+
 _Identifier = Annotated[bytes, msgspec.Meta(max_length=DIGEST_SIZE)]
+_Digest = Annotated[bytes, msgspec.Meta(min_length=DIGEST_SIZE, max_length=DIGEST_SIZE)]
+_Digests = Annotated[tuple[_Digest, ...], msgspec.Meta(max_length=MAX_HISTORY_COUNT)]
 
 
 class Participant(msgspec.Struct, array_like=True, frozen=True):
     session_id: _Identifier
     history_id: _Identifier
     """The earlier session from which its bands follow, or `b""`."""
+    concurrent_history_ids: _Digests = ()
+    """Further sessions, whose histories are merged into that of `history_id`."""
+    summary_digests: _Digests = ()
+    """One for each of `history_ids`. Release 0.3.0 had none."""
+
+    @property
+    def history_ids(self) -> tuple[bytes, ...]:
+        return (self.history_id, *self.concurrent_history_ids) if self.history_id else ()
+
+    def list_histories(self) -> list[tuple[bytes, bytes]]:
+        """Return each of `history_ids` with the digest of its summary, or with `b""`."""
+        return list(zip(self.history_ids, chain(self.summary_digests, repeat(b"")), strict=False))
 
 
 class Composition(msgspec.Struct, array_like=True, frozen=True, dict=True):
@@ -30,6 +48,14 @@ class Composition(msgspec.Struct, array_like=True, frozen=True, dict=True):
     )
     """That of its outcomes. Release 0.3.0 did not encode it."""
 
+    def __post_init__(self) -> None:
+        if self.is_legacy and any(
+            item.concurrent_history_ids or item.summary_digests for item in self.participants
+        ):
+            raise ValueError(
+                f"a composition of format {self.format_version} has fields that it does not sign"
+            )
+
     @property
     def is_legacy(self) -> bool:
         """Nobody deals on or prepares such a composition, so it opens only if 0.3.0 has prepared it."""
@@ -37,8 +63,9 @@ class Composition(msgspec.Struct, array_like=True, frozen=True, dict=True):
 
     @property
     def signed_fields(self) -> tuple[object, ...]:
-        fields = msgspec.structs.astuple(self)
-        return fields[:-1] if self.is_legacy else fields
+        if self.is_legacy:
+            return tuple((item.session_id, item.history_id) for item in self.participants), self.is_retry
+        return msgspec.structs.astuple(self)
 
     @cached_property
     def session_ids(self) -> list[bytes]:
