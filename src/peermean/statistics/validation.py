@@ -78,6 +78,24 @@ def verify_encoded_spec(data: bytes, member_count: int) -> SessionSpec:
     return spec
 
 
+def check_combination(spec: SessionSpec) -> None:
+    """Raise InvalidInputError if the valid `spec` may be neither announced nor given an input.
+
+    `validate_spec` omits these rules, because stored sessions of release 0.3.0 can violate them.
+    """
+    has_average = "weighted_mean" in spec.statistics or spec.objective is not None
+    if spec.mode == "exact" and spec.trim_count < 2 and "trimmed_mean" in spec.statistics and has_average:
+        raise InvalidInputError(
+            "weighted_mean or a price can equal the mean, which beside trimmed_mean with trim_count 1 would "
+            "expose the highest cost on a lane; the session needs a trim_count of at least 2"
+        )
+    if spec.needs_curves and spec.needs_volumes:
+        raise InvalidInputError(
+            "weighted_mean needs volumes, and the files of a curve objective have none; "
+            "announce weighted_mean in a session of its own"
+        )
+
+
 def _check_name(field: str, name: str) -> None:
     if not name.strip() or not is_printable(name):
         raise InvalidInputError(f"{field} {name[:MAX_NAME_LENGTH]!r} is empty or has unprintable characters")

@@ -17,7 +17,7 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.sessions.version2_close import is_converted_cancellation
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec, encode_spec
-from peermean.statistics.validation import validate_spec, verify_encoded_spec
+from peermean.statistics.validation import check_combination, validate_spec, verify_encoded_spec
 
 SESSION_ID_VERSION = 1
 
@@ -66,6 +66,7 @@ def verify_announcement(roster: Roster, announcement: Announcement) -> SessionSp
 def prepare_spec(roster: Roster, spec: SessionSpec) -> tuple[bytes, SessionSpec]:
     """Return the encoding of an owner's `spec` and the peers' decoding of it, if the peers accept it."""
     validate_spec(spec, roster.member_count)  # The encoding would round an invalid range.
+    check_combination(spec)
     encoded_spec = encode_spec(spec)
     try:
         return encoded_spec, _verify_spec(roster, encoded_spec)

@@ -30,6 +30,7 @@ from peermean.statistics.names import normalize_name
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
+from peermean.statistics.validation import check_combination
 
 _RECENT_PREFIX = f"{LOCK_PREFIX}recent/"
 _MIGRATED_KEY = "locks-normalized"
@@ -109,6 +110,7 @@ class SubmissionStore:
     ) -> Exposure | None:
         """Raise ConflictError if a lock forbids `submission`. Return its exposure in protected mode."""
         check_policy(spec, self._policy, self._member_count)
+        check_combination(spec)
         summary = standing.summary if standing else summarize_submission(spec, submission)
         is_exact = spec.mode == "exact"
         if not (is_exact and allow_repeat):

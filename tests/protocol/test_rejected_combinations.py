@@ -1,0 +1,38 @@
+"""Statistics that release 0.3.0 accepted together get no announcement and no input."""
+
+import pytest
+from msgspec.structs import replace
+
+from peermean.errors import InvalidInputError
+from peermean.protocol.sessions import announcement
+from peermean.statistics.spec import Objective
+from peermean.testing.simulator import Simulation
+from tests.open_bugs.test_statistics import RANGE, create_inputs
+from tests.statistics.support import create_spec
+
+CURVE = Objective("curve", max_slope=50)
+TRIMMED = create_spec([RANGE], trim_count=1, statistics=("trimmed_mean",))
+SPECS = [
+    *(replace(TRIMMED, statistics=("weighted_mean", "trimmed_mean"), max_volume=cap) for cap in (1, 2)),
+    *(
+        replace(TRIMMED, objective=item)
+        for item in (Objective("quadratic"), Objective("quadratic", 1.001), CURVE)
+    ),
+    create_spec([RANGE], statistics=("weighted_mean",), max_volume=500, objective=CURVE),
+]
+
+
+@pytest.mark.parametrize("spec", SPECS)
+def test_combination_is_rejected_but_its_stored_session_opens(monkeypatch, spec):
+    simulation = Simulation(9, seed=1)
+    with pytest.raises(InvalidInputError, match="weighted_mean"):
+        simulation.announce(spec)
+    with monkeypatch.context() as released:
+        released.setattr(announcement, "check_combination", lambda _: None)
+        session_id = simulation.announce(spec)
+    simulation.run_for(5)
+    simulation.restart(1)
+    simulation.run_for(5)
+    assert simulation.get_status(1, session_id) == "open"
+    with pytest.raises(InvalidInputError, match=None if spec.needs_curves else "trim_count"):
+        simulation.submit(1, session_id, create_inputs(1)[0])
