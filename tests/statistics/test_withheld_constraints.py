@@ -213,3 +213,40 @@ def test_malformed_default_prices_are_rejected(prices):
     fields = msgspec.msgpack.decode(encode_spec(create_price_spec()))
     with pytest.raises(ValueError, match=r"not canonical|default prices for 3 ranges"):
         verify_encoded_spec(msgspec.msgpack.encode([*fields, b"", np.array(prices).tobytes()]), 10)
+
+
+def test_cycle_among_other_couplings_leaves_no_feasible_constraint_unapplied():
+    terms = {"L5": {"L4": 1, "L3": 1}, "L4": {"L0": 1, "L3": 1}, "L1": {"L2": 1}, "L2": {"L1": 1}}
+    couplings = tuple(Coupling(lane, item) for lane, item in terms.items())
+    spec = create_price_spec(
+        [None] * 6, couplings=couplings, constraints=(Constraint({"L5": 1, "L0": 1}, max=3000),)
+    )
+    assert 2 * PriceSession(spec, withheld_lanes=(4, 5)).prices[[0, 3]].sum() == pytest.approx(3000)
+
+
+def test_cycle_of_withheld_lanes_keeps_a_substitute_and_absorbs_no_constraint():
+    couplings = (Coupling("L2", {"L3": 1}), Coupling("L3", {"L2": 1}))
+    spec = create_price_spec([None, None, 1200, 1200], couplings=couplings, constraints=create_budget(6000))
+    assert PriceSession(spec, withheld_lanes=(2, 3)).prices[:2] == pytest.approx([1900, 2900])
+
+
+@pytest.mark.parametrize(
+    ("earlier_maximums", "expected"),
+    [([6500], 2500), ([6000, 500], 2500), ([6500, 500], 2500), ([2400], 2400)],
+)
+def test_changed_range_keeps_the_substitute_and_a_narrow_one_does_not_replace_it(earlier_maximums, expected):
+    history, spec = b"", create_price_spec()
+    for maximum in earlier_maximums:
+        lanes = (*spec.lanes[:2], LaneSpec("L2", 400, maximum))
+        history = PriceSession(msgspec.structs.replace(spec, lanes=lanes), (), history).history
+    for _ in range(14):
+        session = PriceSession(create_price_spec(constraints=create_budget(6000)), history=history)
+        history = session.history
+        assert session.protections.substitute_prices == pytest.approx({"L2": expected})
+
+
+@pytest.mark.parametrize("constraints", [(Constraint({"L2": 1}, max=500),), create_budget(1500)])
+def test_other_constraints_of_an_earlier_session_do_not_set_a_substitute(constraints):
+    history = PriceSession(create_price_spec(constraints=constraints), ()).history
+    session = PriceSession(create_price_spec(constraints=create_budget(6000)), history=history)
+    assert session.protections.substitute_prices == pytest.approx({"L2": 2500})

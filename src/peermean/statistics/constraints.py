@@ -10,10 +10,12 @@ fixed at a public substitute price. A row does not apply if that price is missin
 import copy
 from functools import cached_property
 from graphlib import CycleError, TopologicalSorter
+from itertools import compress
 from typing import Self
 
 import numpy as np
 
+from peermean.statistics.coupling_closure import CouplingClosure
 from peermean.statistics.spec import (
     BooleanArray,
     Constraint,
@@ -38,11 +40,15 @@ class PriceConstraints:
     `previous_prices`, the topic's last published ones, and `substitute_prices`. Those two may have NaN.
     """
 
-    def __init__(self, spec: SessionSpec, previous_prices: FloatArray | None = None) -> None:
+    def __init__(
+        self, spec: SessionSpec, previous_prices: FloatArray | None = None, is_legacy: bool = False
+    ) -> None:
         objective = spec.objective or Objective("quadratic")
         self._spec = spec
         self._couplings = objective.couplings
         self._previous_prices = previous_prices
+        self._is_legacy = is_legacy or previous_prices is None
+        """Outcome formats 2 and 3 resolve the couplings in one pass."""
         self.substitute_prices: FloatArray = np.broadcast_to(np.nan, spec.lane_count)
         self.min_prices = spec.minimums.astype(np.float64)
         self.max_prices = spec.maximums.astype(np.float64)
@@ -90,9 +96,13 @@ class PriceConstraints:
         resolved.max_prices = np.where(is_substituted, prices, self.max_prices)
         is_feasible = ~(self._find_rows(is_substituted) & (resolved._find_infeasible_rows() | is_conflicting))
         is_known = is_published | is_substituted
-        for row, coupling in self._sorted_couplings:
-            if is_feasible[row] and self._has_known_terms(coupling, is_known):
-                is_known[self._spec.lane_indexes[coupling.lane]] = True
+        if self._is_legacy:
+            for row, coupling in self._sorted_couplings:
+                if is_feasible[row] and self._has_known_terms(coupling, is_known):
+                    is_known[self._spec.lane_indexes[coupling.lane]] = True
+        else:
+            couplings = list(compress(self._couplings, is_feasible))
+            is_known = CouplingClosure(self._spec, couplings, is_known).is_known
         resolved._is_applied = is_feasible & ~self._find_rows(~is_known)
         resolved.lower_limits = np.where(resolved._is_applied, self.lower_limits, -np.inf)
         resolved.upper_limits = np.where(resolved._is_applied, self.upper_limits, np.inf)
@@ -184,7 +194,11 @@ class PriceConstraints:
             prices = np.where(np.isnan(self._previous_prices), prices, self._previous_prices)
         is_substituted = self.is_linked & ~is_published & ~np.isnan(prices)
         is_known = is_published | is_substituted
-        for _, coupling in self._sorted_couplings:
+        if not self._is_legacy:
+            is_substituted = CouplingClosure(spec, self._couplings, is_published).add_needed_lanes(
+                is_substituted
+            )
+        for _, coupling in self._sorted_couplings if self._is_legacy else ():
             if self._has_known_terms(coupling, is_known):
                 index = spec.lane_indexes[coupling.lane]
                 is_known[index], is_substituted[index] = True, False

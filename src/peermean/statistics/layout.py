@@ -61,7 +61,9 @@ class Layout(ABC):
         position_groups: NDArray[np.int32],
         group_count: int,
         previous_prices: FloatArray | None,
+        is_legacy: bool,
     ) -> None:
+        self._is_legacy = is_legacy
         self.previous_prices = previous_prices
         self.spec = spec
         self.circuit = circuit
@@ -175,7 +177,7 @@ class Layout(ABC):
 
     @cached_property
     def _constraints(self) -> PriceConstraints:
-        return PriceConstraints(self.spec, self.previous_prices)
+        return PriceConstraints(self.spec, self.previous_prices, self._is_legacy)
 
     def _compute_price_columns(
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes
@@ -185,13 +187,13 @@ class Layout(ABC):
         solution = decode_solution(self._constraints, prices) if prices else None
         return self._read_cost(total, opened_groups).compute_columns(solution, byzantine_bound)
 
-    def _update_prices(self, cost: SummedCost, prices: bytes) -> FloatArray:
-        """Return `previous_prices` for the next session."""
+    def _update_prices(self, cost: SummedCost, prices: bytes) -> tuple[FloatArray, FloatArray]:
+        """Return each lane's last published price, and its minimizer if this session publishes a price."""
         published = cost.compute_prices(decode_solution(self._constraints, prices) if prices else None)
+        previous_prices = np.nan if self.previous_prices is None else self.previous_prices
         return (
-            published
-            if self.previous_prices is None
-            else np.where(np.isnan(published), self.previous_prices, published)
+            np.where(np.isnan(published), previous_prices, published),
+            np.where(np.isnan(published), np.nan, cost.compute_unconstrained_prices()),
         )
 
 
@@ -220,7 +222,14 @@ class ExactLayout(Layout):
         position_groups[circuit.blinding_positions] = BLINDING_GROUP
         for channel in channels:
             position_groups[channel.positions] = channel.slot * spec.lane_count + channel.lanes
-        super().__init__(spec, circuit, position_groups, draft.slot_count * spec.lane_count, previous_prices)
+        super().__init__(
+            spec,
+            circuit,
+            position_groups,
+            draft.slot_count * spec.lane_count,
+            previous_prices,
+            self._is_legacy,
+        )
 
     def compute_contribution(
         self, submission: Submission, random_seed: bytes, member_secret: bytes
@@ -275,7 +284,9 @@ class ExactLayout(Layout):
         columns = self._compute_columns(totals, byzantine_bound, prices)
         return build_lane_results(self.spec.lane_names, self.read_counts(total), totals.is_published, columns)
 
-    def read_next_prices(self, total: FieldVector, opened_groups: BooleanArray, prices: bytes) -> FloatArray:
+    def read_next_prices(
+        self, total: FieldVector, opened_groups: BooleanArray, prices: bytes
+    ) -> tuple[FloatArray, FloatArray]:
         return self._update_prices(self._read_cost(total, opened_groups), prices)
 
     def read_centers(self, total: FieldVector, opened_groups: BooleanArray) -> FloatArray:

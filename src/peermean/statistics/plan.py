@@ -110,7 +110,7 @@ class Plan:
 
     @cached_property
     def _history(self) -> History:
-        return History(self.spec, self._encoded_history)
+        return History(self.spec, self._encoded_history, is_legacy=self.format_version < FORMAT_VERSION)
 
     def _read_exact_bands(
         self, layout: ExactLayout, totals: PassTotals, prices: bytes, turnout: float
@@ -120,7 +120,8 @@ class Plan:
         centers = layout.read_centers(totals.total, totals.opened_groups)
         is_published = ~np.isnan(centers)
         if self.spec.objective is not None:
-            bands = replace(bands, prices=layout.read_next_prices(totals.total, totals.opened_groups, prices))
+            next_prices, minimizers = layout.read_next_prices(totals.total, totals.opened_groups, prices)
+            bands = replace(bands, prices=next_prices, unconstrained_prices=minimizers)
         bands = replace(
             bands,
             centers=np.where(is_published, np.rint(centers), bands.centers),

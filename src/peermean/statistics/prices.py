@@ -68,6 +68,9 @@ class SummedCost(ABC):
         prices[self._linked] = np.nan if solution is None else solution.prices
         return np.where(self._totals.is_published, prices, np.nan)
 
+    def compute_unconstrained_prices(self) -> FloatArray:
+        return np.fmin(np.fmax(self._estimate_minimizers(), self._spec.minimums), self._spec.maximums)
+
     def compute_columns(self, solution: Solution | None, byzantine_bound: int) -> Columns:
         """Return the `price` columns. Without a `solution`, they are NaN on the linked lanes."""
         bounds = self._constraints.min_prices, self._constraints.max_prices

@@ -41,6 +41,8 @@ class Bands:
     peak_counts: FloatArray
     caps: dict[CapName, FloatArray]
     prices: FloatArray
+    unconstrained_prices: FloatArray | None = None
+    """After a price session: the minimizer of each lane whose price it published, and NaN elsewhere."""
 
     @property
     def has_band(self) -> BooleanArray:

@@ -14,6 +14,12 @@ from numpy.typing import NDArray
 
 from peermean.crypto.batch_hashing import hash_names
 from peermean.statistics.protected.bands import Bands, CapName
+from peermean.statistics.protected.price_origins import (
+    create_origins,
+    decode_origins,
+    find_price_indexes,
+    remove_foreign_shifts,
+)
 from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
 from peermean.statistics.version2 import history as version2_history
 
@@ -41,6 +47,11 @@ class EncodedHistory(msgspec.Struct, array_like=True):
     entries: bytes
     caps: dict[CapName, bytes]
     prices: bytes = b""
+    price_origins: bytes = b""
+
+    def to_bytes(self) -> bytes:
+        """Without `price_origins`, these are the bytes of release 0.3.0."""
+        return msgspec.msgpack.encode(self if self.price_origins else msgspec.structs.astuple(self)[:-1])
 
 
 _decoder = msgspec.msgpack.Decoder(EncodedHistory)
@@ -49,8 +60,9 @@ _decoder = msgspec.msgpack.Decoder(EncodedHistory)
 class History:
     """`encoded` is empty or a result of `encode_update`, maybe for another catalog than that of `spec`."""
 
-    def __init__(self, spec: SessionSpec, encoded: bytes) -> None:
+    def __init__(self, spec: SessionSpec, encoded: bytes, is_legacy: bool = False) -> None:
         self._spec = spec
+        self._is_legacy = is_legacy
         stored = _decoder.decode(encoded) if encoded else EncodedHistory(_VERSION, b"", b"", {})
         self._keys = _compute_keys(spec)
         if stored.version != _VERSION:
@@ -68,15 +80,18 @@ class History:
             order = candidates[np.argsort(stored_keys[candidates], kind="stable")]
             indexes = order.take(np.searchsorted(stored_keys[order], self._keys[moved]), mode="clip")
             self._indexes[moved] = np.where(stored_keys[indexes] == self._keys[moved], indexes, -1)
+        self._origins = decode_origins(stored.price_origins, len(self._entries), added_age=1)
+        self._price_indexes = find_price_indexes(spec, self._prices, self._origins, self._indexes)
 
     def read_bands(self) -> Bands:
         spec, entries = self._spec, self._entries.take(self._indexes)
+        prices, origins = self._prices[self._price_indexes], self._origins[self._price_indexes]
         return Bands(
             np.clip(np.rint(entries["center"].astype(np.float64) * spec.scale), spec.minimums, spec.maximums),
             entries["count"].astype(np.float64),
             entries["peak_count"].astype(np.float64),
             {name: caps[self._indexes].astype(np.float64) for name, caps in self._caps.items()},
-            self._prices[self._indexes] * spec.scale,
+            remove_foreign_shifts(spec, prices, origins) * spec.scale,
         )
 
     def encode_update(self, bands: Bands, is_confirmed: BooleanArray) -> bytes:
@@ -96,14 +111,27 @@ class History:
         for name in sorted(bands.caps):
             stored_caps = self._caps.get(name, np.zeros(len(self._entries)))
             caps[name] = np.append(bands.caps[name], stored_caps[retired_indexes]).astype("<f4").tobytes()
-        prices = np.append(bands.prices / self._spec.scale, self._prices[retired_indexes])
-        # The bits of a computed NaN differ between machines.
-        is_unknown = np.isnan(prices)
-        encoded_prices = (
-            b"" if is_unknown.all() else np.where(is_unknown, np.nan, prices).astype("<f8").tobytes()
+        encoded_entries, prices = (
+            entries.tobytes() + retired.tobytes(),
+            self._encode_prices(bands, retired_indexes),
         )
-        encoded_entries = entries.tobytes() + retired.tobytes()
-        return msgspec.msgpack.encode(EncodedHistory(_VERSION, b"", encoded_entries, caps, encoded_prices))
+        return EncodedHistory(_VERSION, b"", encoded_entries, caps, *prices).to_bytes()
+
+    def _encode_prices(self, bands: Bands, retired_indexes: NDArray[np.intp]) -> tuple[bytes, bytes]:
+        """Return the fields `prices` and `price_origins`."""
+        indexes = np.append(self._price_indexes, retired_indexes)
+        prices, origins = self._prices[indexes], self._origins[indexes]
+        if bands.unconstrained_prices is not None:
+            lanes = np.flatnonzero(~np.isnan(bands.unconstrained_prices) | self._is_legacy)
+            prices[lanes] = bands.prices[lanes] / self._spec.scale
+            origins[lanes] = create_origins(self._spec, bands.prices, bands.unconstrained_prices)[lanes]
+        elif self._is_legacy:  # Release 0.3.0 rescaled every price, which can change its last bit.
+            prices[: self._spec.lane_count] = bands.prices / self._spec.scale
+        # The bits of a computed NaN differ between machines.
+        if (is_unknown := np.isnan(prices)).all():
+            return b"", b""
+        encoded_prices = np.where(is_unknown, np.nan, prices).astype("<f8").tobytes()
+        return encoded_prices, b"" if self._is_legacy else origins.tobytes()
 
 
 def _compute_keys(spec: SessionSpec) -> NDArray[np.uint64]:

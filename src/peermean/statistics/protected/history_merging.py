@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from peermean.statistics.protected.history import ENTRY_TYPE, MAX_AGE, EncodedHistory
+from peermean.statistics.protected.price_origins import decode_origins
 from peermean.statistics.spec import BooleanArray, IntegerArray
 
 _MAX_ENTRY_COUNT = 100_000
@@ -19,12 +20,14 @@ def merge_histories(summaries: Sequence[bytes], generations: Sequence[int]) -> b
     """
     if len(summaries) == 1:
         return summaries[0]
-    histories, tables = [], []
+    histories, tables, origin_tables = [], [], []
     for summary, generation in zip(summaries, generations, strict=True):
         history = msgspec.msgpack.decode(summary, type=EncodedHistory) if summary else None
         if history is not None and history.version > 1:
             table = np.frombuffer(history.entries, ENTRY_TYPE).copy()
-            table["age"] += min(max(generations[0] - generation, 0), MAX_AGE)
+            added_age = max(generations[0] - generation, 0)
+            table["age"] += min(added_age, MAX_AGE)
+            origin_tables.append(decode_origins(history.price_origins, len(table), added_age))
             histories.append(history)
             tables.append(table)
     if not histories:
@@ -52,5 +55,7 @@ def merge_histories(summaries: Sequence[bytes], generations: Sequence[int]) -> b
     if any(history.prices for history in histories):
         unknown_price = np.array(np.nan, "<f8").tobytes()
         prices = np.frombuffer(join_columns([item.prices for item in histories], unknown_price), "<f8")
-        merged.prices = prices[select_indexes(np.isnan(prices), ages)].tobytes()
-    return msgspec.msgpack.encode(merged)
+        origins = np.concatenate(origin_tables)
+        indexes = select_indexes(np.isnan(prices), origins["age"].astype(np.int64))
+        merged.prices, merged.price_origins = prices[indexes].tobytes(), origins[indexes].tobytes()
+    return merged.to_bytes()

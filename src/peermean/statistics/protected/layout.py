@@ -71,7 +71,7 @@ class ProtectedLayout(Layout):
         circuit = Circuit([block for vector in self._vectors for block in vector.build_blocks()], offset)
         groups = [vector.list_position_groups() for vector in self._vectors]
         position_groups = np.concatenate([*groups, np.full(BLINDING_LENGTH, BLINDING_GROUP)], dtype=np.int32)
-        super().__init__(spec, circuit, position_groups, spec.lane_count, bands.prices)
+        super().__init__(spec, circuit, position_groups, spec.lane_count, bands.prices, self._is_legacy)
 
     def compute_contribution(
         self, submission: Submission, random_seed: bytes, member_secret: bytes
@@ -241,7 +241,8 @@ class ProtectedLayout(Layout):
         if self.spec.objective is None:
             return bands
         cost = self._build_cost(total, opened_groups, classes, has_bounds=False)
-        return replace(bands, prices=self._update_prices(cost, prices))
+        next_prices, unconstrained_prices = self._update_prices(cost, prices)
+        return replace(bands, prices=next_prices, unconstrained_prices=unconstrained_prices)
 
     def _compute_levels(
         self, submission: Submission, random_seed: bytes, member_secret: bytes
