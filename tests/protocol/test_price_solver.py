@@ -3,13 +3,15 @@
 import asyncio
 import json
 import random
+import signal
 from collections import Counter
 from functools import partial
 
 import pytest
 
-from peermean.errors import LimitExceededError
+from peermean.errors import LimitExceededError, PeermeanError, UnavailableError
 from peermean.node import solver_worker
+from peermean.node.uploads import run_worker
 from peermean.protocol.consensus.messages import Proposal
 from peermean.protocol.core.frames import Gossip, decode_frame
 from peermean.protocol.instance.endpoint import decode_message
@@ -20,6 +22,8 @@ from peermean.testing.freight import generate_market
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import SimulatedHost
 from peermean.testing.simulator import Simulation
+from tests.open_bugs.test_statistics import BUDGET, RANGE
+from tests.statistics.support import create_spec
 
 MEMBER_COUNT = 12
 LANE_COUNT = 6
@@ -143,3 +147,28 @@ def test_worker_reports_a_crashed_solver_as_a_failure():
 
     assert asyncio.run(run_solver(partial(bytes, b"prices"))) == b"prices"
     assert asyncio.run(run_solver(partial(int, "not a number"))) == b""
+
+
+def test_killed_solver_gives_an_error_that_allows_a_retry(monkeypatch):
+    async def run_killed_worker(*_, **__):
+        return await run_worker(partial(signal.raise_signal, signal.SIGKILL))
+
+    monkeypatch.setattr(solver_worker, "run_worker", run_killed_worker)
+    with pytest.raises(PeermeanError) as error:
+        asyncio.run(
+            solver_worker.SolverWorker().check_feasibility(create_spec([RANGE] * 2, objective=BUDGET))
+        )
+    assert error.type is UnavailableError
+
+
+@pytest.mark.parametrize(("number", "expected"), [(signal.SIGKILL, b"prices"), (signal.SIGABRT, b"")])
+def test_killed_solve_is_retried_but_an_aborted_one_is_not(monkeypatch, number, expected):
+    calls = iter([partial(signal.raise_signal, number), partial(bytes, b"prices")])
+    monkeypatch.setattr(solver_worker, "run_worker", lambda *_: run_worker(next(calls)))
+
+    async def run_solver():
+        future = asyncio.Future()
+        solver_worker.SolverWorker().call_when_solved(bytes, future.set_result)
+        return await future
+
+    assert asyncio.run(run_solver()) == expected

@@ -5,24 +5,27 @@ import logging
 from collections.abc import Callable
 from functools import partial
 
-from peermean.errors import InvalidInputError, LimitExceededError, PeermeanError
+from peermean.errors import InvalidInputError, LimitExceededError, PeermeanError, UnavailableError
 from peermean.files.worker import MAX_DURATION_SECONDS, MAX_MEMORY_BYTES
-from peermean.node.uploads import run_worker
+from peermean.node.uploads import WorkerInterruptedError, run_worker
 from peermean.statistics.constraints import PriceConstraints
 from peermean.statistics.spec import SessionSpec
 
 FEASIBILITY_TIMEOUT_SECONDS = 0.3 * MAX_DURATION_SECONDS
 """The prices take somewhat longer than this check, and another member's machine may be slower."""
+RETRY_DELAYS_SECONDS = (0.5, 2, 8, 30, 60)
+"""After an interrupted solve. They end, because the kernel may kill every solver for lack of memory."""
 _MODULE_NAMES = ("peermean.statistics.solver",)
 
 logger = logging.getLogger(__name__)
 
 
 class SolverWorker:
-    """Solves one problem at a time."""
+    """Runs one solve and one feasibility check at a time."""
 
     def __init__(self) -> None:
         self._lock = asyncio.Lock()
+        self._feasibility_lock = asyncio.Lock()
         self._tasks: set[asyncio.Task[None]] = set()
 
     def call_when_solved(self, solve: Callable[[], bytes], callback: Callable[[bytes], None]) -> None:
@@ -35,15 +38,15 @@ class SolverWorker:
         if spec.objective is None or not (constraints := PriceConstraints(spec)).row_count:
             return
         try:
-            async with self._lock:
+            async with self._feasibility_lock:
                 has_solution = await run_worker(
                     partial(_check_constraints, constraints),
                     _MODULE_NAMES,
                     timeout_seconds=FEASIBILITY_TIMEOUT_SECONDS,
                 )
+        except WorkerInterruptedError as error:
+            raise UnavailableError("the solver's process did not start or was killed; retry") from error
         except PeermeanError as error:
-            if isinstance(error.__cause__, OSError):  # The process did not start.
-                raise
             raise LimitExceededError(
                 f"the solver found no prices for {constraints.row_count} constraints and couplings on "
                 f"{len(constraints.lanes)} lanes within {FEASIBILITY_TIMEOUT_SECONDS:g} s and "
@@ -56,12 +59,18 @@ class SolverWorker:
             )
 
     async def _run_solver(self, solve: Callable[[], bytes], callback: Callable[[bytes], None]) -> None:
-        try:
-            async with self._lock:
-                solution = await run_worker(solve, _MODULE_NAMES)
-        except PeermeanError:
-            logger.warning("the price solver failed, or exceeded its time or memory limit")
-            solution = b""
+        solution = b""
+        for delay_seconds in (0, *RETRY_DELAYS_SECONDS):
+            await asyncio.sleep(delay_seconds)
+            try:
+                async with self._lock:
+                    solution = await run_worker(solve, _MODULE_NAMES)
+            except WorkerInterruptedError:
+                logger.warning("the price solver's process did not start or was killed")
+                continue
+            except PeermeanError:
+                logger.warning("the price solver failed, or exceeded its time or memory limit")
+            break
         callback(solution)
 
 

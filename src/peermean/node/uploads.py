@@ -11,6 +11,7 @@ import asyncio
 import contextlib
 import os
 import pickle
+import signal
 import sys
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -36,6 +37,10 @@ _TIMEOUT_STEP_COUNT = 20
 _SAVED_OPTIONS_PREFIX = "node/read-options/"
 
 T = TypeVar("T")
+
+
+class WorkerInterruptedError(UnavailableError):
+    """A worker did not start, or was killed from outside. Its call may succeed in another."""
 
 
 class UploadParser:
@@ -92,7 +97,7 @@ async def run_worker(
             env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
         )
     except OSError as error:
-        raise UnavailableError(f"the node cannot start a process to read the file: {error}") from error
+        raise WorkerInterruptedError(f"the node cannot start a process to read the file: {error}") from error
     task = asyncio.create_task(process.communicate(request))
     try:
         for _ in range(_TIMEOUT_STEP_COUNT):
@@ -108,7 +113,9 @@ async def run_worker(
             process.kill()
         await process.wait()
     if process.returncode != 0:
-        raise UnavailableError(f"the process that read the file ended with status {process.returncode}")
+        is_killed = process.returncode in (-signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT, -signal.SIGHUP)
+        error_class = WorkerInterruptedError if is_killed else UnavailableError
+        raise error_class(f"the process that read the file ended with status {process.returncode}")
     response = pickle.loads(output)
     if isinstance(response, PeermeanError):
         raise response
