@@ -59,7 +59,7 @@ def create_history(submitters):
     simulation = Simulation(len(MEMBERS), seed=1)
     session = FreightSession(simulation, submitters=submitters, dense=True, market_seed=1, mode="protected")
     session.close()
-    session.wait_for_result(MEMBERS)
+    simulation.wait_until_final(session.id, MEMBERS)
     simulation.run_for(5)
     histories = simulation.nodes[0].engine.lifecycle.histories
     return simulation, histories.read_history("freight", bytes.fromhex(session.id))

@@ -34,7 +34,8 @@ class PriceSession:
         plan = Plan(verify_encoded_spec(encode_spec(spec), 1000), 1000, 5, history, 0)
         present = np.ones((8, spec.lane_count), bool)
         present[2:, list(withheld_lanes)] = False
-        submissions = create_submissions(np.tile(COSTS[: spec.lane_count], (8, 1)), None, present)
+        costs = np.minimum(COSTS[: spec.lane_count], spec.maximums)
+        submissions = create_submissions(np.tile(costs, (8, 1)), None, present)
         vectors = [compute_vector(plan.layout, item, seed) for seed, item in enumerate(submissions)]
         opened = open_groups(plan.layout, sum_vectors(vectors))
         self.layout, self.sums = plan.layout, (opened.total, opened.opened_groups)
