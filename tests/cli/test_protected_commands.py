@@ -122,4 +122,4 @@ def test_verify_rejects_a_certified_history_that_is_not_the_summary(periods):
     progress = verified.outcome.progress
     verified.outcome.progress = replace(progress, history=progress.history[:-1] + b"\xff")
     with pytest.raises(results.VerificationError, match="is not the summary"):
-        results._verify_history(verified, directory / "1.outcome", directory / "rosters")
+        results._verify_history(verified, [directory / "1.outcome"], directory / "rosters")

@@ -327,8 +327,8 @@ def test_the_owner_sees_which_values_are_limited():
     [
         (3, 9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "2e3b2a7b9f0b7d30"),
         (3, 600, {"objective": Objective("quadratic")}, "9e740ce622cdbc91"),
-        (4, 9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "1d042aeea5b32c50"),
-        (4, 600, {"objective": Objective("quadratic")}, "f44d5c45370363e6"),
+        (4, 9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "921c8a62a739de91"),
+        (4, 600, {"objective": Objective("quadratic")}, "0406070c70645d54"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(format_version, lane_count, fields, expected):

@@ -61,5 +61,5 @@ def remove_foreign_shifts(spec: SessionSpec, prices: FloatArray, origins: Origin
 def _hash_constraints(spec: SessionSpec) -> np.uint64:
     objective = spec.objective or Objective("quadratic")
     rows = (*objective.constraints, *objective.couplings)
-    encoded_rows = sorted(msgspec.msgpack.encode(row, order="deterministic") for row in rows)
+    encoded_rows = sorted(msgspec.msgpack.encode(row, enc_hook=float, order="deterministic") for row in rows)
     return np.uint64(int.from_bytes(compute_digest("constraints", encoded_rows)[:8]))

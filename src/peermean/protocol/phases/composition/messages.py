@@ -48,14 +48,6 @@ class Composition(msgspec.Struct, array_like=True, frozen=True, dict=True):
     )
     """That of its outcomes. Release 0.3.0 did not encode it."""
 
-    def __post_init__(self) -> None:
-        if self.is_legacy and any(
-            item.concurrent_history_ids or item.summary_digests for item in self.participants
-        ):
-            raise ValueError(
-                f"a composition of format {self.format_version} has fields that it does not sign"
-            )
-
     @property
     def is_legacy(self) -> bool:
         """Nobody deals on or prepares such a composition, so it opens only if 0.3.0 has prepared it."""
@@ -63,7 +55,10 @@ class Composition(msgspec.Struct, array_like=True, frozen=True, dict=True):
 
     @property
     def signed_fields(self) -> tuple[object, ...]:
-        if self.is_legacy:
+        has_new_fields = any(
+            item.concurrent_history_ids or item.summary_digests for item in self.participants
+        )
+        if self.is_legacy and not has_new_fields:
             return tuple((item.session_id, item.history_id) for item in self.participants), self.is_retry
         return msgspec.structs.astuple(self)
 
