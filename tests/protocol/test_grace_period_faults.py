@@ -15,6 +15,9 @@ from tests.open_bugs.support import (
 )
 from tests.protocol import test_grace_period
 
+TCP_RETRANSMISSION_SECONDS = (0.2, 0.6, 1.4, 3.0, 6.2)
+"""When Linux resends a lost segment on a fast link, counted from the first loss."""
+
 
 @pytest.mark.parametrize("failure_count", [1, 2])
 def test_live_member_that_fails_in_attempts_after_the_period_is_counted(monkeypatch, failure_count):
@@ -52,3 +55,29 @@ def test_clock_of_another_member_does_not_shorten_the_grace_period(skew_seconds)
     simulation.run_for(close_seconds - 1 - simulation.now_seconds)
     pause_member(simulation, member, 20)
     assert member not in wait_for_exclusions(session)
+
+
+@pytest.mark.parametrize("broken_count", [2, 3])
+def test_member_with_broken_links_gets_the_grace_period(broken_count):
+    simulation = create_simulation()
+    earlier_session, session = (FreightSession(simulation, number, grace_seconds=20) for number in range(2))
+    simulation.partition([MEMBER], sorted(simulation.roster.neighbors[MEMBER])[-broken_count:])
+    simulation.run_for(32)
+    earlier_session.close()
+    require_condition(not wait_for_exclusions(earlier_session), "the broken links alone exclude a member")
+    pause_member(simulation, MEMBER, 5)
+    session.close()
+    assert MEMBER not in wait_for_exclusions(session)
+
+
+@pytest.mark.parametrize("outage_seconds", [1.3, 1.8])
+def test_network_outage_within_the_grace_period_excludes_nobody(outage_seconds):
+    """The simulator has no TCP, so the partition lasts until the first retransmission after the outage."""
+    simulation = create_simulation()
+    session = FreightSession(simulation, grace_seconds=2)
+    simulation.partition([MEMBER], range(MEMBER_COUNT))
+    recovery_seconds = next(seconds for seconds in TCP_RETRANSMISSION_SECONDS if seconds > outage_seconds)
+    simulation.call_later(recovery_seconds, simulation.heal)
+    simulation.run_for(0.6)
+    session.close()
+    assert MEMBER not in wait_for_exclusions(session)

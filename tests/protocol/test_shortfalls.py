@@ -9,8 +9,13 @@ from peermean.testing import simulator
 from peermean.testing.scenario import FreightSession
 from tests.open_bugs.support import (
     create_simulation,
+    pause_member,
+    wait_for_exclusions,
     wait_for_status,
 )
+
+SUBMITTERS = range(1, 6)
+"""Exactly `minimum_inputs` members."""
 
 
 @pytest.mark.parametrize("minimum_inputs", [10, 11])
@@ -23,3 +28,45 @@ def test_session_is_refused_if_absent_members_cannot_make_up_the_shortfall(monke
         simulation.crash(member)
     session.close()
     assert wait_for_status(session, timeout_seconds=100).status == "refused"
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_session_waits_60_seconds_for_an_absent_submitter(has_restart):
+    simulation, idle_member = create_simulation(10), 7
+    session = FreightSession(simulation, submitters=SUBMITTERS)
+    other_sessions = [FreightSession(simulation, number) for number in range(1, 12)]
+    pause_member(simulation, SUBMITTERS[-1], 52)
+    session.close()
+    simulation.run_for(8)
+    for index, other_session in enumerate(other_sessions):  # Each member is the proposer once.
+        other_session.close()
+        wait_for_exclusions(other_session)
+        if has_restart and index == 0:
+            simulation.run_for(1.5)
+            simulation.restart(idle_member)
+            simulation.run_for(1)
+    assert wait_for_status(session).status == "done"
+
+
+@pytest.mark.parametrize("pause_count", [2, 5])
+def test_session_with_enough_inputs_survives_consecutive_short_absences(pause_count):
+    simulation = create_simulation()
+    session = FreightSession(simulation, submitters=SUBMITTERS)
+    session.close()
+    for member in SUBMITTERS[:pause_count]:
+        pause_member(simulation, member, 20)
+        simulation.run_for(19)
+    assert wait_for_status(session).status == "done"
+
+
+def test_voters_reject_a_refusal_before_60_seconds(monkeypatch):
+    """Every proposer skips the delay between attempts, and every coordinator the wait for inputs."""
+    monkeypatch.setattr("peermean.protocol.chain.queue.MAX_DEFERRAL_SECONDS", 0.5)
+    monkeypatch.setattr(
+        "peermean.protocol.chain.grace.GracePeriod.should_await_inputs", lambda *_: False, raising=False
+    )
+    simulation = create_simulation()
+    session = FreightSession(simulation, submitters=SUBMITTERS)
+    pause_member(simulation, SUBMITTERS[-1], 45)
+    session.close()
+    assert wait_for_status(session).status == "done"

@@ -23,6 +23,13 @@ from peermean.protocol.core.timeouts import (
 )
 from peermean.protocol.manifest.model import AbsenceCause, Manifest
 
+RETRANSMISSION_TIMEOUT_SECONDS = 0.3
+"""TCP's first. It doubles, so a link resumes at most this plus an outage's length after the outage."""
+MIN_SHORTFALL_SECONDS = 2 * MAX_DEFERRAL_SECONDS
+"""From the close to the first attempt that may refuse a session while absent members may have inputs."""
+MAX_SHORTFALL_SECONDS = 20 * MAX_DEFERRAL_SECONDS
+"""The same, if its attempts together have shown enough inputs."""
+
 
 @dataclass
 class GracePeriod:
@@ -36,6 +43,20 @@ class GracePeriod:
     missed_members: set[int] = field(default_factory=set)
     present_members: set[int] = field(default_factory=set)
     """Those with an entry in a deferred attempt."""
+    submitters: set[int] = field(default_factory=set)
+    """Those with an input in any attempt."""
+
+    @property
+    def allows_refusal(self) -> bool:
+        """Each voter checks this, so no restart, proposer or coordinator can shorten the wait."""
+        return self.get_closed_seconds() >= MIN_SHORTFALL_SECONDS
+
+    @property
+    def in_slot_seconds(self) -> float:
+        """How long a slot awaits absent members. A longer period is covered by further attempts instead."""
+        if self.duration_seconds > MAX_IN_SLOT_GRACE_SECONDS:
+            return MAX_IN_SLOT_GRACE_SECONDS
+        return 2 * self.duration_seconds + RETRANSMISSION_TIMEOUT_SECONDS if self.duration_seconds else 0.0
 
     @property
     def recovery_seconds(self) -> float:
@@ -67,6 +88,10 @@ class GracePeriod:
         if self.attempt_seconds < self.duration_seconds:
             return downtime_seconds < self.get_closed_seconds() + self.duration_seconds
         return self.is_extended and not find_missed_members(manifest) <= self.missed_members
+
+    def should_await_inputs(self, counted_members: list[int], min_input_count: int) -> bool:
+        has_enough_inputs = len(self.submitters.union(counted_members)) >= min_input_count
+        return self.attempt_seconds < (MAX_SHORTFALL_SECONDS if has_enough_inputs else MIN_SHORTFALL_SECONDS)
 
     def record_deferral(self, manifest: Manifest) -> float:
         """Return the seconds until the next attempt."""

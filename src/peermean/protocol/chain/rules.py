@@ -5,7 +5,7 @@
 | Cancelled in the manifest           | No     | As refused. It need not be in the composition              |
 | Deferred within its grace period    | No     | No                                                         |
 | With too few inputs                 | No     | As refused, if the absent members cannot make up for them, |
-|                                     |        | or at `MAX_SHORTFALL_COUNT`                                |
+|                                     |        | or from `MAX_SHORTFALL_COUNT` on, once its wait has ended  |
 | Any other one of the composition    | Yes    | Yes                                                        |
 """
 
@@ -97,7 +97,15 @@ class SlotRules:
             cancellations = [
                 item for item in cancellations if item.session_id in self._parts and not manifest.is_retry
             ]
-        return self._add_chain_record(manifest, cancellations, deferred_ids)
+        awaited_ids = [  # Voters that have restarted may have rejected a refusal in the first view.
+            session_id
+            for index, (session_id, part) in enumerate(self._parts.items())
+            if not is_first_view
+            or self.grace_periods[session_id].should_await_inputs(
+                manifest.list_counted(index), self.get_min_input_count(part)
+            )
+        ]
+        return self._add_chain_record(manifest, cancellations, deferred_ids, awaited_ids)
 
     def record_cancellations(self) -> None:
         cancellations = self._eligibility.list_cancellations(self._parts)
@@ -105,13 +113,17 @@ class SlotRules:
 
     def is_allowed(self, manifest: Manifest) -> bool:
         record = decode_chain_record(manifest)
+        awaited_ids = [session_id for session_id, _ in record.shortfalls]
+        awaited_ids += [key for key, period in self.grace_periods.items() if not period.allows_refusal]
         return (
             (manifest.is_retry or self._is_composition_allowed())
             and (
                 manifest.is_retry or self._cancelled_ids <= {item.session_id for item in record.cancellations}
             )
             and self._are_cancellations_allowed(record.cancellations)
-            and self._add_chain_record(manifest, record.cancellations, record.deferred_ids).columns
+            and self._add_chain_record(
+                manifest, record.cancellations, record.deferred_ids, awaited_ids
+            ).columns
             == manifest.columns
         )
 
@@ -135,7 +147,11 @@ class SlotRules:
         return True
 
     def _add_chain_record(
-        self, manifest: Manifest, cancellations: Sequence[Close], deferred_ids: Collection[bytes]
+        self,
+        manifest: Manifest,
+        cancellations: Sequence[Close],
+        deferred_ids: Collection[bytes],
+        awaited_ids: Collection[bytes] = (),
     ) -> Manifest:
         checkpoint, parts = self._eligibility.checkpoint, {} if manifest.is_retry else self._parts
         refusals = {
@@ -154,9 +170,8 @@ class SlotRules:
             else:
                 shortfall_counts[session_id] = shortfall_counts.get(session_id, 0) + 1
                 absent_count = manifest.roster.member_count - manifest.contributor_count
-                if (
-                    input_count + absent_count < minimum
-                    or shortfall_counts[session_id] == MAX_SHORTFALL_COUNT
+                if input_count + absent_count < minimum or (
+                    shortfall_counts[session_id] >= MAX_SHORTFALL_COUNT and session_id not in awaited_ids
                 ):
                     refusals[session_id] = manifest.describe_shortfall(index, minimum)
                 else:

@@ -214,9 +214,9 @@ class Slot(Endpoint):
 
     def _start_grace_period(self, instance: Instance) -> None:
         periods = self.rules.grace_periods.values()
-        grace_seconds = min(max(period.duration_seconds for period in periods), MAX_IN_SLOT_GRACE_SECONDS)
+        grace_seconds = max(period.in_slot_seconds for period in periods)
         if self.rules.is_resumed:  # Others may be restarting too, and only they still have their entries.
-            grace_seconds = MAX_IN_SLOT_GRACE_SECONDS
+            grace_seconds = max(grace_seconds, MAX_IN_SLOT_GRACE_SECONDS)
         # An attempt in the extension may be the last, so it also awaits slow members that appear down.
         closed_seconds = min(0.0 if period.is_extended else period.attempt_seconds for period in periods)
         instance.agreement.collector.start_grace_period(grace_seconds, closed_seconds)

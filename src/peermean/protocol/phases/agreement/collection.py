@@ -230,9 +230,12 @@ class ReportCollector(Step):
         self.queue_evaluation()
 
     def _get_downtime_seconds(self, member: int) -> int:
-        """Return the longest downtime that F + 1 neighbors of `member` have reported, or 0."""
+        """Return the longest downtime that F + 1 neighbors of `member` have reported, or 0.
+
+        A shorter one that F + 1 others report takes precedence, because the former may have broken links.
+        """
         claims = sorted(self._downtimes[member].values(), reverse=True)
-        return claims[FAULT_BOUND] if len(claims) > FAULT_BOUND else 0
+        return min(claims[FAULT_BOUND], claims[-FAULT_BOUND - 1]) if len(claims) > FAULT_BOUND else 0
 
     def _list_awaited_members(self) -> list[int]:
         roster = self.context.roster

@@ -1,0 +1,10 @@
+# A session was refused before its 60 s, or with enough inputs
+
+- **Found by** models that tested restarts and checked a record of requests.
+- **Symptom.** After a restart of an uninvolved node, a session was refused while its last submitter still had time. So was one whose five attempts each lacked another submitter.
+- **Cause.** The chain counted attempts, but the delays between them lived in each proposer's memory.
+- **Fix.** Each voter rejects such a refusal until it has known the close for 60 s, so a restart can only postpone it. If the attempts together have shown enough inputs, the coordinator waits for 600 s.
+- **What remains.** A submitter that is absent from every attempt for over 60 s cannot be told from a member without an input, so the session is refused, as promised. The first script pauses one for 90 s, and still gets that refusal.
+  A coordinator that cheats or has restarted may refuse between 60 and 600 s.
+- **Cost.** If over 3/8 of the members have just restarted, a proposed refusal costs its slot one view.
+- **Test.** `tests/protocol/test_shortfalls.py`.
