@@ -423,10 +423,12 @@ class SessionService:
         try:
             await asyncio.wait_for(replicated.wait(), WITNESS_TIMEOUT_SECONDS)
         except TimeoutError:
+            members = (
+                "no quorum" if request_name == "cancellation" else f"fewer than {REPLICA_COUNT} neighbors"
+            )
             raise UnavailableError(
-                f"the {request_name} of session {session_id} is stored and will spread, but fewer than "
-                f"{REPLICA_COUNT} neighbors confirmed it within {WITNESS_TIMEOUT_SECONDS} s, so it would be "
-                "lost with this node's disk; retry"
+                f"the {request_name} of session {session_id} is stored and will spread, but {members} "
+                f"confirmed it within {WITNESS_TIMEOUT_SECONDS} s, so it may not take effect; retry"
             ) from None
 
     def _check_request_order(self, session_id: str, request: InputRequest) -> OwnerApi:
