@@ -114,6 +114,10 @@ A superseded entry names its replacement in its first line.
 | [ambiguous-cells](bug-ambiguous-cells.md) | Empty filter cells, placeholders and mixed dates gave wrong values |
 | [announcement-form-sends-other-settings](bug-announcement-form-sends-other-settings.md) | The announcement form sent other settings than it showed |
 | [announcement-resends](bug-announcement-resends.md) | Announcements were resent until they filled a slow uplink |
+| [bisection-over-exports](bug-bisection-over-exports.md) | An organizer bisected a cost over fresh exports |
+| [busy-uplink-excluded](bug-busy-uplink-excluded.md) | One batch's upload excluded members from the next |
+| [cancellation-at-deadline](bug-cancellation-at-deadline.md) | A cancellation at `closes_at` delayed another organizer's session |
+| [cancellation-in-minority](bug-cancellation-in-minority.md) | An acknowledged cancellation lost after a partition |
 | [cancelled-session-returned](bug-cancelled-session-returned.md) | An announcement right after a cancellation returned the cancelled session |
 | [catalog-publishes-costs](bug-catalog-publishes-costs.md) | An organizer's own costs were published as attributes |
 | [catalog-rows](bug-catalog-rows.md) | Catalogs lost lanes, and announced hidden ranges and totals |
@@ -123,9 +127,12 @@ A superseded entry names its replacement in its first line.
 | [client-waits](bug-client-waits.md) | Waits failed at a restart, and ignored their timeout |
 | [cluster-foreign-health](bug-cluster-foreign-health.md) | `cluster up` reported dead nodes as ready |
 | [coarse-grid](bug-coarse-grid.md) | A wide range biased the first means of a large catalog |
+| [concurrent-histories](bug-concurrent-histories.md) | Of two sessions that closed together, one left no history |
+| [coordinator-omits-members](bug-coordinator-omits-members.md) | A cheating coordinator can omit live members (open) |
 | [cost-function-rounding](bug-cost-function-rounding.md) | A cost function with rounding errors was submitted as 0 |
 | [curve-price-rounding](bug-curve-price-rounding.md) | A price from curves was rounding noise |
 | [curve-subtraction](bug-curve-subtraction.md) | Subtraction revealed the minimizer of a curve |
+| [cyclic-couplings](bug-cyclic-couplings.md) | A cycle among couplings left another constraint unapplied |
 | [damaged-archive-prevents-backup](bug-damaged-archive-prevents-backup.md) | One damaged archive file made every backup fail |
 | [damaged-backup-header](bug-damaged-backup-header.md) | One flipped bit in a backup discarded all submissions |
 | [damaged-history-pointer](bug-damaged-history-pointer.md) | A damaged pointer to a topic's newest history raised an error at each maintenance |
@@ -137,8 +144,11 @@ A superseded entry names its replacement in its first line.
 | [disk-check-timeout](bug-disk-check-timeout.md) | A timeout of the disk check stopped the chain for good |
 | [doctor-full-disk](bug-doctor-full-disk.md) | `doctor` crashed on a full disk |
 | [doctor-outbound-neighbors](bug-doctor-outbound-neighbors.md) | `doctor` counted outbound-only neighbors that were down |
+| [early-close-of-new-topic](bug-early-close-of-new-topic.md) | An organizer closed a new topic after five inputs |
 | [early-installer-standing](bug-early-installer-standing.md) | An early installer made no standing submissions |
+| [early-refusal](bug-early-refusal.md) | A session was refused before its 60 s, or with enough inputs |
 | [early-rotation-excluded](bug-early-rotation-excluded.md) | A member that installed its rotation first was excluded |
+| [exact-center](bug-exact-center.md) | One liar in an exact period got the next period withheld |
 | [expelled-organizer](bug-expelled-organizer.md) | An expelled organizer kept collecting inputs |
 | [exposure-reset](bug-exposure-reset.md) | Corrections reset the exposure budget |
 | [failed-job-commits-half](bug-failed-job-commits-half.md) | A job that raised committed its first half |
@@ -146,24 +156,35 @@ A superseded entry names its replacement in its first line.
 | [fetch-earlier-timeout](bug-fetch-earlier-timeout.md) | `fetch-earlier` timed out with many versions and an offline neighbor |
 | [fetched-roster-approvals](bug-fetched-roster-approvals.md) | `fetch-earlier` did not verify the approvals of later rosters |
 | [fetched-rosters-gap](bug-fetched-rosters-gap.md) | `fetch-earlier --rosters` wrote a chain with gaps |
+| [forced-grid](bug-forced-grid.md) | A changed range forces a grid (open) |
 | [fork-hides-session](bug-fork-hides-session.md) | Forks hid a counted session from a member with an empty disk |
+| [fresh-files-as-repeats](bug-fresh-files-as-repeats.md) | Small exact sessions rejected fresh files as repeats |
 | [fresh-noise-floor](bug-fresh-noise-floor.md) | Fresh noise was below its minimum on a grid |
 | [full-disk-prevents-start](bug-full-disk-prevents-start.md) | On a full disk, a node with an archive could neither start nor be backed up |
+| [grace-period-exceptions](bug-grace-period-exceptions.md) | Members were excluded within their grace period |
 | [half-written-standing-file](bug-half-written-standing-file.md) | A standing submission took a half-written file |
 | [help-states-wrong-grace](bug-help-states-wrong-grace.md) | `session create --help` stated a default grace period of 1.2 s |
+| [history-summary-digest](bug-history-summary-digest.md) | No digest covered a history's summary |
+| [honest-coordinator-observed](bug-honest-coordinator-observed.md) | `observations` blamed an honest coordinator |
 | [implied-statistic-not-offered](bug-implied-statistic-not-offered.md) | A published mean or median was said not to be published |
 | [incomplete-witnesses](bug-incomplete-witnesses.md) | Every roster version inherited a witness's old loss |
 | [influence-exceeded](bug-influence-exceeded.md) | One member changed figures by more than their influence |
 | [interrupted-repair-forgets-losses](bug-interrupted-repair-forgets-losses.md) | A kill at the end of an archive repair lost the list of lost outcomes |
 | [invalid-configuration](bug-invalid-configuration.md) | Invalid configurations crashed the node or were accepted |
 | [joint-restore](bug-joint-restore.md) | A joint restore revived withdrawn inputs |
+| [killed-solver](bug-killed-solver.md) | A killed solver looked like a problem that is too hard |
 | [late-session-without-quorum](bug-late-session-without-quorum.md) | A session announced just before a removal never ended |
+| [later-history-for-removed-member](bug-later-history-for-removed-member.md) | An expelled member read the means of a later result |
 | [liar-steers-curve-price](bug-liar-steers-curve-price.md) | One liar moved a price from curves to the range's end |
+| [loose-price-checker](bug-loose-price-checker.md) | The checker accepted a wrong price with a penalty |
 | [lost-earlier-result](bug-lost-earlier-result.md) | A damaged result from `fetch-earlier` was never fetched again |
+| [margin-misses-tail](bug-margin-misses-tail.md) | `margin` missed costs far beyond the highest knot |
 | [margin-omits-noise-bias](bug-margin-omits-noise-bias.md) | `margin` omitted the bias of cut noise |
 | [min-period-after-amendment](bug-min-period-after-amendment.md) | A new `min_period_hours` ignored earlier contributions |
+| [min-period-equals-interval](bug-min-period-equals-interval.md) | `min_period_hours` equal to a topic's interval rejected the next period |
 | [missing-cell-values](bug-missing-cell-values.md) | Missing results and dashes counted as 0, and merged costs twice |
 | [named-dates-unsorted](bug-named-dates-unsorted.md) | Periods such as `15 Jan 2027` were sorted by arrival |
+| [negative-range](bug-negative-range.md) | A negative `min` made small costs noise |
 | [nested-roster-file](bug-nested-roster-file.md) | Deeply nested JSON in `rosters/` stopped the node |
 | [new-checks-reject-ordinary-files](bug-new-checks-reject-ordinary-files.md) | Stricter checks rejected ordinary files, and missed some variants |
 | [nonconvex-curve](bug-nonconvex-curve.md) | A curve that is not convex was accepted |
@@ -171,10 +192,14 @@ A superseded entry names its replacement in its first line.
 | [old-outcome-bytes](bug-old-outcome-bytes.md) | A stored outcome of 0.3.0 was served with a further byte |
 | [old-session-rejects-resubmission](bug-old-session-rejects-resubmission.md) | After a lost disk, an open session of 0.1.0 rejected the resubmission |
 | [open-date-range](bug-open-date-range.md) | One end of a date range read other periods' loads |
+| [outbound-only-neighbors](bug-outbound-only-neighbors.md) | Two outbound-only members became neighbors |
+| [outbound-only-poll](bug-outbound-only-poll.md) | An outbound-only organizer could not end a session that an upgrade had interrupted |
 | [outcome-resends](bug-outcome-resends.md) | A returning member received each missed outcome many times |
 | [oversized-announcement](bug-oversized-announcement.md) | An announcement above 16 MiB blocked its organizer |
 | [oversized-batch](bug-oversized-batch.md) | Small sessions formed a batch that could not be dealt |
 | [oversized-outcome](bug-oversized-outcome.md) | An outcome above 16 MiB could never be fetched |
+| [own-clock-closes-session](bug-own-clock-closes-session.md) | A wrong clock closed a session for good |
+| [parallel-downloads](bug-parallel-downloads.md) | Parallel downloads took 2 GB and excluded the node's member |
 | [pause-exceeds-worker-limit](bug-pause-exceeds-worker-limit.md) | A pause of the node made a valid file or announcement too large |
 | [period-compared-with-itself](bug-period-compared-with-itself.md) | A period that ran twice was compared with itself |
 | [period-lock-across-versions](bug-period-lock-across-versions.md) | A member was counted twice after an amendment and a lost disk |
@@ -182,17 +207,21 @@ A superseded entry names its replacement in its first line.
 | [persistent-noise-amendment](bug-persistent-noise-amendment.md) | An amendment revealed the persistent factor |
 | [price-tolerance](bug-price-tolerance.md) | `price_tolerance` omitted the winsorizing |
 | [proposed-range-excludes-default-price](bug-proposed-range-excludes-default-price.md) | `propose-ranges` wrote a document that `create` rejects |
+| [prover-memory-test](bug-prover-memory-test.md) | The prover's memory test failed now and then |
 | [range-check-not-durable](bug-range-check-not-durable.md) | After a kill, a rejected file was rejected again under other ranges |
 | [read-error-deletes-submissions](bug-read-error-deletes-submissions.md) | One failed read of the archive deleted all submissions |
 | [reading-without-ranges](bug-reading-without-ranges.md) | Standing submissions and files seen before were read without ranges |
 | [reads-prevent-archive-repair](bug-reads-prevent-archive-repair.md) | Reads restarted the node in a loop, and prevented the archive's repair |
 | [recurring-after-amendment](bug-recurring-after-amendment.md) | A recurring period was announced twice |
 | [rejected-announcement](bug-rejected-announcement.md) | An announcement that peers rejected blocked its organizer |
+| [rejected-combinations](bug-rejected-combinations.md) | Two unusable combinations of statistics were accepted |
 | [released-workbook-rejected](bug-released-workbook-rejected.md) | `verify --result` rejected the workbook of a protected result of 0.2.0 |
 | [removed-member-misses-outcome](bug-removed-member-misses-outcome.md) | A removed member never got its last outcome |
 | [removed-member-rotated-keys](bug-removed-member-rotated-keys.md) | A removed member refused its neighbors' new keys |
+| [renamed-lanes](bug-renamed-lanes.md) | Renamed lanes evaded the exposure budget |
 | [repeated-document](bug-repeated-document.md) | The same document opened a second session, or got 400 |
 | [repeated-unschedule](bug-repeated-unschedule.md) | A resent `unschedule` answered 404, and the schedule returned |
+| [repeats-after-lost-disk](bug-repeats-after-lost-disk.md) | Repeats go unrecognized after a lost disk (open) |
 | [replaced-key-counted-twice](bug-replaced-key-counted-twice.md) | A member with a replaced key was counted twice |
 | [replaced-key-readmitted](bug-replaced-key-readmitted.md) | A replaced key was admitted again |
 | [resent-announcement-after-amendment](bug-resent-announcement-after-amendment.md) | An announcement resent after an amendment opened a second session |
@@ -200,6 +229,7 @@ A superseded entry names its replacement in its first line.
 | [restore-in-superseded-version](bug-restore-in-superseded-version.md) | A restore during a roster change went unreported |
 | [restore-shows-withdrawn-input](bug-restore-shows-withdrawn-input.md) | After a restore, a finished session showed a withdrawn input |
 | [restored-withdrawal](bug-restored-withdrawal.md) | A restored node acknowledged the withdrawal of a counted input |
+| [retries-never-lengthen-timeouts](bug-retries-never-lengthen-timeouts.md) | Retries never lengthened the timeouts |
 | [roster-chain-repair](bug-roster-chain-repair.md) | `roster install` could not replace a lost or damaged version |
 | [rosters-refused-after-rotation](bug-rosters-refused-after-rotation.md) | After a rotation, version 1 could not be installed again |
 | [saved-options](bug-saved-options.md) | Saved options read the wrong column, period or rows |
@@ -207,27 +237,35 @@ A superseded entry names its replacement in its first line.
 | [session-conflicts-with-itself](bug-session-conflicts-with-itself.md) | A status said that a session conflicts with itself |
 | [session-late-after-rotation](bug-session-late-after-rotation.md) | After its organizer's key rotation, a session rejected members that fetched it anew |
 | [skipped-slot-withholds-input](bug-skipped-slot-withholds-input.md) | A member that skipped a slot withheld an acknowledged input |
+| [slope-outside-range](bug-slope-outside-range.md) | A slope outside the range got a curve rejected |
 | [slow-backfill](bug-slow-backfill.md) | Old results arrived slowly after a cancellation |
+| [slow-member-excluded](bug-slow-member-excluded.md) | Short timeouts excluded a member with a slow disk or a long round trip |
 | [slow-price-solver](bug-slow-price-solver.md) | Joint prices never ended if the solver needed over 4 s |
 | [stale-upload](bug-stale-upload.md) | An upload that timed out replaced a later acknowledged write |
 | [standing-after-withdrawal](bug-standing-after-withdrawal.md) | A withdrawal made the standing rule submit to a second session |
 | [standing-retries](bug-standing-retries.md) | Standing submissions stalled or stopped retrying |
 | [standing-status](bug-standing-status.md) | `node status` omitted what standing submissions had done |
+| [status-regressions](bug-status-regressions.md) | `delayed` returned to `running`, and `finished_at` moved back |
+| [substitute-prices](bug-substitute-prices.md) | A range lost a substitute price, and another organizer's constraint set it |
 | [subtotal-or-load](bug-subtotal-or-load.md) | Subtotals counted as loads, and loads were skipped as totals |
+| [summed-volume-message](bug-summed-volume-message.md) | An error called a cost the sum of other rows, although only its volume was |
 | [surcharge-as-load](bug-surcharge-as-load.md) | Surcharges and positive credits counted as loads |
 | [transposed-matrix](bug-transposed-matrix.md) | A pivot table or a grouped header selected the wrong cost |
 | [truncated-gzip](bug-truncated-gzip.md) | A truncated gzip body was acknowledged |
 | [two-currencies](bug-two-currencies.md) | Two currencies were accepted in one file |
+| [unbounded-deferred-histories](bug-unbounded-deferred-histories.md) | Deferred histories had no bound |
 | [unbounded-open-hours](bug-unbounded-open-hours.md) | `open_hours = inf` crashed a running node |
 | [unbounded-replies](bug-unbounded-replies.md) | 18 KB of requests retained 337 MB |
 | [undeliverable-announcement-readiness](bug-undeliverable-announcement-readiness.md) | One undeliverable announcement kept restarted nodes `starting` |
 | [undetected-misreads](bug-undetected-misreads.md) | Decimal commas, unknown surcharges, stale results and mileage matrices were misread |
+| [unfolded-band-subtraction](bug-unfolded-band-subtraction.md) | Subtraction gained more from medians and curves than promised |
 | [unknown-query-parameters](bug-unknown-query-parameters.md) | Unknown query parameters were ignored |
 | [unread-rows](bug-unread-rows.md) | Rows on further sheets, above the header and between stray quotes vanished |
 | [unread-second-copy](bug-unread-second-copy.md) | A read error in the log store never tried the second copy |
 | [unreadable-curve-submission](bug-unreadable-curve-submission.md) | An acknowledged curve file stopped the chain |
 | [unrecorded-first-submission](bug-unrecorded-first-submission.md) | A guest's replacement was acknowledged although its first submission counted |
 | [unreplicated-organizer-requests](bug-unreplicated-organizer-requests.md) | A lost disk undid an acknowledged cancellation |
+| [unrequested-mean](bug-unrequested-mean.md) | An unrequested mean looked withheld |
 | [upgrade-drops-cancellation](bug-upgrade-drops-cancellation.md) | The upgrade from 0.2.0 dropped an acknowledged cancellation |
 | [upgrade-forgets-recent-submissions](bug-upgrade-forgets-recent-submissions.md) | The upgrade from 0.2.0 forgot the contributions that `min_period_hours` counts |
 | [valid-files-refused](bug-valid-files-refused.md) | Files in documented forms were refused |

@@ -67,6 +67,7 @@ def test_bare_cents_in_a_column_of_another_name_are_ambiguous():
         "To \u2193 From \u2192",
         "Destination \u2193 / Origin",
         "From/To (across/down)",
+        "From (column) / To (row)",
         "Origins across and destinations down",
     ],
 )

@@ -19,8 +19,8 @@ OTHER_QUANTITY = re.compile(r"\b(?:miles?|mileage|km|distances?|transit|volumes?
 
 _AXIS = re.compile(r"\b(?:(?P<origin>origins?|orig|from|o)|destinations?|dest|to|d)\b")
 _RIGHT_ARROW = re.compile("[>\u2192\u21d2\u25b6\u25ba\u2794\u27a1\u27f6]")
-_ROW_MARK = re.compile(r"[\u2193\u21d3\u25bc\u2b07]|\b(?:rows|down)\b")
-_COLUMN_MARK = re.compile(rf"{_RIGHT_ARROW.pattern}|\b(?:columns|cols|across)\b")
+_ROW_MARK = re.compile(r"[\u2193\u21d3\u25bc\u2b07]|\b(?:rows|down)\b|\(row\)")
+_COLUMN_MARK = re.compile(rf"{_RIGHT_ARROW.pattern}|\b(?:columns|cols|across)\b|\(col(?:umn)?\)")
 _MAX_SCANNED_COLUMN_COUNT = 50
 _MAX_SCANNED_CELL_COUNT = 5000
 _MIN_SYMMETRIC_CELL_COUNT = 6

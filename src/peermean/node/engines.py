@@ -54,6 +54,11 @@ class RosterEngine:
     """Whether this process has started the version with genesis records."""
     may_have_lost_state: bool = False
 
+    @property
+    def has_passed_check(self) -> bool:
+        detector = self.engine.services.rollback_detector
+        return detector.is_ready and not (detector.is_unconfirmed or self.may_have_lost_state)
+
     def check_input_allowed(
         self, session_id: str, is_standing: bool = False, submission: Submission | None = None
     ) -> None:
@@ -213,13 +218,11 @@ class EngineGroup:
     def _handle_loss(self, version: RosterEngine, cause: LossCause) -> None:
         """The witnesses of a superseded version may have left, which matters only to its own sessions.
 
-        A version's first run has nothing to lose, unless the previous version has failed its check too.
+        A version's first run has nothing to lose if the previous version has passed its check.
         """
         is_idle = version.transition is not None and not version.engine.lifecycle.registry.unfinished
         earlier_versions = [item for item in self.versions if item.roster.version < version.roster.version]
-        is_unused = version.is_first_run and not any(
-            item.may_have_lost_state for item in earlier_versions[-1:]
-        )
+        is_unused = version.is_first_run and all(item.has_passed_check for item in earlier_versions[-1:])
         version.may_have_lost_state = cause != "unverified-disk" or not is_unused
         if cause != "unverified-disk" or not (is_idle or is_unused):
             for listener in self.loss_listeners:
