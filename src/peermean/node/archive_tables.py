@@ -35,9 +35,11 @@ def locate_tables(value: bytes, list_arrays: ArrayLister) -> tuple[Table, ...]:
 def list_history_arrays(value: bytes) -> list[_Array]:
     summary = msgspec.msgpack.decode(value, type=HistoryRecord).summary
     history = msgspec.msgpack.decode(summary, type=EncodedHistory)
+    weight_names = [name for name in history.caps if name in ("volume", "steepness")]
     return [
         (history.entries, ENTRY_TYPE, Similarity.KEYED_ROWS),
-        *((data, np.dtype("<f4"), Similarity.NONE) for data in history.caps.values()),
+        # The ratios from a lane's last grid repeat, so they compress best as plain bytes.
+        *((history.caps[name], np.dtype("<f4"), Similarity.NONE) for name in weight_names),
         (history.prices, np.dtype("<f8"), Similarity.NONE),
     ]
 
