@@ -123,6 +123,7 @@ A superseded entry names its replacement in its first line.
 | [catalog-rows](bug-catalog-rows.md) | Catalogs lost lanes, and announced hidden ranges and totals |
 | [certificate-replay](bug-certificate-replay.md) | A replayed refusal certificate stopped a decided batch |
 | [charge-hides-unit](bug-charge-hides-unit.md) | A row's charge word hid its unit |
+| [checker-ignores-substitutes](bug-checker-ignores-substitutes.md) | The fault checker reported a right price as wrong |
 | [client-casts-arrays](bug-client-casts-arrays.md) | The Python client changed the arrays of a submission |
 | [client-waits](bug-client-waits.md) | Waits failed at a restart, and ignored their timeout |
 | [cluster-foreign-health](bug-cluster-foreign-health.md) | `cluster up` reported dead nodes as ready |

@@ -41,6 +41,7 @@ from peermean.statistics.submission import Submission, create_extreme_submission
 from peermean.testing.contribution_checks import check_bias, check_figures, check_submission
 from peermean.testing.history import History, SessionHistory, Violation, compute_report_digest
 from peermean.testing.lane_checks import Failure, PublishedLanes, is_exact_session
+from peermean.testing.previous_prices import find_previous_prices
 from peermean.testing.protection_checks import check_band_centers, check_protections
 from peermean.testing.reference import NO_ROWS, Rows, extract_rows
 
@@ -132,7 +133,8 @@ def _check_result(history: History, session_id: str, result: dict[str, Any]) -> 
     if members := [member for member in counted if not candidates[member]]:
         yield "membership", f"members {members} are counted without a valid input"
         return
-    lanes = PublishedLanes(history.roster, session.spec, result["lanes"])
+    previous_prices = find_previous_prices(history, session.spec, result)
+    lanes = PublishedLanes(history.roster, session.spec, result["lanes"], previous_prices)
     yield from lanes.check_threshold()
     if is_exact_session(session.spec):
         failures = list(_check_figures(history, lanes, candidates))
@@ -147,7 +149,7 @@ def _check_result(history: History, session_id: str, result: dict[str, Any]) -> 
         for earlier_result in earlier.list_results():
             yield from check_band_centers(opened, earlier_result)
     yield from _check_reports(history, session, opened, candidates)
-    yield from _check_contributions(history, opened, result["lanes"], candidates)
+    yield from _check_contributions(history, opened, result["lanes"], lanes, candidates)
 
 
 def _check_exclusions(
@@ -194,7 +196,11 @@ def _check_reports(
 
 
 def _check_contributions(
-    history: History, opened: OpenedSession, lanes: list[dict[str, Any]], candidates: dict[int, list[bytes]]
+    history: History,
+    opened: OpenedSession,
+    lanes: list[dict[str, Any]],
+    published_lanes: PublishedLanes,
+    candidates: dict[int, list[bytes]],
 ) -> Iterator[Failure]:
     contributions: dict[tuple[int, bytes], Contribution] = {}
     honest_inputs = {}
@@ -214,9 +220,7 @@ def _check_contributions(
         selected = [contributions[item] for item in inputs.items()]
         return check_figures(history.roster, opened, lanes, selected)
 
-    yield from _search_inputs(
-        history, PublishedLanes(history.roster, opened.spec, lanes), candidates, check_inputs
-    )
+    yield from _search_inputs(history, published_lanes, candidates, check_inputs)
 
 
 def _search_inputs(

@@ -29,8 +29,12 @@ def find_published_lanes(lanes: list[dict[str, Any]]) -> BooleanArray:
 
 
 class PublishedLanes:
-    def __init__(self, roster: Roster, spec: SessionSpec, lanes: list[dict[str, Any]]) -> None:
+    def __init__(
+        self, roster: Roster, spec: SessionSpec, lanes: list[dict[str, Any]], previous_prices: FloatArray
+    ) -> None:
+        """`previous_prices` are in fixed-point units, with NaN for a lane without one."""
         self._spec = spec
+        self._previous_prices = previous_prices
         self._lanes = lanes
         self._max_liar_count = FAULT_BOUND * roster.member_count // roster.policy.degree
         self._counts = self._get_column("count")
@@ -85,7 +89,8 @@ class PublishedLanes:
 
     def _list_statistics(self, rows: Rows) -> Iterator[tuple[str, FloatArray, BooleanArray]]:
         """Yield each statistic's name, its values for `rows`, and the lanes that must state it."""
-        for name, expected in compute_statistics(self._spec, rows[self._is_published[rows[:, 0]]]).items():
+        published_rows = rows[self._is_published[rows[:, 0]]]
+        for name, expected in compute_statistics(self._spec, published_rows, self._previous_prices).items():
             is_required = ~np.isnan(expected)
             if name == "price" and np.isnan(self._get_column(name)[self._is_linked]).all():
                 is_required &= ~self._is_linked  # Linked prices are withheld if too many coordinators fail.

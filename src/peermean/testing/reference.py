@@ -29,7 +29,9 @@ def count_contributors(spec: SessionSpec, rows: Rows) -> IntegerArray:
     return np.bincount(rows[:, 0], minlength=spec.lane_count)
 
 
-def compute_statistics(spec: SessionSpec, rows: Rows) -> dict[str, FloatArray]:
+def compute_statistics(
+    spec: SessionSpec, rows: Rows, previous_prices: FloatArray | None = None
+) -> dict[str, FloatArray]:
     """Return the session's statistics by field name, in units of cost. A lane without rows has NaN."""
     lanes, costs, volumes = rows.T
     weights = volumes if spec.needs_volumes else np.ones_like(volumes)
@@ -46,7 +48,8 @@ def compute_statistics(spec: SessionSpec, rows: Rows) -> dict[str, FloatArray]:
             for name, fraction in (("first_quartile", 0.25), ("median", 0.5), ("third_quartile", 0.75)):
                 statistics[name] = _compute_quantiles(spec, rows, fraction) / spec.scale
         if spec.objective is not None and _is_supported(spec.objective):
-            statistics["price"] = _compute_prices(spec, spec.objective, lanes, costs, weights) / spec.scale
+            prices = _compute_prices(spec, spec.objective, lanes, costs, weights, previous_prices)
+            statistics["price"] = prices / spec.scale
     return statistics
 
 
@@ -88,7 +91,12 @@ def _is_supported(objective: Objective) -> bool:
 
 
 def _compute_prices(
-    spec: SessionSpec, objective: Objective, lanes: IntegerArray, costs: IntegerArray, weights: IntegerArray
+    spec: SessionSpec,
+    objective: Objective,
+    lanes: IntegerArray,
+    costs: IntegerArray,
+    weights: IntegerArray,
+    previous_prices: FloatArray | None,
 ) -> FloatArray:
     def compute_slopes(prices: FloatArray) -> FloatArray:
         distances = prices[lanes] - costs
@@ -96,7 +104,7 @@ def _compute_prices(
         return _add_by_lane(spec, lanes, weights * penalties * distances)
 
     prices = _find_roots(compute_slopes, spec.minimums.astype(np.float64), spec.maximums.astype(np.float64))
-    return _apply_constraints(spec, objective, _add_by_lane(spec, lanes, weights), prices)
+    return _apply_constraints(spec, objective, _add_by_lane(spec, lanes, weights), prices, previous_prices)
 
 
 def _apply_constraints(
@@ -104,7 +112,7 @@ def _apply_constraints(
     objective: Objective,
     lane_weights: FloatArray,
     prices: FloatArray,
-    previous_prices: FloatArray | None = None,
+    previous_prices: FloatArray | None,
 ) -> FloatArray:
     """A withheld lane, which has no weight here, stays at its previous or default price."""
     substitutes = spec.catalog.default_prices * spec.scale
