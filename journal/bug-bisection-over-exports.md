@@ -1,15 +1,20 @@
-# An organizer bisected a cost over fresh exports
+# An organizer can bisect a cost over fresh exports (open)
 
 **Found by** a model that reviewed an organizer's choices.
 
-**Symptom.** If the member exported a new file for each session, an organizer that varied `max` and watched the turnout read 1,240.08 exactly.
+**Symptom.** If the member exports a new file for each session, an organizer that varies `max` and watches the turnout reads 1,240.08 exactly.
 
-**Cause.** A file was checked only against its first limits, but was recognized by its bytes.
+**Cause.** A file is checked only against its first limits, and is recognized by its bytes. Each new file therefore answers one question.
 
-**Fix.** The node also records each lane's first limits for every bucket of 10% of a cost, an exact session's volume, and a curve's steepest slope. Under other limits, a value in a known bucket is limited and reported. A typo is in a new bucket, and is rejected. A rejected file is read again without limits, so that its values are recorded too.
+**Failed attempt.** The node recorded each lane's first limits for every bucket of 10% of a value, and limited a known value in any file. That ended the bisection. But a model that reviewed it found that a typo or a wrong unit that recurred in a new file was counted as the range's end. The change was reverted, because a wrong input is worse than the leak.
 
-Keeping one first range per lane was rejected by reasoning: after any change of a range, no typo would be an error again.
+**Why no rule can do both.** A node accepts 5,730 under a `max` of 6,000. The next session has a `max` of 3,000, and a new file has 5,731.
 
-**Cost.** A rejected file is read up to four times. The record takes about 30 bytes per lane and bucket, and starts empty after the upgrade or a lost disk. Each new bucket can still tell the organizer one bit.
+- Either that is a typo for 573.1, which an honest organizer's tighter range must catch, so the file must be rejected.
+- Or it is the true cost and the organizer is probing, so the file must be treated like one with 2,999.
 
-**Tests.** `tests/node/test_checked_values.py` and the range search in `tests/node/test_consent.py`, whose positive control was this bug and now renames the lane.
+The node sees the same bytes in both cases. This also rules out limiting only values that an earlier range accepted. Giving a rejected file an input without lanes would count a member that was told it is not counted, and use up its period.
+
+Each question takes an upload by the owner, who sees the error. A standing submission answers none.
+
+**Tests.** `test_cost_that_recurs_in_a_new_file_is_an_error_under_other_ranges` in `tests/node/test_consent.py`. `tests/open_bugs/test_organizer_queries.py` shows the bisection.

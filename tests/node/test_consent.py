@@ -50,24 +50,20 @@ def has_warning(client, text):
     return any(text in warning for warning in client.get_node().warnings)
 
 
-@pytest.mark.parametrize("change", ["nothing", "bytes", "cost", "lane"])
-def test_range_search_against_a_script_that_uploads_one_file(clients, change):
-    """The positive control renames the lane for each session, so each range is the first it meets."""
+@pytest.mark.parametrize("is_file_new", [False, True])
+def test_range_search_against_a_script_that_uploads_one_file(clients, is_file_new):
+    """The positive control changes the file's bytes for each session, so each range is the first it meets."""
     victim, numbers = clients[1], itertools.count(1)
 
     def is_counted(maximum):
-        number = next(numbers)
-        lane = f"{change}-{number * (change == 'lane')}"
-        lanes = [{"lane": lane, "min": 400, "max": maximum}]
-        session_id = announce_session(clients[:2], f"search-{change}", lanes=lanes)
-        text = f"lane,cost\n{lane},{COST + number * (change == 'cost'):.2f}\n"
+        session_id = announce_session(clients[:2], f"search-{is_file_new}", maximum)
         with contextlib.suppress(InvalidInputError):
-            victim.submit_file(session_id, text.encode() + b"\n" * number * (change == "bytes"))
+            victim.submit_file(session_id, create_file(COST) + b"\n" * (is_file_new * next(numbers)))
         has_input = victim.get_session(session_id).has_input
         victim.withdraw_input(session_id)
         return has_input
 
-    assert search_cost(is_counted, 400, 6000) == (COST if change == "lane" else 400)
+    assert search_cost(is_counted, 400, 6000) == (COST if is_file_new else 400)
 
 
 def test_typo_is_an_error_each_time_and_is_limited_only_under_other_ranges(clients):
@@ -79,6 +75,20 @@ def test_typo_is_an_error_each_time_and_is_limited_only_under_other_ranges(clien
     session_id = announce_session(clients, "typo", 7000)
     for send_file in (client.preview_file, client.submit_file):
         assert send_file(session_id, data).limits == [Limit("CHI-ATL", "cost", 18730, 7000)]
+
+
+@pytest.mark.parametrize(("lane", "cost", "maximum"), [("typo", 18730, 7000), ("unnoticed-typo", 5730, 3000)])
+def test_cost_that_recurs_in_a_new_file_is_an_error_under_other_ranges(clients, lane, cost, maximum):
+    client = clients[2]
+    first_id, second_id = (
+        announce_session(clients, f"recurring-{lane}", lanes=[{"lane": lane, "min": 400, "max": limit}])
+        for limit in (6000, maximum)
+    )
+    with contextlib.suppress(InvalidInputError):
+        client.preview_file(first_id, f"lane,cost\n{lane},{cost}\n".encode())
+    with pytest.raises(InvalidInputError, match=f"cost {cost + 1} is outside"):
+        client.submit_file(second_id, f"lane,cost\n{lane},{cost + 1}\n".encode())
+    assert not client.get_session(second_id).has_input
 
 
 def test_volume_above_the_cap_is_limited_in_a_protected_session(clients):

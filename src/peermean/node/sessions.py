@@ -27,7 +27,6 @@ from peermean.files.previews import SubmissionPreview
 from peermean.files.submissions import ParsedFile, build_preview
 from peermean.membership.policy import SessionPolicy
 from peermean.membership.roster import Roster
-from peermean.node.checked_values import ValueChecker
 from peermean.node.consent import ConsentStore
 from peermean.node.earlier_result_store import EarlierResultStore
 from peermean.node.endorsements import Endorsements
@@ -50,7 +49,7 @@ from peermean.statistics.names import normalize_session_name
 from peermean.statistics.projection import find_unchanged_lanes, project_submission
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import FloatArray, SessionSpec, decode_encoded_spec
-from peermean.statistics.submission import Submission
+from peermean.statistics.submission import Submission, remove_limits, validate_submission
 from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.store import Store
 
@@ -80,7 +79,6 @@ class SessionService:
         self._engines = engines
         self._store = store
         self._consent = ConsentStore(store, self._find_withdrawn_session)
-        self._values = ValueChecker(store)
         self._state_loss = StateLossTracker(store)
         engines.loss_listeners.append(self._state_loss.handle_loss)
         self.earlier_results = EarlierResultStore(store)
@@ -123,7 +121,7 @@ class SessionService:
     ) -> SubmissionReceipt:
         """Make `data` this member's input."""
         async with self._record_check(session_id, data) as ranges:
-            parsed = await self._parse_upload(data, self.get_spec(session_id), options, ranges)
+            parsed = await self.uploads.parse_upload(data, self.get_spec(session_id), options, ranges)
             return await self._submit_parsed(session_id, parsed, allow_repeat, request)
 
     async def submit_encoded(
@@ -135,7 +133,8 @@ class SessionService:
         except (ValueError, MemoryError) as error:
             raise InvalidInputError(f"the body is not {SUBMISSION_MEDIA_TYPE}: {error}") from error
         async with self._record_check(session_id, data) as ranges:
-            self._values.check_submission(self.get_spec(session_id), submission, ranges)
+            spec = self.get_spec(session_id)
+            validate_submission(spec if ranges is None else remove_limits(spec), submission)
             return await self._submit_parsed(session_id, ParsedFile(submission), allow_repeat, request)
 
     def awaits_standing_input(self, session_id: str, may_be_placeholder: bool) -> bool:
@@ -182,7 +181,7 @@ class SessionService:
         """Raise what `submit_file` would, and submit nothing."""
         spec = self.get_spec(session_id)
         async with self._record_check(session_id, data) as ranges:
-            parsed = await self._parse_upload(data, spec, options, ranges)
+            parsed = await self.uploads.parse_upload(data, spec, options, ranges)
             await self._prepare_locks(session_id, parsed.submission, allow_repeat, None)
             self._check_storage()
             self._find_version(session_id).check_input_allowed(session_id, submission=parsed.submission)
@@ -347,12 +346,6 @@ class SessionService:
         except (InvalidInputError, ConflictError):
             await self.wait_until_durable()
             raise
-
-    async def _parse_upload(
-        self, data: bytes, spec: SessionSpec, options: ReadOptions, ranges: FloatArray | None
-    ) -> ParsedFile:
-        parse = partial(self.uploads.parse_upload, data, spec, options)
-        return await self._values.parse_file(spec, parse, ranges)
 
     async def _submit_parsed(
         self,

@@ -31,7 +31,11 @@ _RECORD_TYPE = np.dtype([("lane_key", "<u8"), ("cost", "<f8")])
 def summarize_submission(spec: SessionSpec, submission: Submission) -> bytes:
     """Return a record of 16 bytes for each served lane, sorted by the hash of the lane's name."""
     indexes = np.flatnonzero(submission.present)
-    lane_keys, first_indexes = np.unique(compute_lane_keys(spec, indexes), return_index=True)
+    keys = _get_key_cache(spec.catalog.shared_names)
+    uncached_indexes = indexes[keys[indexes] == 0]
+    names = map(spec.lane_names.__getitem__, uncached_indexes.tolist())
+    keys[uncached_indexes] = np.frombuffer(b"".join(map(_compute_lane_key, names)), "<u8")
+    lane_keys, first_indexes = np.unique(keys[indexes], return_index=True)
     records = np.empty(len(lane_keys), _RECORD_TYPE)
     records["lane_key"] = lane_keys
     costs = submission.costs / spec.scale
@@ -39,14 +43,6 @@ def summarize_submission(spec: SessionSpec, submission: Submission) -> bytes:
         costs[(submission.costs <= spec.minimums) | (submission.costs >= spec.maximums)] = np.nan
     records["cost"] = costs[indexes[first_indexes]]
     return records.tobytes()
-
-
-def compute_lane_keys(spec: SessionSpec, indexes: NDArray[np.intp]) -> NDArray[np.uint64]:
-    keys = _get_key_cache(spec.catalog.shared_names)
-    uncached_indexes = indexes[keys[indexes] == 0]
-    names = map(spec.lane_names.__getitem__, uncached_indexes.tolist())
-    keys[uncached_indexes] = np.frombuffer(b"".join(map(_compute_lane_key, names)), "<u8")
-    return keys[indexes]
 
 
 def decode_summary(summary: bytes) -> tuple[NDArray[np.uint64], NDArray[np.float64]]:
