@@ -12,10 +12,15 @@ The other fields: the topic must equal the rule's; lanes, ranges, attributes, de
 
 **Failed attempts.** Inputs without lanes for every period. A model that retested it ran a monthly session before the exports arrived: it met `minimum_inputs` and used up the period. Giving them only to days and weeks showed which months a file has.
 
-A longer period now gets one if the file was written after the period's end, which depends on no row. Such an input no longer blocks the owner's submission to another session of the period. It still blocks a standing one, whose acceptance would show that the first had no rows. On a stale disk it blocks both, because rows may have replaced it.
+A longer period now gets one if the file was written after the period's end, which depends on no row.
 
-**What cannot change.** The input counts toward `minimum_inputs`. Otherwise an organizer with one input too few would read from `done` or `refused` whether the member has rows. For the same reason, a session cannot both wait for a pending export and hide that it is pending: a member joins the current month only once its file has a row for it.
+Letting the owner submit to another session of that period failed too: a model that reviewed it got one member counted in two results of a period. The input now locks its period like any other, until it is withdrawn or its session is refused. It does not count for `min_period_hours` against the owner, because it has no costs. It does against a standing submission, whose acceptance would show that the first had no rows, and on a stale disk, where rows may have replaced it.
 
-**Cost.** Such a member is counted without lanes where it had no input before. Two results of a period can list it as counted, but only one has its costs. Its neighbors can tell when the rows replace that input, as for any correction.
+**What cannot change.** Take a session with four inputs and a standing file that is the fifth if it has rows. Without rows, the session is either `done`, so an input without lanes counts toward `minimum_inputs`, or `refused`, which tells the organizer that the rows are missing. Every period must take one of the two.
 
-**Tests.** `tests/node/test_standing_rules.py` and `tests/protocol/test_period_locks.py`.
+- A day, a week or a period that the export covers takes the first, because a list of those is the member's calendar of loads.
+- A longer period that the export does not cover yet takes the second. It shows one bit a month, and a session that closes before the exports arrive leaves its period free.
+
+**Cost.** Such a member is counted without lanes where it had no input before, which uses up that period. Its neighbors can tell when the rows replace that input, as for any correction. With `min_period_hours`, the owner's accepted submission shows that a standing one just before it had no rows.
+
+**Tests.** `tests/node/test_standing_rules.py` and `tests/protocol/test_period_locks.py`. `tests/open_bugs/test_organizer_queries.py` shows both open cases.

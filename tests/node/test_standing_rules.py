@@ -26,7 +26,8 @@ FILES = {
 EXPORTED_AT = datetime(2027, 1, 3, tzinfo=UTC).timestamp()
 DATED = {"date_column": "shipped"}
 RULES = {name: options for name, (_, options, _) in FILES.items()}
-RULES |= dict.fromkeys(("daily", "weekly", "monthly", "pending", "locked", "months"), DATED)
+RULES |= dict.fromkeys(("daily", "weekly", "monthly", "pending", "locked"), DATED)
+RULES |= dict.fromkeys(("2026-12", "2026-Q4", "2026"), DATED)
 RULES |= {name: {} for name in ("saved", "withdrawn", "freed", "revoked", "zero", "late", "notices")}
 
 
@@ -212,9 +213,10 @@ def test_notice_lasts_across_a_later_session_and_a_restart_until_the_input_is_re
     wait_until(lambda: not has_warning(member, first_id))
 
 
-def test_month_without_rows_gets_no_input(cluster, member):
+@pytest.mark.parametrize("period", ["2027-01", "2027-02"])
+def test_month_without_rows_gets_no_input(cluster, member, period):
     write_file(cluster, "pending", "lane,cost,shipped\nA,1700,2026-12-02\n", EXPORTED_AT)
-    session_id = announce_session(cluster, "pending", "2027-01")
+    session_id = announce_session(cluster, "pending", period)
     wait_for_rejection(member, session_id)
     assert not member.get_session(session_id).has_input
 
@@ -240,23 +242,24 @@ def test_week_without_rows_gets_an_input_without_lanes(cluster, member):
     assert wait_for_input(member, announce_session(cluster, "weekly", "2026-W02")) == []
 
 
-def test_input_without_lanes_leaves_its_period_free_for_the_owner(cluster, member):
+def test_input_without_lanes_locks_its_period_until_it_is_withdrawn(cluster, member):
     write_file(cluster, "locked", "lane,cost,shipped\nA,1700,2026-12-02\n")
     wait_for_input(member, first_id := announce_session(cluster, "locked", "2026-W02"))
     # A second standing input would show that the first has no rows.
     second_id = announce_session(cluster, "locked", "2026-W02", closes_at=time.time() + 3600)
     assert "already have a submission" in wait_for_rejection(member, second_id)
+    with pytest.raises(ConflictError, match=f"already have a submission in session {first_id}"):
+        member.submit_file(second_id, b"lane,cost\nA,1600\n")
+    member.withdraw_input(first_id)
     member.submit_file(second_id, b"lane,cost\nA,1600\n")
-    assert member.get_session(second_id).has_input
-    write_file(cluster, "locked", "lane,cost,shipped\nA,1700,2026-01-06\n")
-    wait_until(lambda: has_warning(member, f"already have a submission in session {second_id}"))
-    assert wait_for_input(member, first_id) == []
+    assert [member.get_session(item).has_input for item in (first_id, second_id)] == [False, True]
 
 
 @pytest.mark.parametrize(
     ("period", "empty_period"), [("2026-12", "2026-11"), ("2026-Q4", "2026-Q3"), ("2026", "2025")]
 )
 def test_turnout_does_not_show_the_periods_of_a_standing_file(cluster, member, period, empty_period):
-    write_file(cluster, "months", "lane,cost,shipped\nA,1750,2026-12-02\n", EXPORTED_AT)
-    member.submit_file(announce_session(cluster, "months", period), b"lane,cost\nA,1750\n")
-    assert wait_for_input(member, announce_session(cluster, "months", empty_period)) == []
+    topic = period
+    write_file(cluster, topic, "lane,cost,shipped\nA,1750,2026-12-02\n", EXPORTED_AT)
+    assert wait_for_input(member, announce_session(cluster, topic, period)) == [(1750, None)]
+    assert wait_for_input(member, announce_session(cluster, topic, empty_period)) == []

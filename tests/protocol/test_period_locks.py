@@ -31,21 +31,47 @@ def test_interval_that_equals_min_period_hours_accepts_every_period_and_no_sessi
             submit_at(3600 * interval_hours * (index + 0.98))
 
 
-@pytest.mark.parametrize("is_set_aside", [False, True])
-def test_placeholder_on_a_stale_disk_locks_its_period(is_set_aside):
-    member, spec = Member(), create_spec([(400, 6000)], mode="protected")
-    first = member.create_record()
-    second = replace(member.create_record(), topic=first.topic)
+def save_placeholder(member):
+    record, spec = member.create_record(), create_spec([(400, 6000)], mode="protected")
     member.store.save_submission(
-        first, spec, create_empty_submission(spec), False, standing=StandingRequest(b"", None)
+        record, spec, create_empty_submission(spec), False, standing=StandingRequest(b"", None)
     )
-    member.submit_costs(record=second, is_dry_run=True)
-    if is_set_aside:
+    return record
+
+
+@pytest.mark.parametrize("is_standing", [False, True])
+def test_placeholder_locks_its_period(is_standing):
+    member = Member()
+    record = replace(member.create_record(), topic=save_placeholder(member).topic)
+    with pytest.raises(ConflictError, match="already have a submission"):
+        member.submit_costs(record=record, is_standing=is_standing)
+
+
+def test_min_period_hours_after_a_placeholder_applies_only_to_standing_submissions():
+    member = Member()
+    member.store._policy = SessionPolicy(min_period_hours=24)
+    first = save_placeholder(member)
+    second = replace(member.create_record(), topic=first.topic, period="another")
+    with pytest.raises(ConflictError, match="min_period_hours"):
+        member.submit_costs(record=second, is_standing=True)
+    member.submit_costs(record=second)
+    with pytest.raises(ConflictError, match="min_period_hours"):
+        member.submit_costs(record=first, is_standing=True)
+
+
+@pytest.mark.parametrize("change", ["rows", "set-aside", "discarded"])
+def test_placeholder_that_rows_may_have_replaced_counts_for_min_period_hours(change):
+    member = Member()
+    member.store._policy = SessionPolicy(min_period_hours=24)
+    first = save_placeholder(member)
+    if change == "rows":
+        member.submit_costs(record=first, is_standing=True)
+    elif change == "set-aside":
         member.store.restore_lock(first)
     else:
         member.store.discard_stale_submission(first, stays_readable=False)
-    with pytest.raises(ConflictError, match="already have a submission"):
-        member.submit_costs(record=second)
+    with pytest.raises(ConflictError, match="min_period_hours"):
+        member.submit_costs(record=replace(member.create_record(), topic=first.topic, period="another"))
 
 
 def test_fresh_files_with_a_few_of_100_lanes_are_no_repeats():

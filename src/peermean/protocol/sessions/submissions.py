@@ -10,7 +10,8 @@ excludes this member.
 | The same data                            | Only with allow_repeat | Within the `exposure` budget |
 | The same topic, in `min_period_hours`    | Refused                | Refused                    |
 
-A standing input without rows locks its period only for standing submissions, which would reveal it otherwise.
+A standing input without rows is counted, so it locks its period like any other. `min_period_hours` after it
+applies only to standing submissions, which would reveal it otherwise.
 """
 
 import msgspec
@@ -56,13 +57,13 @@ class _Lock(msgspec.Struct, array_like=True):
     charge: Charge | None = None
     is_provisional: bool = False
     """Whether it was restored for a skipped slot, whose decision or outcome will confirm or release it."""
-    is_placeholder: bool = False
-    """Whether the submission is a standing one without rows."""
 
 
 class _RecentSubmission(msgspec.Struct, array_like=True):
     announced_at: float
     submitted_at: float
+    is_placeholder: bool = False
+    """Whether the submission is a standing one without rows."""
 
 
 class SubmissionStore:
@@ -114,8 +115,8 @@ class SubmissionStore:
         summary = standing.summary if standing else summarize_submission(spec, submission)
         is_exact = spec.mode == "exact"
         if not (is_exact and allow_repeat):
-            self._check_period(record, _OVERRIDE_HINT if is_exact else _PROTECTED_PERIOD_HINT, bool(standing))
-        self._check_rate(record)
+            self._check_period(record, _OVERRIDE_HINT if is_exact else _PROTECTED_PERIOD_HINT)
+        self._check_rate(record, is_standing=standing is not None)
         exposure = charge = None
         if not is_exact:
             replaced = (self._read_lock(_get_lock_key(record)) or _Lock()).charge
@@ -135,8 +136,8 @@ class SubmissionStore:
         if not is_dry_run:
             self._write_lock(record, summary, allow_repeat and is_exact, charge)
             # A later roster version may set `min_period_hours`.
-            recent = _RecentSubmission(record.announced_at, self._host.get_unix_seconds())
-            self._host.write(_get_recent_prefix(record) + record.session_id.hex(), encode(recent))
+            recent = _RecentSubmission(record.announced_at, self._host.get_unix_seconds(), not summary)
+            self._host.write(_get_recent_key(record), encode(recent))
             prefix = b"" if submission.present.any() else _EMPTY
             self._host.write(_get_submission_key(record), prefix + submission.to_bytes())
         return exposure
@@ -154,7 +155,7 @@ class SubmissionStore:
         stored = self._host.read(key) if stays_readable else None
         self._host.write(key, _DISCARDED + (stored or b""))
         record.has_input = False
-        self._reset_placeholder_lock(record)
+        self._reset_placeholder(record)
 
     def is_discarded(self, record: SessionRecord) -> bool:
         stored = None if record.has_input else self._host.read(_get_submission_key(record))
@@ -188,7 +189,7 @@ class SubmissionStore:
         A finished session is also charged to the exposure budget, so call this only once for it.
         """
         if not record.has_input:
-            self._reset_placeholder_lock(record)
+            self._reset_placeholder(record)
         lock = self._read_lock(_get_lock_key(record))
         if lock is None or (lock.revision == 0 and lock.is_provisional != is_provisional):
             self._host.write(_get_lock_key(record), encode(_Lock(is_provisional=is_provisional)))
@@ -206,26 +207,26 @@ class SubmissionStore:
         self.exposure.refund_charge((self._read_lock(lock_key) or _Lock()).charge)
         self._host.delete_prefix(lock_key)
         self._host.delete_prefix(_get_summary_prefix(record))
-        self._host.delete_prefix(_get_recent_prefix(record) + record.session_id.hex())
+        self._host.delete_prefix(_get_recent_key(record))
 
-    def _reset_placeholder_lock(self, record: SessionRecord) -> None:
+    def _reset_placeholder(self, record: SessionRecord) -> None:
         """A lost request may have replaced the placeholder with rows."""
-        if (lock := self._read_lock(_get_lock_key(record))) and lock.is_placeholder:
-            self._host.write(_get_lock_key(record), encode(_Lock()))
+        if stored := self._host.read(key := _get_recent_key(record)):
+            recent = msgspec.msgpack.decode(stored, type=_RecentSubmission)
+            self._host.write(key, encode(msgspec.structs.replace(recent, is_placeholder=False)))
 
     def _write_lock(
         self, record: SessionRecord, summary: bytes, allow_repeat: bool, charge: Charge | None = None
     ) -> None:
         lock_key, summary_prefix = _get_lock_key(record), _get_summary_prefix(record)
         revision = (self._read_lock(lock_key) or _Lock()).revision + 1
-        self._host.write(lock_key, encode(_Lock(revision, allow_repeat, charge, is_placeholder=not summary)))
+        self._host.write(lock_key, encode(_Lock(revision, allow_repeat, charge)))
         # Other data gets another key, which the filters of all roster versions then load.
         self._host.delete_prefix(summary_prefix)
         self._host.write(summary_prefix + compute_digest("summary", summary)[:8].hex(), summary)
 
-    def _check_period(self, record: SessionRecord, hint: str, is_standing: bool) -> None:
+    def _check_period(self, record: SessionRecord, hint: str) -> None:
         locks = self._list_other_locks(record)
-        locks = {key: lock for key, lock in locks.items() if is_standing or not lock.is_placeholder}
         for session_id, lock in locks.items():
             if not lock.is_provisional:
                 raise ConflictError(
@@ -251,15 +252,16 @@ class SubmissionStore:
             return {}
         return {key: other for key, other in self._list_other_locks(record).items() if other.revision == 0}
 
-    def _check_rate(self, record: SessionRecord) -> None:
+    def _check_rate(self, record: SessionRecord, is_standing: bool) -> None:
         hours = self._policy.min_period_hours
         for key in self._host.list_keys(_get_recent_prefix(record)) if hours else ():
             recent = msgspec.msgpack.decode(self._host.read(key) or b"", type=_RecentSubmission)
             session_id = key.rpartition("/")[2]
             is_near = abs(record.announced_at - recent.announced_at) < 3600 * hours * (1 - _PERIOD_TOLERANCE)
+            is_binding = is_standing or not recent.is_placeholder
             if self._host.get_unix_seconds() - recent.submitted_at >= 3600 * hours:
                 self._host.delete_prefix(key)
-            elif is_near and session_id != record.session_id.hex():
+            elif is_near and session_id != record.session_id.hex() and is_binding:
                 raise ConflictError(
                     f"this node has submitted the same topic to session {session_id}, and the roster's "
                     f"policy sets min_period_hours to {hours:g}"
@@ -293,6 +295,10 @@ def _get_period_prefix(record: SessionRecord) -> str:
 
 def _get_recent_prefix(record: SessionRecord) -> str:
     return _get_topic_prefix(record.topic)
+
+
+def _get_recent_key(record: SessionRecord) -> str:
+    return _get_recent_prefix(record) + record.session_id.hex()
 
 
 def _get_topic_prefix(topic: str) -> str:
