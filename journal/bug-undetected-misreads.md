@@ -18,8 +18,20 @@ recalculated. Symmetry has a tolerance of 2%.
 | `SEA-PDX,1873,25` under `lane,cost,volume` | 25 loads |
 | `Haulage,1500` and `Floater,520` without a shared number | Two loads |
 
-Refusing them would refuse documented forms. A stale result of another function or sheet also still counts; detecting it needs a spreadsheet engine.
-`test_untitled_one_way_distances_are_no_costs` is expected to fail.
+Refusing them would refuse documented forms. `test_untitled_one_way_distances_are_no_costs` is expected to fail.
+
+**Failed attempt.** A stale result of another function or sheet still counts, in a workbook that a program edited without recalculating. Two spreadsheet engines were tried on a loaded machine:
+
+| Engine | Workbook | Result |
+|---|---|---|
+| formulas 1.3.4 | 2,000 rows with `IF` | 10.7 s and 248 MB; the documented dry run takes 1.1 s |
+| IronCalc 0.9.1 | The same | 0.05 s |
+| | 20,000 rows with `SUMIF` over a column | 62 s |
+| | 20,000 rows with `VLOOKUP` over a column | Over 150 s, so a valid file would be refused |
+| | A reference to another workbook | An error, since the file lacks the operands |
+
+An export library's right results look like stale ones until they are recalculated, so refusing every unchecked formula would refuse valid exports.
+`test_stale_result_of_any_function_does_not_count` is expected to fail.
 
 **Cost.** Whole costs before a column of small numbers may need `decimal_separator`.
 

@@ -182,3 +182,37 @@ async def test_probe_tells_failures_apart_and_leaves_links_alone(network):
     for member, expected in cases:
         assert (await Prober(alice.identity, 30).probe_member(member)).status == expected
     assert alice.losses == bob.losses == []
+
+
+async def open_foreign_connection(endpoint):
+    return await asyncio.open_connection(
+        "127.0.0.1", endpoint.transport.listen_port, local_addr=("127.0.0.2", 0)
+    )
+
+
+async def is_connection_refused(endpoint):
+    """An accepted connection stays open until it sends a handshake."""
+    reader, writer = await open_foreign_connection(endpoint)
+    try:
+        async with asyncio.timeout(1):
+            return await reader.read() == b""
+    except TimeoutError:
+        return False
+    finally:
+        writer.transport.abort()
+
+
+@run_with_network
+async def test_failed_handshakes_block_only_their_own_address(network):
+    alice = await network.start_endpoint("alice")
+    bob = await network.start_endpoint("bob", max_inbound_handshakes=5, failed_handshakes_per_second=0.001)
+    assert not await is_connection_refused(bob)
+    for _ in range(6):
+        _, writer = await open_foreign_connection(bob)
+        writer.transport.abort()
+    await wait_until(lambda: bob.transport.counters.failed_handshakes >= 7)
+    assert await is_connection_refused(bob)
+    for endpoint in (alice, bob):
+        endpoint.transport.set_members([alice.member, bob.member], [])
+    alice.transport.send_frames("bob", [b"frame"])
+    await wait_until(lambda: bob.frames["alice"] == [b"frame"])

@@ -6,6 +6,8 @@ from msgspec.structs import replace
 from peermean.crypto.hashing import compute_digest
 from peermean.protocol.core.frames import (
     HistoryOffer,
+    HistoryRecordRequest,
+    HistoryReply,
     HistoryRequest,
     decode_frame,
 )
@@ -104,4 +106,16 @@ def test_history_requests_count_toward_the_quota_of_catch_up_frames(simulation, 
     request = HistoryRequest(compute_digest("topic", normalize_name(session.spec.topic)), b"")
     deliver_frames(simulation, 1, *[request] * (3 * MAX_REQUESTS_PER_ROUND))
     reply_count = sum(isinstance(decode_frame(frame), HistoryOffer) for frame in sent_frames)
+    assert 0 < reply_count <= MAX_REQUESTS_PER_ROUND
+
+
+def test_record_requests_count_toward_the_quota_of_catch_up_frames(simulation, monkeypatch):
+    session = FreightSession(simulation)
+    session.close()
+    session.wait_for_result(MEMBERS)
+    sent_frames = []
+    monkeypatch.setattr(simulation.nodes[1].host, "send_frame", lambda _, frame: sent_frames.append(frame))
+    request = HistoryRecordRequest(compute_digest("topic", normalize_name(session.spec.topic)), b"")
+    deliver_frames(simulation, 1, *[request] * (3 * MAX_REQUESTS_PER_ROUND))
+    reply_count = sum(isinstance(decode_frame(frame), HistoryReply) for frame in sent_frames)
     assert 0 < reply_count <= MAX_REQUESTS_PER_ROUND

@@ -1,4 +1,5 @@
 import json
+import tracemalloc
 
 import msgspec
 import pytest
@@ -8,7 +9,7 @@ from hypothesis import strategies as st
 from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.statistics.layout import build_layout
 from peermean.statistics.spec import Constraint, Objective, decode_encoded_spec, decode_spec, encode_spec
-from peermean.statistics.validation import validate_spec, verify_encoded_spec
+from peermean.statistics.validation import MAX_LANE_COUNT, MAX_TERM_COUNT, validate_spec, verify_encoded_spec
 from tests.statistics.support import create_spec
 
 LANES = [{"lane": "CHI-ATL", "min": 400, "max": 6000}, {"lane": "ATL-CHI", "min": -0.07, "max": 1.1}]
@@ -146,3 +147,26 @@ def test_malformed_names_are_rejected(encoded_names):
     data = encode_spec(create_spec([(0, 1)] * 2)).replace(b"\x92\xa2L0\xa2L1", encoded_names)
     with pytest.raises(ValueError, match=r"names for 2 ranges|not canonical|(?i:utf-8)"):
         verify_encoded_spec(data, 100)
+
+
+@pytest.mark.parametrize("item", [b"{},", b"[],", b'{"a":{}},', b"1.5,"])
+def test_malformed_document_of_32_mib_is_rejected_before_it_is_decoded(item):
+    document = b'{"lanes":[' + item * (32 * 2**20 // len(item)) + b"0]}"
+    tracemalloc.start()
+    try:
+        with pytest.raises(InvalidInputError):
+            decode_spec(document)
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < 2 * len(document)
+
+
+def test_document_at_every_limit_is_decoded():
+    attributes = dict.fromkeys("abcdefgh", "x")
+    names = [f'{index} \\"' + ",{[" * 20 for index in range(MAX_LANE_COUNT)]
+    lanes = [
+        {"lane": name, "min": 1, "max": 2, "default_price": 1, "attributes": attributes} for name in names
+    ]
+    constraints = [{"terms": {names[0]: 1}, "min": 1, "max": 2}] * MAX_TERM_COUNT
+    assert parse_spec(lanes=lanes, objective=QUADRATIC | {"constraints": constraints}).lane_names == names

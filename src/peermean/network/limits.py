@@ -16,6 +16,8 @@ class TransportLimits:
     max_connections: int = 8192
     """Above three quarters of this number, the least recently used unpinned links are closed."""
     max_inbound_handshakes: int = 1024
+    failed_handshakes_per_second: float = 100
+    """Per IP address, after a burst of `max_inbound_handshakes`. Further connections from it are closed."""
     max_dials: int = 256
     """Concurrent dials to unpinned peers."""
     peer_bytes_per_second: float = 16 * 2**20

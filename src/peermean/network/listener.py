@@ -9,6 +9,7 @@ from peermean.membership.member import Member
 from peermean.network.framing import HELLO_FRAME
 from peermean.network.link import Link
 from peermean.network.peer import PeerEnvironment
+from peermean.network.rate_limiter import HandshakeLimiter
 from peermean.network.tls import LINK_PROTOCOL, PROBE_PROTOCOL, Authenticator
 
 ACCEPT_BACKLOG = 4096
@@ -29,11 +30,15 @@ class Listener:
         self._server: asyncio.Server | None = None
         self._pending_links: dict[Link, float] = {}
         """Handshakes and probes in progress with their start times, oldest first."""
+        self._remote_hosts: dict[Link, str] = {}
+        self._limiter = HandshakeLimiter(self._limits)
 
     async def start(self, address: str) -> int:
         """Listen on `address` and return the bound port."""
         self._server = await asyncio.get_running_loop().create_server(
-            self._create_link, *parse_address(address), backlog=ACCEPT_BACKLOG
+            lambda: _InboundConnection(self._accept_connection),
+            *parse_address(address),
+            backlog=ACCEPT_BACKLOG,
         )
         return int(self._server.sockets[0].getsockname()[1])
 
@@ -44,6 +49,7 @@ class Listener:
             link.abort("closed locally")
 
     def expire_handshakes(self, now_seconds: float) -> None:
+        self._limiter.remove_idle_hosts(now_seconds)
         while self._abort_oldest_handshake(now_seconds - self._limits.handshake_timeout_seconds):
             pass
 
@@ -65,7 +71,7 @@ class Listener:
         if member is None or frame_type != HELLO_FRAME or link.is_closing:
             link.abort(f"unexpected frame type {frame_type}")
         else:
-            del self._pending_links[link]
+            del self._pending_links[link], self._remote_hosts[link]
             self._on_link(member, link)
 
     def handle_frame(self, frame: bytes) -> None:
@@ -80,25 +86,32 @@ class Listener:
     def handle_close(self, link: Link) -> None:
         self._pending_links.pop(link, None)
         self._environment.links.discard(link)
+        if (host := self._remote_hosts.pop(link, None)) is not None:
+            self._limiter.record_failure(host, time.monotonic())
         if not link.is_established:
             self._environment.counters.failed_handshakes += 1
 
     def _find_member(self, link: Link) -> Member | None:
         return self._authenticator.find_member(link.tls.getpeercert(binary_form=True) or b"")
 
-    def _create_link(self) -> asyncio.Protocol:
+    def _accept_connection(self, transport: asyncio.BaseTransport) -> None:
         environment, now_seconds = self._environment, time.monotonic()
+        host = (transport.get_extra_info("peername") or ("",))[0]  # A reset connection has no address.
         is_full = (
             len(self._pending_links) >= self._limits.max_inbound_handshakes
             or len(environment.links) >= environment.max_connections
         )
-        if is_full and not self._abort_oldest_handshake(now_seconds - self._limits.handshake_grace_seconds):
+        if self._limiter.is_blocked(host, now_seconds) or (
+            is_full and not self._abort_oldest_handshake(now_seconds - self._limits.handshake_grace_seconds)
+        ):
             environment.counters.failed_handshakes += 1
-            return _RefusedConnection()
+            transport.close()
+            return
         link = Link(self, environment.counters, self._authenticator.context, None, self._limits)
-        self._pending_links[link] = now_seconds
+        self._pending_links[link], self._remote_hosts[link] = now_seconds, host
         environment.links.add(link)
-        return link
+        transport.set_protocol(link)
+        link.connection_made(transport)
 
     def _abort_oldest_handshake(self, started_before_seconds: float) -> bool:
         link = next(iter(self._pending_links), None)
@@ -109,6 +122,11 @@ class Listener:
         return True
 
 
-class _RefusedConnection(asyncio.Protocol):
+class _InboundConnection(asyncio.Protocol):
+    """Defers the creation of a link until the remote address is known."""
+
+    def __init__(self, on_connection: Callable[[asyncio.BaseTransport], None]) -> None:
+        self._on_connection = on_connection
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        transport.close()
+        self._on_connection(transport)

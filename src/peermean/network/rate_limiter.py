@@ -1,4 +1,4 @@
-"""A token bucket per peer, for the frames and bytes that this node processes (journal/rate-limits.md)."""
+"""Token buckets for the work that peers and strangers cause on this node (journal/rate-limits.md)."""
 
 from peermean.network.limits import TransportLimits
 
@@ -22,3 +22,28 @@ class RateLimiter:
         refill_time = max(self._refill_times.get(name, now_seconds), now_seconds) + cost_seconds
         self._refill_times[name] = refill_time
         return max(refill_time - now_seconds - limits.peer_burst_seconds, 0.0)
+
+
+class HandshakeLimiter:
+    """Only failures are charged, because many members can share an address."""
+
+    def __init__(self, limits: TransportLimits) -> None:
+        self._cost_seconds = 1 / limits.failed_handshakes_per_second
+        self._burst_seconds = limits.max_inbound_handshakes * self._cost_seconds
+        self._refill_times: dict[str, float] = {}
+        """Per IP address, the monotonic time at which its bucket is full again."""
+
+    def is_blocked(self, host: str, now_seconds: float) -> bool:
+        return self._compute_refill_time(host, now_seconds) > now_seconds + self._burst_seconds
+
+    def record_failure(self, host: str, now_seconds: float) -> None:
+        """The bucket has no debt: a node that resumes after a pause finds many abandoned connections."""
+        refill_time = self._compute_refill_time(host, now_seconds)
+        self._refill_times[host] = min(refill_time, now_seconds + self._burst_seconds)
+
+    def remove_idle_hosts(self, now_seconds: float) -> None:
+        self._refill_times = {host: time for host, time in self._refill_times.items() if time > now_seconds}
+
+    def _compute_refill_time(self, host: str, now_seconds: float) -> float:
+        """Return the refill time after one more failure."""
+        return max(self._refill_times.get(host, now_seconds), now_seconds) + self._cost_seconds

@@ -9,6 +9,7 @@ import re
 from collections.abc import Mapping, Sequence
 from datetime import datetime
 from functools import cached_property
+from itertools import islice
 from typing import Literal
 
 import msgspec
@@ -28,6 +29,9 @@ UNENCODED_GRACE_SECONDS = 1.2
 """The value that the canonical encoding omits. Stored announcements and approvals rely on it."""
 STATISTIC_NAMES = ("mean", "weighted_mean", "trimmed_mean", "median", "quartiles")
 RANK_STATISTIC_NAMES = frozenset({"trimmed_mean", "median", "quartiles"})
+MAX_JSON_TOKEN_COUNT = 3_000_000
+"""Bounds the memory of a decoded document. A lane has at most 36 tokens, and a constraint term 9."""
+_JSON_TOKEN = re.compile(r'"(?:[^"\\]++|\\.)*+"?|[\[{,]')
 
 Mode = Literal["protected", "exact"]
 IntegerArray = NDArray[np.int64]
@@ -180,9 +184,13 @@ _decoder = msgspec.msgpack.Decoder(_EncodedSpec)
 def decode_spec(json_bytes: bytes | str, replacements: Mapping[str, object] | None = None) -> SessionSpec:
     """Parse the JSON form, where `closes_at` may also be an ISO 8601 time with a UTC offset."""
     try:
-        document = msgspec.json.decode(
-            json_bytes if isinstance(json_bytes, str) else json_bytes.decode("utf-8-sig")
-        )
+        text = json_bytes if isinstance(json_bytes, str) else json_bytes.decode("utf-8-sig")
+        if next(islice(_JSON_TOKEN.finditer(text), MAX_JSON_TOKEN_COUNT, None), None):
+            raise InvalidInputError(
+                f"the session has over {MAX_JSON_TOKEN_COUNT:,} JSON strings, containers and commas, which is "
+                "more than the limits on lanes and constraint terms allow"
+            )
+        document = msgspec.json.decode(text)
     except (ValueError, msgspec.DecodeError, RecursionError) as error:
         raise InvalidInputError(f"the session is not valid JSON: {error}") from error
     if isinstance(document, dict) and replacements:
