@@ -187,8 +187,8 @@ def decode_spec(json_bytes: bytes | str, replacements: Mapping[str, object] | No
         text = json_bytes if isinstance(json_bytes, str) else json_bytes.decode("utf-8-sig")
         if next(islice(_JSON_TOKEN.finditer(text), MAX_JSON_TOKEN_COUNT, None), None):
             raise InvalidInputError(
-                f"the session has over {MAX_JSON_TOKEN_COUNT:,} JSON strings, containers and commas, which is "
-                "more than the limits on lanes and constraint terms allow"
+                f"the session has over {MAX_JSON_TOKEN_COUNT:,} JSON strings, containers and commas, "
+                "which is more than the limits on lanes and constraint terms allow"
             )
         document = msgspec.json.decode(text)
     except (ValueError, msgspec.DecodeError, RecursionError) as error:
