@@ -1,0 +1,13 @@
+# Disks lost at over 3/8 of the members stop the chain
+
+- **Found by** a model that tested the record of clients' requests.
+- **Symptom.** Five of 12 members lose their disks while a slot is undecided. They abstain in it, so it has no quorum, and no later session runs until the roster is amended.
+- **Cause.** A member without its disk may have voted in that slot. With 3/8 of all disks, the average neighborhood has lost 3, so its witnesses cannot say how.
+- **No fix for disks that are lost together.** Let `L` be those members, at least `n - Q + 1`, and `C` the cheaters. `L` and `C` are a quorum, or lack one member, whose last commit can be lost with a further disk.
+  In one run they were cut off from the rest, decided the slot and opened a session, and members of `L` reported the result. In another they did nothing. After the loss, all honest disks are the same in both.
+  - To open or refuse that session gives it a second answer in the first run, and the cheaters a second sum.
+  - To skip the slot needs a set of sessions that it cannot have opened. But a cheating organizer may have shown any announcement to `L` and `C` alone, and show it to the rest later.
+    So only sessions whose IDs depend on a value chosen after the loss are safe. An amendment supplies that value, the new roster ID, and needs the same quorum as a decision.
+- **Not built.** The nodes could adopt such a version without their operators, but an approval is the operator's decision. If the disks are lost one after another, the witnesses keep each record,
+  which could also hold the member's view and lock, so that it could vote again in a later view. That changes the rules on which agreement rests, for a slot that must lack a quorum throughout.
+- **Test.** Open: `test_session_ends_after_five_of_twelve_members_lose_their_disks_in_its_slot` in `tests/faults/test_absence_limits.py`.
