@@ -42,7 +42,7 @@ from peermean.testing.contribution_checks import check_bias, check_figures, chec
 from peermean.testing.history import History, SessionHistory, Violation, compute_report_digest
 from peermean.testing.lane_checks import Failure, PublishedLanes, is_exact_session
 from peermean.testing.previous_prices import find_previous_prices
-from peermean.testing.protection_checks import check_band_centers, check_protections
+from peermean.testing.protection_checks import check_band_origin, check_protections
 from peermean.testing.reference import NO_ROWS, Rows, extract_rows
 
 NO_INPUT_REASON = "no input"
@@ -145,11 +145,20 @@ def _check_result(history: History, session_id: str, result: dict[str, Any]) -> 
         yield "exactness", "the record lacks the outcome or the keys, so the figures cannot be checked"
         return
     opened = OpenedSession(history.roster, session.outcome)
-    if earlier := history.sessions.get(result["history_session"]):
-        for earlier_result in earlier.list_results():
-            yield from check_band_centers(opened, earlier_result)
+    if ancestors := _list_ancestors(history, result):
+        yield from check_band_origin(opened, history.roster, ancestors)
     yield from _check_reports(history, session, opened, candidates)
     yield from _check_contributions(history, opened, result["lanes"], lanes, candidates)
+
+
+def _list_ancestors(history: History, result: dict[str, Any]) -> list[dict[str, Any]]:
+    ancestors = []
+    while (earlier := history.sessions.get(result["history_session"])) and earlier.list_results():
+        result = earlier.list_results()[0]
+        if result in ancestors:
+            break
+        ancestors.append(result)
+    return ancestors
 
 
 def _check_exclusions(

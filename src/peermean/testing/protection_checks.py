@@ -1,6 +1,6 @@
 """Checks the protections of protected results against each other."""
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -15,8 +15,20 @@ CENTER_TOLERANCE = 0.002
 """Relative to the previous mean. The history stores centers with less precision."""
 
 
-def is_usable_history(roster: Roster, result: Result) -> bool:
-    return len(result["counted"]) >= roster.policy.session_policy.min_history_share * roster.member_count
+def is_usable_history(roster: Roster, result: Result, share_factor: float = 1.0) -> bool:
+    share = share_factor * roster.policy.session_policy.min_history_share
+    return len(result["counted"]) >= share * roster.member_count
+
+
+def check_band_origin(
+    opened: OpenedSession, roster: Roster, ancestors: Iterable[Result]
+) -> Iterator[Failure]:
+    """Only a result with `min_history_share` places bands. `ancestors` follow `history_session` links."""
+    origin = next((item for item in ancestors if is_usable_history(roster, item)), None)
+    if origin is not None:
+        yield from check_band_centers(opened, origin)
+    elif isinstance(opened.layout, ProtectedLayout) and opened.layout.bands.has_band.any():
+        yield "protection", "a lane has a band, but no earlier result counted min_history_share"
 
 
 def check_band_centers(opened: OpenedSession, earlier_result: Result) -> Iterator[Failure]:
@@ -46,6 +58,6 @@ def check_protections(
             if (
                 earlier is None
                 or earlier["topic"] != result["topic"]
-                or not is_usable_history(roster, earlier)
+                or not is_usable_history(roster, earlier, share_factor=0.5)
             ):
                 yield session_id, f"history {history_id} is no result of the topic with enough members"

@@ -24,6 +24,7 @@ from peermean.protocol.sessions.history import (
 )
 from peermean.protocol.sessions.omissions import list_proven_omissions
 from peermean.statistics.columns import LaneColumns
+from peermean.statistics.protected.low_turnout import restrict_summary
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import decode_encoded_spec
 from peermean.statistics.versions import FORMAT_VERSION, LEGACY_FORMAT_VERSION
@@ -94,16 +95,16 @@ class VerifiedOutcome:
         return dict(_get_opening(self.decoded).exclusions).get(member)
 
     def find_history_rank(self, roster: Roster) -> HistoryRank | None:
-        """Return the rank of the history that the session leaves, if it is usable."""
+        """Return the rank of the history that the session leaves, if it leaves one."""
         outcome = self.decoded
-        if (
-            outcome is None
-            or self.refusal
-            or not is_usable_history(roster, _get_opening(outcome).input_count)
-        ):
+        if outcome is None or self.refusal:
+            return None
+        is_legacy = outcome.format_version <= LEGACY_FORMAT_VERSION
+        # Half of the usable turnout, which a protected session needs, leaves a restricted history.
+        if not is_usable_history(roster, _get_opening(outcome).input_count * (1 if is_legacy else 2)):
             return None
         fields = outcome.progress.history_generation + 1, outcome.announcement.sequence, self.session_id
-        if outcome.format_version <= LEGACY_FORMAT_VERSION:  # It must equal the rank that others have stored.
+        if is_legacy:  # It must equal the rank that others have stored.
             return HistoryRank(*fields)
         return HistoryRank(*fields, roster.version, self.history_ids)
 
@@ -116,7 +117,10 @@ class VerifiedOutcome:
         assert self.decoded is not None
         part = part or self.decoded.create_part(roster)
         opening, on_statistics = part.opening, listener(part) if listener else None
-        return part.plan.summarize_history(part.totals, opening.input_count, opening.prices, on_statistics)
+        summary = part.plan.summarize_history(part.totals, opening.input_count, opening.prices, on_statistics)
+        if is_usable_history(roster, opening.input_count):
+            return summary
+        return restrict_summary(part.plan.spec, part.progress.history, summary)
 
     def summarize_history(self, roster: Roster) -> HistoryRecord | None:
         rank = self.find_history_rank(roster)
