@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.errors import InvalidInputError
-from peermean.protocol.core.timeouts import MAX_DEFERRAL_SECONDS
+from peermean.protocol.core.timeouts import MAX_DEFERRAL_SECONDS, MAX_SLOW_MEMBER_SECONDS
 from peermean.statistics.spec import UNENCODED_GRACE_SECONDS, decode_encoded_spec, encode_spec
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
@@ -161,9 +161,10 @@ def test_member_that_answers_probes_but_never_deals_is_awaited_until_the_deadlin
     simulation.drop_frames(
         lambda source, _, data: source == MEMBER and decode_session_message(data) is not None
     )
-    session.close()
+    _, seconds = run_session(session, [0])
     (reason,) = session.wait_for_result([0]).excluded.values()
     assert "it did not report in time" in reason
+    assert MAX_SLOW_MEMBER_SECONDS < seconds < MAX_SLOW_MEMBER_SECONDS + 0.5
 
 
 def test_member_that_returns_last_from_a_restart_of_everybody_is_counted():

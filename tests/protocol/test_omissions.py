@@ -14,6 +14,7 @@ from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.agreement.messages import CertificateSet
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from peermean.protocol.sessions.outcome import decode_outcome, describe_omissions, verify_outcome
+from peermean.protocol.status import Observation
 from peermean.testing.cheaters.trials import get_first_leader, get_roster
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
@@ -239,3 +240,40 @@ def test_forged_proof_proves_nothing_and_is_not_stored(omission):
     forged = encode(msgspec.structs.replace(outcome, omission_proofs=proofs))
     assert describe_omissions(roster, forged) == {}
     assert decode_outcome(verify_outcome(roster, forged).encoded).omission_proofs == ()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_neighbors_observe_the_coordinator_that_omits_a_reported_entry(seed):
+    roster = get_roster(MEMBER_COUNT)
+    leader = get_first_leader(roster, "manifest")
+    victim = next(
+        member for member in range(1, MEMBER_COUNT) if leader not in (member, *roster.neighbors[member])
+    )
+    instance_class = type(
+        "OmittingInstance", (Instance,), {"agreement_class": create_omitting_agreement([victim])}
+    )
+    engine_class = type("OmittingEngine", (Engine,), {"instance_class": instance_class})
+    simulation = Simulation(MEMBER_COUNT, seed=seed, cheaters={leader: engine_class})
+    session = FreightSession(simulation)
+    session.close()
+    name = roster.members[victim].name
+    assert list(session.wait_for_result(range(MEMBER_COUNT)).excluded) == [name]
+    simulation.run_for(2)
+    observers = {
+        node.index: status.observations
+        for node in simulation.nodes
+        if (status := node.engine.owner.get_status(session.id)).observations
+    }
+    description = f"omitted the certified entry of {name}, which this node had reported"
+    assert len(observers) >= RECEIPT_THRESHOLD
+    assert set(observers) <= set(roster.neighbors[victim])
+    assert set(map(tuple, observers.values())) == {(Observation(roster.members[leader].name, description),)}
+
+
+def test_hidden_certificates_cause_no_observation_of_an_honest_coordinator():
+    network = Network(MEMBER_COUNT)
+    for cheater in list_followers(network)[:6]:
+        hide_used_dealing(network, cheater)
+    network.start().run_to_decision()
+    assert network.get_decision().view == 1
+    assert network.observations == []

@@ -18,6 +18,11 @@ def compute_slow_member_seconds(member_count: int) -> float:
     return min(seconds, timeouts.MAX_SLOW_MEMBER_SECONDS)
 
 
+def compute_busy_seconds(member_count: int, upload_seconds: float) -> float:
+    """Return how long a live member may be silent. It needs the other half of its time to deal."""
+    return upload_seconds + compute_slow_member_seconds(member_count) / 2
+
+
 def compute_dealing_seconds(layout: BatchLayout) -> float:
     dealing_bytes = ELEMENT_SIZE * layout.length + layout.circuit.parameters.proof_size
     return ROLE_COUNT * dealing_bytes / timeouts.MIN_UPLINK_BYTES_PER_SECOND

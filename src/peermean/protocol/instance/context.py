@@ -16,7 +16,7 @@ from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_rotation_seed
 from peermean.protocol.core.step import Callback, Message
 from peermean.protocol.core.timeouts import TOLERATED_LATENESS_SECONDS
-from peermean.protocol.core.uplink import UplinkEstimator, compute_slow_member_seconds
+from peermean.protocol.core.uplink import UplinkEstimator, compute_busy_seconds
 from peermean.protocol.delivery.gossip import Broadcaster
 from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES, Relay
@@ -188,8 +188,7 @@ class InstanceContext:
         return self._services.failure_detector.list_down_neighbors()
 
     def list_busy_neighbors(self) -> list[int]:
-        # A member needs the other half of its time to deal.
-        max_seconds = self.upload_seconds + compute_slow_member_seconds(self.roster.member_count) / 2
+        max_seconds = compute_busy_seconds(self.roster.member_count, self.upload_seconds)
         states = self._services.failure_detector.peers
         return [
             peer

@@ -10,6 +10,9 @@ Cheaters must not be able to provoke objections to honest coordinators for good:
 - For later views it requests all proofs before its report, and attests only the proven entries. The
   coordinator can then fetch them from this member.
 - A cheater can certify two entries, and the coordinator chooses one. Both together end the objection.
+
+An objection is also an observation against the coordinator, unless this member knows of a possible excuse:
+the entry came late, the own entry is not counted either, or a used dealing is missing from the manifest.
 """
 
 from peermean.membership.roster import FAULT_BOUND
@@ -41,6 +44,8 @@ class Objections:
         self._pending_entries: set[Entry] = set()
         """The requested entries for which `ANSWER_ROUND_TRIPS` have not passed yet."""
         self.has_seen_manifest = False
+        self.timely_entries: set[Entry] = set()
+        """Those that arrived before this member's own certificate, or long before the earliest deadline."""
 
     def select_attested_entries(self, entries: list[Entry], on_timeout: Callback) -> list[Entry] | None:
         """Return those of `entries` that the next coordinator must count, or None until `on_timeout`."""
@@ -77,10 +82,24 @@ class Objections:
             return is_unique and not self._list_unproven_dealings(entry, manifest)
 
         def vote_unless_binding() -> None:
-            if not any(map(is_binding, entries)):
+            binding_entries = list(filter(is_binding, entries))
+            for entry in binding_entries:
+                self._record_omission(manifest, entry)
+            if not binding_entries:
                 vote()
 
         self._context.call_after_round_trips(ANSWER_ROUND_TRIPS, vote_unless_binding)
+
+    def _record_omission(self, manifest: Manifest, entry: Entry) -> None:
+        context, roster = self._context, self._context.roster
+        if (
+            entry in self.timely_entries
+            and manifest.entry_mask[context.own_index]
+            and not self._list_unlisted_dealings(entry, manifest)
+        ):
+            name = roster.members[get_member(roster, entry.member)].name
+            description = f"omitted the certified entry of {name}, which this node had reported"
+            context.record_observation(manifest.coordinator, description)
 
     def _request_proofs(self, entries: list[Entry], manifest: Manifest | None = None) -> None:
         for entry in entries:
@@ -92,11 +111,13 @@ class Objections:
         self, entry: Entry, manifest: Manifest | None = None
     ) -> list[tuple[int, bytes]]:
         """Return each (issuer, digest) that `entry` uses and that the store and `manifest` lack."""
+        dealings = self._list_unlisted_dealings(entry, manifest)
+        return [dealing for dealing in dealings if not self._store.is_dealing_certified(*dealing)]
+
+    def _list_unlisted_dealings(self, entry: Entry, manifest: Manifest | None) -> list[tuple[int, bytes]]:
         issuers = get_mask_issuers(self._context.roster, entry.member)
         return [
             (issuer, digest)
             for issuer, digest in zip(issuers, entry.used_dealings, strict=True)
-            if digest
-            and not (manifest is not None and digest in manifest.get_dealing_digests(issuer))
-            and not self._store.is_dealing_certified(issuer, digest)
+            if digest and not (manifest is not None and digest in manifest.get_dealing_digests(issuer))
         ]

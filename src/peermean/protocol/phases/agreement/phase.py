@@ -142,7 +142,7 @@ class ManifestAgreement:
                 on_valid()
 
     def _record_omissions(self, manifest: Manifest) -> None:
-        """They are no observations, because an entry may have reached the coordinator after its deadline."""
+        """These include entries that came after the deadline. `objections` observes the others."""
         context, roster = self.context, self.context.roster
         certificates = self._contribution.list_guest_certificates()
         for member in (context.own_index, *context.neighbors):

@@ -3,10 +3,13 @@
 The first report waits up to one hedge for the neighbors' certificates, in order to attest them.
 """
 
+from collections.abc import Iterable
+
 from peermean.protocol.core.certificates import Entry
 from peermean.protocol.core.dealers import get_member
 from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.step import Callback, Context, Handlers, Step
+from peermean.protocol.core.uplink import compute_busy_seconds
 from peermean.protocol.phases.agreement.attestation import compute_attestation
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
 from peermean.protocol.phases.agreement.messages import CertificateSet, Report
@@ -68,9 +71,12 @@ class Reporter(Step):
 
     def send_report(self) -> None:
         """Send the report if this member is ready and the leader does not have it in this form."""
+        context, contribution = self.context, self._contribution
+        busy_seconds = compute_busy_seconds(context.roster.member_count, context.upload_seconds)
+        if contribution.own_entry_certificate is None or self._timer.get_elapsed_seconds() < busy_seconds:
+            self._objections.timely_entries.update(self._list_entries(context.neighbors))
         if self._leader is None or not self._is_ready:
             return
-        context, contribution = self.context, self._contribution
         if not self._is_refresh_scheduled:
             self._is_refresh_scheduled = True
             self._timer.call_after_hedges(1, self._refresh_report)
@@ -134,14 +140,18 @@ class Reporter(Step):
             tuple(context.list_busy_neighbors()),
         )
 
-    def _attest_entries(self, neighbors: set[int]) -> bool:
-        """Set `attested_entries`, and return whether they are final. Otherwise their proofs are pending."""
+    def _list_entries(self, neighbors: Iterable[int]) -> list[Entry]:
+        """Return the certified entries of `neighbors`, and those of guests."""
         contribution = self._contribution
         certificates = (
             *map(contribution.get_entry_certificate, neighbors),
             *contribution.list_guest_certificates(),
         )
-        entries = [certificate.entry for certificate in certificates if certificate]
+        return [certificate.entry for certificate in certificates if certificate]
+
+    def _attest_entries(self, neighbors: set[int]) -> bool:
+        """Set `attested_entries`, and return whether they are final. Otherwise their proofs are pending."""
+        entries = self._list_entries(neighbors)
         selected_entries = self._objections.select_attested_entries(entries, self.send_report)
         self.attested_entries = entries if selected_entries is None else selected_entries
         return selected_entries is not None
