@@ -40,7 +40,7 @@ def test_eligibility_equals_the_model_for_every_order_of_sessions_and_set_of_out
     for order in itertools.permutations(SESSIONS):
         checkpoint = Checkpoint().consume_sessions(map(create_record, order[:head_number]))
         registry = SimpleNamespace(list_other_forks=list_other_forks)
-        eligibility = Eligibility(None, registry, None, head_number, checkpoint)
+        eligibility = Eligibility(None, registry, None, None, head_number, checkpoint)
         member = chain_model.Member(
             head_number, chain_model.Checkpoint().consume_sessions(order[:head_number])
         )

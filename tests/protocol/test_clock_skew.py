@@ -70,3 +70,71 @@ def test_temporary_clock_errors_close_the_session_on_no_member(fast_members):
         simulation.run_for(20)
     assert {get_status(session, member).status for member in range(9)} == {"open"}
     assert wait_for_exclusions(session) == {}
+
+
+def set_clock_skews(simulation, members, skew_seconds):
+    for member in members:
+        simulation.nodes[member].clock_skew_seconds = skew_seconds
+
+
+def list_closed_members(session):
+    return [
+        node.index for node in session.simulation.nodes if get_status(session, node.index).status != "open"
+    ]
+
+
+@pytest.mark.parametrize("is_fast_at_announcement", [False, True])
+@pytest.mark.parametrize("role", ["organizer", "proposer"])
+@pytest.mark.parametrize(("member_count", "fast_count"), [(9, 3), (9, 4), (12, 4), (24, 4)])
+def test_minority_of_fast_clocks_closes_the_session_on_no_member(
+    member_count, fast_count, role, is_fast_at_announcement
+):
+    simulation = create_simulation(member_count)
+    center = 0 if role == "organizer" else get_slot_leader(simulation.roster, 0, "composition")
+    fast_members = [center, *sorted(simulation.roster.neighbors[center])[1 - fast_count :]]
+    set_clock_skews(simulation, fast_members, 80 * is_fast_at_announcement)
+    session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + 90)
+    set_clock_skews(simulation, fast_members, 80)
+    simulation.run_for(30)
+    set_clock_skews(simulation, fast_members, 0)
+    simulation.run_for(30)
+    assert list_closed_members(session) == []
+    assert wait_for_exclusions(session) == {}
+
+
+def test_two_fast_clocks_that_are_cut_off_together_close_the_session_on_no_member():
+    simulation = create_simulation(9)
+    fast_members = [proposer := get_slot_leader(simulation.roster, 0, "composition"), (proposer + 1) % 9]
+    session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + 90)
+    simulation.partition(fast_members, set(range(9)) - set(fast_members))
+    simulation.run_for(10)
+    set_clock_skews(simulation, fast_members, 3600)
+    simulation.run_for(20)
+    set_clock_skews(simulation, fast_members, 0)
+    simulation.heal()
+    simulation.run_for(30)
+    assert list_closed_members(session) == []
+    assert wait_for_exclusions(session) == {}
+
+
+@pytest.mark.parametrize("has_organizer", [False, True])
+@pytest.mark.parametrize("member_count", [9, 24])
+def test_minority_of_slow_clocks_delays_no_close_and_excludes_nobody(member_count, has_organizer):
+    simulation = create_simulation(member_count)
+    set_clock_skews(simulation, sorted(simulation.roster.neighbors[1])[-(3 + has_organizer) :], -600)
+    session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + 20)
+    if not has_organizer:
+        simulation.crash(0)
+    assert list(wait_for_exclusions(session, 1)) == ([] if has_organizer else [0])
+    assert 20 < simulation.now_seconds < 22
+
+
+@pytest.mark.parametrize(("member_count", "absent_count"), [(9, 3), (12, 3), (64, 16)])
+def test_session_closes_on_time_while_the_organizer_and_others_are_absent(member_count, absent_count):
+    simulation = create_simulation(member_count)
+    session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + 20)
+    absent_members = [0, *simulation.random.sample(range(2, member_count), absent_count - 1)]
+    for member in absent_members:
+        simulation.crash(member)
+    assert sorted(wait_for_exclusions(session, 1)) == sorted(absent_members)
+    assert 20 < simulation.now_seconds < 26

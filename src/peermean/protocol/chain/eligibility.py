@@ -7,6 +7,7 @@ from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import Close
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, PROPAGATION_SECONDS
+from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 
@@ -17,6 +18,7 @@ class Eligibility:
         host: Host,
         registry: Registry,
         histories: HistoryStore,
+        deadlines: Deadlines,
         slot_number: int,
         checkpoint: Checkpoint,
     ) -> None:
@@ -25,6 +27,7 @@ class Eligibility:
         self._host = host
         self._registry = registry
         self._histories = histories
+        self._deadlines = deadlines
 
     def may_be_consumed(self, record: SessionRecord) -> bool:
         return record.is_half_opened or self.may_be_in_checkpoint(record)
@@ -49,10 +52,11 @@ class Eligibility:
         return record if is_pending else None
 
     def is_closed(self, record: SessionRecord) -> bool:
-        return record.is_closed or record.is_due(self._host.get_unix_seconds())
+        return record.is_closed or self._deadlines.is_due(record)
 
     def may_deal(self, record: SessionRecord) -> bool:
-        return self.is_closed(record) and self._registry.is_period_checked(record)
+        is_closed = record.is_closed or self._deadlines.may_deal(record)
+        return is_closed and self._registry.is_period_checked(record)
 
     def may_propose(self, record: SessionRecord, is_half_opened: bool = False) -> bool:
         """Beyond the limit of forks, members hold different ones, and could not all run a shared slot."""

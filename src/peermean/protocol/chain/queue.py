@@ -142,7 +142,10 @@ class SessionQueue:
     def _iterate_waiting_records(self, eligibility: Eligibility) -> Iterator[SessionRecord]:
         """New closes are recorded at once. The other checks are lazy, because a backlog makes them costly."""
         now_seconds, records = self._host.get_monotonic_seconds(), []
-        for record in filter(eligibility.is_closed, self._registry.unfinished.values()):
+        for record in self._registry.unfinished.values():
+            if not eligibility.is_closed(record):
+                self._grace_periods.pop(record.session_id, None)  # Fast clocks may have started it.
+                continue
             self.get_grace_period(record.session_id)
             if self._attempt_times.get(record.session_id, now_seconds) <= now_seconds:
                 records.append(record)

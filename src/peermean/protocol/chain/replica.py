@@ -29,6 +29,7 @@ from peermean.protocol.manifest.encoding import decode_manifest
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.agreement.subject import MANIFEST_ROLE
 from peermean.protocol.phases.composition.phase import PROPOSALS_KEY, decode_stored_proposals
+from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
@@ -55,6 +56,7 @@ class Chain:
         registry: Registry,
         submissions: SubmissionStore,
         histories: HistoryStore,
+        deadlines: Deadlines,
         router: FrameRouter,
         classes: tuple[type[Slot], type[Instance]],
         on_finish: FinishCallback,
@@ -81,7 +83,7 @@ class Chain:
             self._apply_decision,
             on_finish,
         )
-        self._create_eligibility = partial(Eligibility, host, registry, histories)
+        self._create_eligibility = partial(Eligibility, host, registry, histories, deadlines)
         self.eligibility = self._create_eligibility(0, Checkpoint())
         self._skipped_checkpoint = Checkpoint()
         """That of the latest decision to which this process has jumped. It covers the skipped slots."""

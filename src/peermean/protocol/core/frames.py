@@ -148,6 +148,8 @@ class Inventory(_Frame, tag=13, frozen=True):
     half_opened_ids: tuple[bytes, ...] = ()
     outdated_ids: tuple[bytes, ...] = ()
     """Those of `open_ids` that have the format of release 0.1.0, and reached the sender after its upgrade."""
+    set_back_ids: tuple[bytes, ...] = ()
+    """Those that would be in `due_ids`, had the sender's clock not been set back since their announcement."""
 
 
 class AnnouncementRequest(_Frame, tag=14, frozen=True):

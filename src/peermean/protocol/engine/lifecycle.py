@@ -6,7 +6,6 @@ from functools import partial
 from itertools import filterfalse
 
 from peermean.crypto.hashing import compute_digest
-from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain.replica import Chain
 from peermean.protocol.chain.rules import HALF_OPENED_REASON
 from peermean.protocol.chain.slot import Slot
@@ -37,6 +36,7 @@ from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.sessions.announcement import Announcement, sign_close, verify_close
 from peermean.protocol.sessions.backfill import MIN_SKIPPED_COUNT, Backfill
 from peermean.protocol.sessions.catch_up import CatchUp
+from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.migration import migrate_sessions
 from peermean.protocol.sessions.outcome import (
@@ -69,7 +69,9 @@ class SessionLifecycle:
         migrate_sessions(roster, services.identity, host, registry)
         self.unreported_ids = set(registry.unfinished)
         """Sessions whose outcome is not durable yet."""
-        self._due_ids: set[bytes] = set()
+        self._deadlines = Deadlines(services, registry)
+        self._clock_readings: dict[bytes, bool] = {}
+        """True for the inventory's `due_ids`, and False for its `set_back_ids`."""
         self.submissions = SubmissionStore(host, roster)
         self.submissions.migrate_locks(registry)
         self.submissions.migrate_recent_submissions()
@@ -85,7 +87,14 @@ class SessionLifecycle:
         self.router = FrameRouter(services, self._offer_decision)
         classes = (slot_class, instance_class)
         self.chain: Chain = Chain(
-            services, registry, self.submissions, self.histories, self.router, classes, self._finish_part
+            services,
+            registry,
+            self.submissions,
+            self.histories,
+            self._deadlines,
+            self.router,
+            classes,
+            self._finish_part,
         )
         self.catch_up = CatchUp(
             services,
@@ -95,6 +104,7 @@ class SessionLifecycle:
             downloader,
             self.add_announcement,
             self.chain,
+            self._deadlines,
             self._handle_deadlines,
         )
         self.replication = Replication(services, registry, self.catch_up.send_inventory)
@@ -135,6 +145,7 @@ class SessionLifecycle:
         if is_own and not record.is_backfilled:
             self._update_backfill()
         self.unreported_ids.add(record.session_id)
+        self._deadlines.add_session(record)
         self._confirm_outdated_sessions([record])
         self.catch_up.publish_inventory()
         self.chain.queue_update()
@@ -294,23 +305,24 @@ class SessionLifecycle:
 
     def _handle_deadlines(self) -> None:
         """A due session needs no close, but members with slow clocks follow a close or their neighbors."""
-        now_seconds = self._services.host.get_unix_seconds()
-        records = [
-            item
-            for item in self.registry.unfinished.values()
-            if item.signed_close is None and item.is_past_deadline(now_seconds)
-        ]
-        earlier_ids, self._due_ids = self._due_ids, {record.session_id for record in records}
-        clock_counts = self.catch_up.attest_deadlines()
-        for record in records:
+        deadlines, unfinished = self._deadlines, self.registry.unfinished
+        deadlines.count_readings(self.catch_up.peer_inventories)
+        due_ids = deadlines.list_due_ids()
+        for record in [unfinished[session_id] for session_id in due_ids]:
             if (
                 record.organizer == self._services.own_index
                 and record.signed_cancellation is None
-                and clock_counts[record.session_id] >= FAULT_BOUND  # With its own, F + 1 clocks agree.
+                and deadlines.may_sign_close(record)
             ):
                 self._run_session_job(record.session_id, partial(self.close_session, record))
-        changed_records = filter(None, map(self.registry.unfinished.get, earlier_ids ^ self._due_ids))
-        if any(record.signed_close is None for record in changed_records):
+        earlier_readings = self._clock_readings
+        self._clock_readings = dict.fromkeys(due_ids, True) | dict.fromkeys(
+            deadlines.list_set_back_ids(), False
+        )
+        changed_ids = (
+            session_id for session_id, _ in earlier_readings.items() ^ self._clock_readings.items()
+        )
+        if any(record.signed_close is None for record in filter(None, map(unfinished.get, changed_ids))):
             self.catch_up.publish_inventory()
         self.chain.queue_update()
 
@@ -374,6 +386,7 @@ class SessionLifecycle:
         self.outcomes.add_outcome(record, verified)
         self.guest_check.confirm_changes()
         self._settle_outcome(record, verified, part)
+        self._deadlines.remove_session(record.session_id)
         self.chain.handle_session_finished(record.session_id)
         self._run_when_durable(self._store_finish_time, record.session_id)
 

@@ -46,6 +46,7 @@ from peermean.protocol.sessions.announcement import (
     decode_announcement,
     verify_announcement,
 )
+from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import (
     MAX_FORKED_SESSIONS,
@@ -96,6 +97,7 @@ class CatchUp:
         downloader: Downloader,
         on_announcement: Callable[[Announcement, SessionSpec], SessionRecord],
         chain: ChainView,
+        deadlines: Deadlines,
         on_deadline_report: Callable[[], None],
     ) -> None:
         self._roster = services.roster
@@ -109,6 +111,7 @@ class CatchUp:
         self._registry = registry
         self._on_announcement = on_announcement
         self._chain = chain
+        self._deadlines = deadlines
         self._on_deadline_report = on_deadline_report
         self._peer_inventories: dict[int, Inventory] = {}
         self._announcement_fetches: dict[int, int] = {}
@@ -170,21 +173,6 @@ class CatchUp:
             and not any(map(self._registry.is_finished, inventory.open_ids + inventory.closed_ids))
         )
 
-    def attest_deadlines(self) -> Counter[bytes]:
-        """Apply the live neighbors' clocks, and return per session how many of them are past `closes_at`.
-
-        F + 1 of them, or all if fewer are live, confirm this member's clock. Only a majority overrules it.
-        """
-        live_peers = [peer for peer in self._neighbors if not self._failure_detector.peers[peer].is_down]
-        inventories = filter(None, map(self._peer_inventories.get, live_peers))
-        counts = Counter(session_id for item in inventories for session_id in set(item.due_ids))
-        for session_id, record in self._registry.unfinished.items():
-            count = counts[session_id]
-            record.is_deadline_attested = count > FAULT_BOUND or 0 < count == len(live_peers)
-            if count > max(FAULT_BOUND, len(live_peers) // 2):
-                self._registry.mark_closed(session_id)
-        return counts
-
     def handle_round(self) -> None:
         self._uploader.handle_round()
         self._downloader.handle_round()
@@ -222,16 +210,16 @@ class CatchUp:
 
     def handle_inventory(self, peer: int, frame: Inventory) -> None:
         organizers, session_ids = self._roster.organizers, frame.open_ids + frame.closed_ids
+        lists = (session_ids, frame.slot_numbers, frame.due_ids, frame.half_opened_ids, frame.set_back_ids)
         if (
             peer not in self._neighbors
             or not organizers.issuperset(frame.announcement_counts)
-            or max(map(len, (session_ids, frame.slot_numbers, frame.due_ids, frame.half_opened_ids)))
-            > MAX_LISTED_SESSIONS * len(organizers)
+            or max(map(len, lists)) > MAX_LISTED_SESSIONS * len(organizers)
             or len(frame.forked_ids) > MAX_FORKED_SESSIONS * len(organizers)
         ):
             raise ProtocolViolationError("inventory from a non-neighbor or past the limits")
-        self._peer_inventories[peer] = frame
-        if frame.due_ids:
+        earlier_frame, self._peer_inventories[peer] = self._peer_inventories.get(peer, frame), frame
+        if frame.due_ids or earlier_frame.due_ids:
             self._on_deadline_report()
         if frame.half_opened_ids or frame.forked_ids:
             self._adopt_attested_flags()
@@ -373,8 +361,6 @@ class CatchUp:
         closed_ids = tuple(
             key for key, record in registry.unfinished.items() if record.signed_close is not None
         )
-        now_seconds = self._host.get_unix_seconds()
-        due_ids = tuple(key for key in open_ids if registry.unfinished[key].is_past_deadline(now_seconds))
         half_opened_ids = tuple(key for key, record in registry.unfinished.items() if record.is_half_opened)
         slot_numbers, forked_ids = tuple(self._chain.list_slot_numbers()), tuple(registry.forked_ids)
         return encode(
@@ -384,9 +370,10 @@ class CatchUp:
                 closed_ids,
                 slot_numbers,
                 forked_ids,
-                due_ids,
+                self._deadlines.list_due_ids(),
                 half_opened_ids,
                 tuple(key for key in open_ids if registry.unfinished[key].is_outdated),
+                self._deadlines.list_set_back_ids(),
             )
         )
 

@@ -50,8 +50,6 @@ class SessionRecord(msgspec.Struct):
     """The topic's newest history when the announcement arrived."""
     is_closed: bool = False
     """Whether this member has verified a close, or has other proof that the submissions have ended."""
-    is_deadline_attested: bool = False
-    """Whether enough neighbors currently report that `closes_at` has passed; see `catch_up`."""
     signed_close: Close | None = None
     signed_cancellation: Close | None = None
     is_half_opened: bool = False
@@ -73,9 +71,6 @@ class SessionRecord(msgspec.Struct):
     def is_past_deadline(self, unix_seconds: float) -> bool:
         """One clock may be wrong, so this permits nothing irreversible."""
         return self.closes_at is not None and self.closes_at <= unix_seconds
-
-    def is_due(self, unix_seconds: float) -> bool:
-        return self.is_deadline_attested and self.is_past_deadline(unix_seconds)
 
     def compute_period_digest(self) -> bytes:
         return compute_period_digest(self.topic, self.period)

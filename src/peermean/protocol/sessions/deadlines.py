@@ -1,0 +1,91 @@
+"""When `closes_at` has passed, although some clocks are wrong. Inventories carry the neighbors' readings.
+
+| This member                   | Needs these clocks past `closes_at`                              |
+|-------------------------------|------------------------------------------------------------------|
+| Rejects inputs                | Its own                                                          |
+| Proposes, or signs the close  | A majority of its own and all its neighbors', present or not     |
+| Deals on a proposed session   | Its own and F + 1 neighbors' or all live ones, or most live ones |
+
+Only a signed close, a dealing and a decision are irreversible. Each follows the majority of a neighborhood,
+or a cheating proposer.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping
+
+from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.core.frames import Inventory
+from peermean.protocol.instance.context import Services
+from peermean.protocol.sessions.registry import Registry, SessionRecord
+
+MIN_CLOCK_STEP_SECONDS = 1.0
+
+
+class Deadlines:
+    def __init__(self, services: Services, registry: Registry) -> None:
+        self._services = services
+        self._host = services.host
+        self._registry = registry
+        self._majority_count = (len(services.neighbors) + 1) // 2 + 1
+        self._live_count = 0
+        self._due_counts: Counter[bytes] = Counter()
+        self._set_back_counts: Counter[bytes] = Counter()
+        self._monotonic_deadlines: dict[bytes, float] = {}
+        """Per session, `closes_at` according to the clock when this process got the announcement."""
+
+    def add_session(self, record: SessionRecord) -> None:
+        if record.closes_at is not None:
+            remaining_seconds = record.closes_at - self._host.get_unix_seconds()
+            self._monotonic_deadlines[record.session_id] = (
+                self._host.get_monotonic_seconds() + remaining_seconds
+            )
+
+    def remove_session(self, session_id: bytes) -> None:
+        self._monotonic_deadlines.pop(session_id, None)
+
+    def count_readings(self, inventories: Mapping[int, Inventory]) -> None:
+        """A neighbor that is down may have corrected its clock since its last inventory."""
+        states = self._services.failure_detector.peers
+        live_peers = [peer for peer in self._services.neighbors if not states[peer].is_down]
+        live_inventories = list(filter(None, map(inventories.get, live_peers)))
+        self._live_count = len(live_peers)
+        self._due_counts = Counter(key for item in live_inventories for key in set(item.due_ids))
+        self._set_back_counts = Counter(
+            key for item in live_inventories for key in set(item.set_back_ids).difference(item.due_ids)
+        )
+
+    def list_due_ids(self) -> tuple[bytes, ...]:
+        return tuple(record.session_id for record in self._list_unsigned_records() if self._is_past(record))
+
+    def list_set_back_ids(self) -> tuple[bytes, ...]:
+        cutoff_seconds = self._host.get_monotonic_seconds() - MIN_CLOCK_STEP_SECONDS
+        return tuple(
+            record.session_id
+            for record in self._list_unsigned_records()
+            if self._monotonic_deadlines.get(record.session_id, cutoff_seconds) < cutoff_seconds
+            and not self._is_past(record)
+        )
+
+    def is_due(self, record: SessionRecord) -> bool:
+        return self._due_counts[record.session_id] + self._is_past(record) >= self._majority_count
+
+    def may_deal(self, record: SessionRecord) -> bool:
+        """The proposer has had a majority, so fewer clocks suffice where neighbors are absent."""
+        count = self._due_counts[record.session_id]
+        is_confirmed = self._is_past(record) and (count > FAULT_BOUND or 0 < count == self._live_count)
+        return is_confirmed or count > max(FAULT_BOUND, self._live_count // 2)
+
+    def may_sign_close(self, record: SessionRecord) -> bool:
+        """If F + 1 clocks are past `closes_at`, those that have been set back count toward the majority."""
+        due_count = self._due_counts[record.session_id] + 1
+        return (
+            self._is_past(record)
+            and due_count > FAULT_BOUND
+            and due_count + self._set_back_counts[record.session_id] >= self._majority_count
+        )
+
+    def _is_past(self, record: SessionRecord) -> bool:
+        return record.is_past_deadline(self._host.get_unix_seconds())
+
+    def _list_unsigned_records(self) -> Iterable[SessionRecord]:
+        return (record for record in self._registry.unfinished.values() if record.signed_close is None)
