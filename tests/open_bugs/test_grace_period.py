@@ -5,7 +5,9 @@ from tests.open_bugs.support import (
     MEMBER,
     create_simulation,
     parametrize_trigger,
+    pause_member,
     wait_for_exclusions,
+    wait_for_status,
 )
 
 
@@ -19,3 +21,23 @@ def test_member_that_restarts_before_the_close_is_counted(absent_count):
     simulation.run_for(5)
     session.close()
     assert MEMBER not in wait_for_exclusions(session)
+
+
+@parametrize_trigger("pause_seconds", 10, 60, "the entries of the attempts within the period are discarded")
+def test_member_that_leaves_while_the_session_awaits_another_is_counted(pause_seconds):
+    simulation = create_simulation()
+    session = FreightSession(simulation, grace_seconds=10)
+    simulation.crash(9)
+    session.close()
+    simulation.run_for(9)
+    pause_member(simulation, MEMBER, pause_seconds)
+    assert MEMBER not in wait_for_exclusions(session)
+
+
+@parametrize_trigger("pause_seconds", 50, 90, "an absent submitter looks like a member without an input")
+def test_session_with_just_enough_inputs_awaits_an_absent_submitter(pause_seconds):
+    simulation = create_simulation()
+    session = FreightSession(simulation, submitters=range(1, 6))
+    pause_member(simulation, MEMBER, pause_seconds)
+    session.close()
+    assert wait_for_status(session).status == "done"

@@ -131,10 +131,11 @@ def test_live_member_that_fails_in_the_attempt_after_the_period_is_counted(monke
 
 
 def test_member_that_always_fails_costs_one_further_period(monkeypatch):
-    session, _ = fail_last_attempts(monkeypatch, lambda _: MEMBER)
+    session, attempts = fail_last_attempts(monkeypatch, lambda _: MEMBER)
     counted, seconds = run_session(session, EVERYONE[:-1])
     assert set(counted) == set(EVERYONE[:-1]) - {MEMBER}
     assert 2 * session.spec.grace_seconds < seconds < 3 * session.spec.grace_seconds
+    assert len(attempts) == 3  # Two begin within the further period, and the third is the last.
 
 
 def test_members_that_fail_in_turn_use_up_only_the_extension(monkeypatch):

@@ -1,5 +1,7 @@
 """A submitter is counted if its absence around the close is at most `grace_seconds`."""
 
+from functools import partial
+
 import pytest
 
 from peermean.testing.engine_adapter import get_slot_leader
@@ -17,6 +19,8 @@ from tests.protocol import test_grace_period
 
 TCP_RETRANSMISSION_SECONDS = (0.2, 0.6, 1.4, 3.0, 6.2)
 """When Linux resends a lost segment on a fast link, counted from the first loss."""
+MAX_REDIAL_SECONDS = 4
+"""From the end of an outage to a new connection, which replaces a silent one."""
 
 
 @pytest.mark.parametrize("failure_count", [1, 2])
@@ -81,3 +85,33 @@ def test_network_outage_within_the_grace_period_excludes_nobody(outage_seconds):
     simulation.run_for(0.6)
     session.close()
     assert MEMBER not in wait_for_exclusions(session)
+
+
+@pytest.mark.parametrize("grace_seconds", [2.5, 4, 10, 30])
+def test_network_outage_of_nearly_a_long_grace_period_excludes_nobody(grace_seconds):
+    """The link resumes at the first retransmission after the outage, or when a new connection replaces it."""
+    simulation = create_simulation()
+    session = FreightSession(simulation, grace_seconds=grace_seconds)
+    simulation.partition([MEMBER], range(MEMBER_COUNT))
+    simulation.call_later(min(2 * grace_seconds, grace_seconds + MAX_REDIAL_SECONDS), simulation.heal)
+    session.close()
+    assert MEMBER not in wait_for_exclusions(session)
+
+
+@pytest.mark.parametrize("fault", ["pause", "restart"])
+@pytest.mark.parametrize(("grace_seconds", "start_seconds"), [(30, 20), (30, 29), (120, 50), (120, 119)])
+def test_absence_that_begins_within_the_grace_period_gets_a_whole_period(grace_seconds, start_seconds, fault):
+    """The session is deferred for another member, which is down from the close and never returns."""
+    simulation, absent_member = create_simulation(), 9
+    session = FreightSession(simulation, grace_seconds=grace_seconds)
+    simulation.crash(absent_member)
+    session.close()
+    simulation.run_for(start_seconds)
+    if fault == "pause":
+        pause_member(simulation, MEMBER, grace_seconds)
+    else:
+        simulation.crash(MEMBER)
+        simulation.call_later(grace_seconds, partial(simulation.restart, MEMBER))
+    simulation.run_for(grace_seconds)
+    assert list(wait_for_exclusions(session)) == [absent_member]
+    assert simulation.nodes[0].engine.chain.head.number < 60

@@ -80,7 +80,9 @@ class SlotRules:
             self.grace_periods[session_id] = self._get_grace_period(session_id)
             self.grace_periods[session_id].start_attempt(part.plan.spec.grace_seconds)
 
-    def complete_manifest(self, manifest: Manifest, downtime_seconds: float, is_first_view: bool) -> Manifest:
+    def complete_manifest(
+        self, manifest: Manifest, downtimes: Collection[int], is_first_view: bool
+    ) -> Manifest:
         if not manifest.is_retry and not self._is_composition_allowed():
             manifest = create_retry(manifest.roster, manifest.coordinator, entry_count=None)
         # After a restart of many, those that had no entry yet can deal only in another slot.
@@ -90,7 +92,7 @@ class SlotRules:
         deferred_ids = [
             session_id
             for session_id, period in self.grace_periods.items()
-            if not manifest.is_retry and period.should_defer(manifest, downtime_seconds)
+            if not manifest.is_retry and period.should_defer(manifest, downtimes)
         ]
         cancellations = self._eligibility.list_cancellations(self._parts)
         if not is_first_view:  # A session that the voters lack may have failed that view.

@@ -152,11 +152,11 @@ class ReportCollector(Step):
                 absences[member] = AbsenceCause.TIMED_OUT
         return absences
 
-    def find_shortest_downtime(self, manifest: Manifest) -> float:
-        """Return the seconds for which all unaccused members without an entry have been down."""
+    def list_downtimes(self, manifest: Manifest) -> list[int]:
+        """Return the seconds for which each unaccused member without an entry has been down."""
         accused_members = {accusation.accused for accusation in manifest.columns.accusations}
         members = set(np.flatnonzero(~manifest.input_mask).tolist()) - accused_members
-        return min(map(self._get_downtime_seconds, members), default=math.inf)
+        return list(map(self._get_downtime_seconds, members))
 
     def count_isolated_members(self) -> int:
         """Return how many members lack the neighbors for a dealing but could be guests.

@@ -4,7 +4,7 @@ It does not depend on what this member has dealt. Without a `ManifestAgreement` 
 a member still votes for retries, verifies prepare certificates, locks and commits.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 from typing import Protocol
 
@@ -25,10 +25,12 @@ MANIFEST_ROLE = "manifest"
 class ChainRules(Protocol):
     """What the chain adds to a manifest."""
 
-    def complete_manifest(self, manifest: Manifest, downtime_seconds: float, is_first_view: bool) -> Manifest:
+    def complete_manifest(
+        self, manifest: Manifest, downtimes: Collection[int], is_first_view: bool
+    ) -> Manifest:
         """Return `manifest` with its chain record, or a retry if its composition is not allowed.
 
-        `downtime_seconds` is the shortest time for which a member without an input has been down.
+        `downtimes` has the seconds for which each unaccused member without an entry has been down.
         """
 
     def record_cancellations(self) -> None:
@@ -97,11 +99,9 @@ class SlotAgreement(Subject[Manifest]):
         self._start_proposal()
 
     def encode_proposal(self, manifest: Manifest) -> bytes:
-        downtime_seconds = (
-            self.agreement.collector.find_shortest_downtime(manifest) if self.agreement else 0.0
-        )
+        downtimes = self.agreement.collector.list_downtimes(manifest) if self.agreement else []
         is_first_view = self.consensus.clock.view == 0
-        return encode_manifest(self.rules.complete_manifest(manifest, downtime_seconds, is_first_view))
+        return encode_manifest(self.rules.complete_manifest(manifest, downtimes, is_first_view))
 
     def validate_value(self, value: Manifest, view: int, leader: int, on_valid: Callback) -> None:
         if value.coordinator != leader:
