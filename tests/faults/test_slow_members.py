@@ -4,6 +4,9 @@ from functools import partial
 
 import pytest
 
+from peermean.protocol.chain.rules import SlotRules
+from peermean.protocol.core.timeouts import MAX_TIMEOUT_DOUBLINGS
+from peermean.protocol.manifest.planning import create_retry
 from peermean.testing.resources import Resources
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
@@ -16,6 +19,7 @@ from tests.open_bugs.support import (
     wait_for_exclusions,
     wait_for_status,
 )
+from tests.privacy.recording import decode_session_message
 
 DEADLINE_SECONDS = 4
 """The coordinator's earliest deadline in a small roster."""
@@ -114,3 +118,45 @@ def test_pause_during_the_dealing_causes_no_observation(start_seconds, pause_sec
     for member in range(MEMBER_COUNT):
         status = wait_for_status(session, member)
         assert (status.status, list(status.observations)) == ("done", [])
+
+
+@pytest.mark.parametrize("absent_count", [3, 4, 5])
+def test_member_with_absent_neighbors_is_counted_in_a_small_roster(absent_count):
+    simulation = create_simulation(50)
+    neighbors = list(map(set, simulation.roster.neighbors))
+    member = next(
+        index
+        for index in range(1, 50)
+        if all(neighbors[peer] & neighbors[index] for peer in neighbors[index])
+    )
+    session = FreightSession(simulation)
+    for neighbor in sorted(neighbors[member])[-absent_count:]:
+        simulation.crash(neighbor)
+    simulation.run_for(3)
+    session.close()
+    assert member not in wait_for_exclusions(session)
+
+
+@pytest.mark.parametrize("retry_count", [3, 1 + MAX_TIMEOUT_DOUBLINGS])
+def test_session_ends_although_the_scaled_deadline_outlasts_a_view(monkeypatch, retry_count):
+    """After `retry_count` retries, a member that answers probes but never deals is awaited across views."""
+    simulation = create_simulation()
+    complete_manifest = SlotRules.complete_manifest
+
+    def retry_or_complete(rules, manifest, *arguments):
+        if simulation.nodes[manifest.coordinator].engine.chain.head.number < retry_count:
+            manifest = create_retry(manifest.roster, manifest.coordinator, manifest.entry_count)
+        return complete_manifest(rules, manifest, *arguments)
+
+    monkeypatch.setattr(SlotRules, "complete_manifest", retry_or_complete)
+    session = FreightSession(simulation)
+    session.close()
+    simulation.run_until(lambda: simulation.nodes[0].engine.chain.head.number == retry_count)
+    simulation.drop_frames(
+        lambda source, _, data: source == MEMBER and decode_session_message(data) is not None
+    )
+    deadline_seconds = 2 ** (retry_count - 1) * DEADLINE_SECONDS
+    started_at_seconds = simulation.now_seconds
+    wait_for_status(session, timeout_seconds=deadline_seconds + 10)
+    assert list(wait_for_exclusions(session)) == [MEMBER]
+    assert deadline_seconds < simulation.now_seconds - started_at_seconds < deadline_seconds + 10

@@ -5,7 +5,10 @@ from functools import partial
 import pytest
 
 from peermean.membership.policy import Policy
+from peermean.protocol.chain.slot import Slot
+from peermean.protocol.engine.engine import Engine
 from peermean.testing import simulator
+from peermean.testing.engine_adapter import get_slot_leader
 from peermean.testing.scenario import FreightSession
 from tests.open_bugs.support import (
     create_simulation,
@@ -70,3 +73,32 @@ def test_voters_reject_a_refusal_before_60_seconds(monkeypatch):
     pause_member(simulation, SUBMITTERS[-1], 45)
     session.close()
     assert wait_for_status(session).status == "done"
+
+
+@pytest.mark.parametrize("role", ["honest", "ignores_minimum"])
+@pytest.mark.parametrize("return_seconds", [30, None])
+def test_quorum_below_minimum_inputs_opens_nothing(monkeypatch, role, return_seconds):
+    """Ten of 12 members are live, which is a quorum, but `minimum_inputs` is 11."""
+
+    class PermissiveSlot(Slot):
+        def __init__(self, *arguments):
+            super().__init__(*arguments)
+            self.rules.get_min_input_count = lambda _: 1
+
+    monkeypatch.setattr(simulator, "Policy", partial(Policy, minimum_inputs=11))
+    monkeypatch.setattr(simulator, "create_members", simulator.create_members.__wrapped__)  # No cache.
+    coordinator = get_slot_leader(simulator.create_members(12, 8, 0)[1], 0, "manifest")
+    cheaters = {coordinator: type("PermissiveEngine", (Engine,), {"slot_class": PermissiveSlot})}
+    simulation = create_simulation(12, cheaters={} if role == "honest" else cheaters)
+    session = FreightSession(simulation)
+    observer, *absent_members = [member for member in range(1, 12) if member != coordinator][:3]
+    for member in absent_members:
+        simulation.crash(member)
+        if return_seconds:
+            simulation.call_later(return_seconds, partial(simulation.restart, member))
+    session.close()
+    status = wait_for_status(session, observer, timeout_seconds=150)
+    if return_seconds:
+        assert len(session.wait_for_result([observer]).counted) == 12
+    else:
+        assert (status.status, status.reason[:37]) == ("refused", "too few inputs: 10 of the required 11")

@@ -36,8 +36,13 @@ def create_retry(roster: Roster, coordinator: int, entry_count: int | None) -> M
     return Manifest(roster, ManifestColumns(coordinator, Retry(entry_count)))
 
 
-def should_retry_attempt(manifest: Manifest, isolated_count: int) -> bool:
-    """Return whether the `manifest` of a first attempt loses too many live members to others' absence."""
+def should_retry_attempt(
+    manifest: Manifest, isolated_count: int, has_live_isolated_member: bool = False
+) -> bool:
+    """Return whether the `manifest` of a first attempt loses live members to others' absence.
+
+    An isolated member without substitute witnesses can be a guest only in a retry.
+    """
     member_count = manifest.roster.member_count
     pruned_count = int(np.count_nonzero(manifest.pruned_mask))
     has_lost_to_absence = (
@@ -45,7 +50,7 @@ def should_retry_attempt(manifest: Manifest, isolated_count: int) -> bool:
         and isolated_count + pruned_count > TOLERATED_LOSS_SHARE * manifest.entry_count
     )
     has_lost_masks = pruned_count > max(FAULT_BOUND, RETRY_PRUNED_SHARE * member_count)
-    return not manifest.is_retry and (has_lost_to_absence or has_lost_masks)
+    return not manifest.is_retry and (has_live_isolated_member or has_lost_to_absence or has_lost_masks)
 
 
 def plan_manifest(

@@ -158,8 +158,8 @@ class ReportCollector(Step):
         members = set(np.flatnonzero(~manifest.input_mask).tolist()) - accused_members
         return list(map(self._get_downtime_seconds, members))
 
-    def count_isolated_members(self) -> int:
-        """Return how many members lack the neighbors for a dealing but could be guests.
+    def list_isolated_members(self) -> list[int]:
+        """Return the members without an entry that lack the neighbors for a dealing but could be guests.
 
         Some may be absent themselves. The reports do not tell, because a live one is often suspected as late.
         """
@@ -167,7 +167,7 @@ class ReportCollector(Step):
         live_counts = is_live[roster.neighbor_array].sum(axis=1)
         has_parent = (is_live & (live_counts > RECEIPT_THRESHOLD))[roster.neighbor_array].any(axis=1)
         isolated = np.flatnonzero((live_counts < RECEIPT_THRESHOLD) & has_parent).tolist()
-        return len(set(isolated) - {get_member(roster, dealer) for dealer in self._store.entries})
+        return sorted(set(isolated) - {get_member(roster, dealer) for dealer in self._store.entries})
 
     def _is_hopeless(self) -> bool:
         """Return whether too many members have reported that they lack neighbors, or abstain."""

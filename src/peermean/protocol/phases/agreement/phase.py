@@ -12,7 +12,7 @@ from functools import partial
 from peermean.protocol.core.certificates import Entry, EntryCertificate
 from peermean.protocol.core.dealers import get_member
 from peermean.protocol.core.step import Callback, Context, Step
-from peermean.protocol.manifest.model import Accusation, Manifest
+from peermean.protocol.manifest.model import AbsenceCause, Accusation, Manifest
 from peermean.protocol.manifest.planning import create_retry, plan_manifest, should_retry_attempt
 from peermean.protocol.phases.agreement.collection import ReportCollector
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
@@ -84,7 +84,10 @@ class ManifestAgreement:
         context, absences = self.context, self.collector.explain_absences(entries)
         if not entries:
             return create_retry(context.roster, context.own_index, self.collector.count_unsuspected_members())
-        isolated_count = self.collector.count_isolated_members()
+        isolated_members = self.collector.list_isolated_members()
+        has_live_isolated_member = any(
+            absences.get(member) is AbsenceCause.UNCERTIFIED for member in isolated_members
+        )
         manifest = yield from plan_manifest(
             context.roster,
             context.rotation_seed,
@@ -93,7 +96,9 @@ class ManifestAgreement:
             accusations,
             absences,
         )
-        if not context.is_retry and should_retry_attempt(manifest, isolated_count):
+        if not context.is_retry and should_retry_attempt(
+            manifest, len(isolated_members), has_live_isolated_member
+        ):
             return create_retry(context.roster, context.own_index, manifest.entry_count)
         return manifest
 
