@@ -6,7 +6,9 @@ import pytest
 
 from peermean.protocol.chain.rules import SlotRules
 from peermean.protocol.core.timeouts import MAX_TIMEOUT_DOUBLINGS
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.manifest.planning import create_retry
+from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from peermean.testing.resources import Resources
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
@@ -160,3 +162,28 @@ def test_session_ends_although_the_scaled_deadline_outlasts_a_view(monkeypatch, 
     wait_for_status(session, timeout_seconds=deadline_seconds + 10)
     assert list(wait_for_exclusions(session)) == [MEMBER]
     assert deadline_seconds < simulation.now_seconds - started_at_seconds < deadline_seconds + 10
+
+
+def test_view_timeout_doubles_on_every_member_although_only_the_first_timers_expire(monkeypatch):
+    """Members become ready at different times, and each coordinator needs 25 s, or two doublings."""
+    simulation = create_simulation(24)
+    contribute, plan_manifest = Instance.contribute, ManifestAgreement.plan_manifest
+    views = []
+
+    def contribute_late(instance, submissions):
+        instance.context.call_later(simulation.random.random(), partial(contribute, instance, submissions))
+
+    def plan_slowly(agreement, on_manifest):
+        views.append(
+            simulation.nodes[agreement.context.own_index].engine.chain.head.agreement.consensus.clock.view
+        )
+        plan_manifest(
+            agreement, lambda manifest: agreement.context.call_later(25, partial(on_manifest, manifest))
+        )
+
+    monkeypatch.setattr(Instance, "contribute", contribute_late)
+    monkeypatch.setattr(ManifestAgreement, "plan_manifest", plan_slowly)
+    session = FreightSession(simulation)
+    session.close()
+    assert wait_for_status(session, timeout_seconds=90).status == "done"
+    assert max(views) == 2

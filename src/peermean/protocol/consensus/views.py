@@ -5,7 +5,8 @@ A member moves to a higher view when
 - F + 1 neighbors announce it, since one of them is honest, or a certificate proves it (`join_view`);
 - its timeout expires. The timer starts only once this member and most of its neighbors are ready in the
   view, so a minority cannot run ahead and slow earlier steps cause no timeout. It grows with the time that
-  this member took to become ready, which follows the batch and the load. Each expiry doubles it;
+  this member took to become ready, which follows the batch and the load. Each expiry doubles it. The first
+  expiries end the view for all, so a member also adopts the factor that F + 1 neighbors announce;
 - the leader of its current view skips it, or F + 1 neighbors of that leader report it as faulty.
   These notices are signed and flooded. A leader that falls silent in its view may be in a long job, so each
   later leader gets twice as long.
@@ -42,6 +43,7 @@ class ViewNotice(Message, tag=41, frozen=True):
     role: str
     view: int
     is_ready: bool
+    backoff_factor: int = 1
 
     @property
     def is_deferrable(self) -> bool:
@@ -84,6 +86,7 @@ class ViewClock(Step):
         self._timer_id = 0
         self._is_timer_running = False
         self._neighbor_views = dict.fromkeys(context.neighbors, 0)
+        self._neighbor_factors = dict.fromkeys(context.neighbors, 1)
         self._ready_neighbors: set[int] = set()
         self._skip_signers: dict[int, set[int]] = {}
 
@@ -204,7 +207,7 @@ class ViewClock(Step):
         self._on_view(view)
 
     def _announce_view(self) -> None:
-        notice = ViewNotice(self.role, self.view, self._is_ready)
+        notice = ViewNotice(self.role, self.view, self._is_ready, self._backoff_factor)
         self.context.multicast(self.context.neighbors, notice)
 
     def _handle_view_notice(self, sender: int, notice: ViewNotice) -> None:
@@ -213,6 +216,9 @@ class ViewClock(Step):
         if sender not in self._neighbor_views or not 0 <= notice.view < MAX_VIEW:
             raise ProtocolViolationError(f"invalid notice of view {notice.view} from member {sender}")
         self._neighbor_views[sender] = max(self._neighbor_views[sender], notice.view)
+        self._neighbor_factors[sender] = min(notice.backoff_factor, MAX_BACKOFF_FACTOR)
+        attested_factor = sorted(self._neighbor_factors.values())[-(FAULT_BOUND + 1)]
+        self._backoff_factor = max(self._backoff_factor, attested_factor)
         if notice.is_ready:
             self._ready_neighbors.add(sender)
         self.join_view(sorted(self._neighbor_views.values())[-(FAULT_BOUND + 1)])
