@@ -1,9 +1,14 @@
-# A wrong clock closed a session for good
+# Wrong clocks closed a session for good
 
-- **Found by** a model that tested clock faults.
-- **Symptom.** A node whose clock was briefly an hour fast rejected a withdrawal long after the correction, and its input was counted. Three fast clocks closed a small alliance's session early, and a fast coordinator ended the grace period early.
-- **Cause.** A node proposed, dealt and started the grace period by its own clock alone, and an organizer signed the close. Three neighbors overruled a correct clock.
-- **Fix.** The own clock alone only rejects inputs, while it is past `closes_at`. Anything irreversible also needs the clocks of 3 neighbors, or of all live ones. The organizer needs 2. Overruling the own clock takes a majority of the live neighbors.
-- **What remains.** Four wrong clocks in one neighborhood, or three with the organizer's, still close a session early. The latter look the same as three correct clocks among slow ones, for which the session must close.
-- **Cost.** A scheduled close takes one further commit and hop.
-- **Test.** `tests/protocol/test_clock_skew.py` and `tests/protocol/test_grace_period_faults.py`.
+- **Found by** a model that tested clock faults, and one that read the first fix.
+- **Symptom.** A node whose clock was briefly an hour fast rejected a withdrawal long after the correction, and its input was counted. A fast coordinator ended the grace period early.
+  After the first fix, four fast clocks in a neighborhood still closed a session early. So did three with the organizer's, and two that were cut off together.
+- **Cause.** A node proposed, dealt and started the grace period by its own clock alone, and an organizer signed the close. The first fix asked for 3 neighbors, or all live ones, and for 2 with the organizer. Most live neighbors closed a session at once.
+- **Fix.** The own clock alone only rejects inputs, while it is past `closes_at`. A proposal, the grace period and the organizer's signature need a majority of the whole neighborhood, 5 of 9 clocks, however many are absent.
+  The weaker rule now only lets a member deal on a session that has been proposed, so one with few live neighbors is still counted.
+- **Clocks that are set back.** Release 0.3.0 closed on time if most clocks were set back while the session was open. Neighbors report that by their monotonic clocks, and an organizer with 3 clocks past `closes_at` counts them toward its majority.
+- **What remains.** Five fast clocks in the neighborhood of the organizer or a proposer close a session early, and a cheating proposer can close it on a node with the weaker rule. With 9 members the five are the roster's majority, which looks like correct clocks beside four slow ones.
+  A larger roster could tell, with a certificate of most members' clocks. That needs a collector with its own failover, and was not built.
+- **Cost.** A scheduled close takes one further commit and hop. If most clocks near the organizer and the proposers were slow from the start, the session closes when they reach `closes_at`, or on the organizer's `close`.
+  With the organizer and 25 to 30% of 12, 40 and 100 simulated members absent, 18 closes took as long as before, except for one with 0.4 s more and one with 0.4 s less.
+- **Test.** `tests/protocol/test_clock_skew.py`, and `test_fast_clocks_of_a_minority_of_the_roster_close_no_session`, which is expected to fail.

@@ -115,3 +115,15 @@ def test_absence_that_begins_within_the_grace_period_gets_a_whole_period(grace_s
     simulation.run_for(grace_seconds)
     assert list(wait_for_exclusions(session)) == [absent_member]
     assert simulation.nodes[0].engine.chain.head.number < 60
+
+
+def test_member_that_restarts_with_three_neighbors_down_is_counted_if_one_returns_in_time():
+    simulation = create_simulation(16)
+    session = FreightSession(simulation, grace_seconds=30)
+    returning_member, *absent_members = sorted(simulation.roster.neighbors[MEMBER])[-3:]
+    for neighbor in (returning_member, *absent_members):
+        simulation.crash(neighbor)
+    simulation.restart(MEMBER)
+    simulation.call_later(30, partial(simulation.restart, returning_member))
+    session.close()
+    assert sorted(wait_for_exclusions(session)) == absent_members
