@@ -40,6 +40,7 @@ MAX_DEFERRED_COUNT = MAX_SESSION_COUNT
 """Each deferred record holds a layout. The records of one batch fit, so they do not delay its results."""
 HISTORY_PREFIX = f"{LOCK_PREFIX}history/"
 _DEFERRED_PREFIX = "deferred-history/"
+_MIGRATED_KEY = "history-indexes-migrated"
 
 
 class HistoryRank(msgspec.Struct, array_like=True, frozen=True):
@@ -100,6 +101,19 @@ class HistoryStore:
         """Per open request, each neighbor's answer."""
         self._fetches: dict[HistoryRecordRequest, _RecordFetch] = {}
         self._deferred: dict[bytes, _DeferredHistory] = {}
+
+    def migrate_indexes(self, is_own_session: Callable[[bytes], bool]) -> None:
+        """Release 0.3.0 kept one index per topic. Hide it from earlier versions if it names an own session."""
+        if self._roster_version == 1 or self._host.read(_MIGRATED_KEY):
+            return
+        for key in self._host.list_keys(HISTORY_PREFIX):
+            if key.endswith("/latest"):
+                topic_digest = bytes.fromhex(key.split("/")[-2])
+                for rank in self._read_stored_ranks(topic_digest, 0):
+                    if is_own_session(rank.session_id):
+                        self._host.write(key, b"")
+                        self._update_latest_ranks(topic_digest, rank)
+        self._host.write(_MIGRATED_KEY, b"1")
 
     def get_latest_id(self, topic: str) -> bytes:
         return next(iter(self.list_latest_ids(topic)), b"")
@@ -231,7 +245,9 @@ class HistoryStore:
 
     def _update_latest_ranks(self, topic_digest: bytes, rank: HistoryRank) -> None:
         """Add `rank` to the index of its roster version, and to the existing indexes of later versions."""
-        prefix, own_version = _get_latest_key(topic_digest, 0), rank.roster_version
+        # A rank of release 0.3.0 names no version, so it counts as one of the version that stores it.
+        own_version = rank.roster_version or (self._roster_version if self._roster_version > 1 else 0)
+        prefix = _get_latest_key(topic_digest, 0)
         versions = {int(key.removeprefix(prefix) or 0) for key in self._host.list_keys(prefix)}
         for version in sorted({own_version, *(item for item in versions if item > own_version)}):
             stored = self._read_stored_ranks(topic_digest, version)

@@ -1,0 +1,32 @@
+"""A history of release 0.3.0 names no roster version, but an earlier version must not choose it."""
+
+import pytest
+
+from peermean.protocol.sessions.history import HistoryRank, HistoryRecord, HistoryStore
+from tests.protocol.chain_support import create_simulation
+
+RECORD = HistoryRecord(HistoryRank(1, 1, bytes(32)), b"summary")
+
+
+@pytest.fixture
+def stores():
+    """Return the stores of versions 1 to 3. The simulator's host has no namespace per version."""
+    host = create_simulation().nodes[0].host
+    return [HistoryStore(host, version, (), None, None, None) for version in (1, 2, 3)]
+
+
+def list_visibility(stores):
+    return [store.get_latest_id("topic") == RECORD.rank.session_id for store in stores]
+
+
+@pytest.mark.parametrize("is_own_session", [True, False])
+def test_index_of_an_upgraded_store_moves_to_the_version_of_its_session(stores, is_own_session):
+    stores[0].add_history("topic", RECORD)  # Version 1 writes the keys of release 0.3.0.
+    stores[1].migrate_indexes(lambda _: is_own_session)
+    assert list_visibility(stores) == [not is_own_session, True, True]
+    assert stores[0].read_history("topic", RECORD.rank.session_id) == RECORD  # Stored outcomes may need it.
+
+
+def test_fetched_outcome_of_a_later_version_is_no_history_of_an_earlier_one(stores):
+    stores[1].add_history("topic", RECORD)
+    assert list_visibility(stores) == [False, True, True]
