@@ -116,6 +116,7 @@ class SessionLifecycle:
 
     def start(self) -> None:
         self.repair.start()
+        self.histories.migrate_indexes(lambda session_id: self.registry.get_record(session_id) is not None)
         self._resume_deferred_histories()
         self.chain.start()
         self.guest_check.start()

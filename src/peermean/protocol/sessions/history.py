@@ -103,7 +103,7 @@ class HistoryStore:
         self._deferred: dict[bytes, _DeferredHistory] = {}
 
     def migrate_indexes(self, is_own_session: Callable[[bytes], bool]) -> None:
-        """Release 0.3.0 kept one index per topic. Hide it from earlier versions if it names an own session."""
+        """Hide each topic's index of release 0.3.0 from earlier versions if it names an own session."""
         if self._roster_version == 1 or self._host.read(_MIGRATED_KEY):
             return
         for key in self._host.list_keys(HISTORY_PREFIX):
