@@ -2,6 +2,7 @@
 
 import gzip
 import http.client
+import json
 import os
 import signal
 import time
@@ -76,6 +77,26 @@ def test_request_whose_client_has_gone_changes_nothing(cluster, client, method, 
         os.kill(node.pid, signal.SIGCONT)
     assert client.get_session(session_id, wait_seconds=1).status == "open"
     assert get_costs(client, session_id) == [1000]
+
+
+def test_announcement_whose_client_leaves_during_the_feasibility_check_changes_nothing(cluster, client):
+    node, connection = cluster.nodes[0], open_connection(cluster.nodes[0])
+    document = {
+        "topic": "abandoned announcement",
+        "period": "1",
+        "lanes": [{"lane": name, "min": 400, "max": 6000} for name in "AB"],
+        "objective": {"type": "quadratic", "constraints": [{"terms": {"A": 1, "B": 1}, "max": 5000}]},
+    }
+
+    def list_children():
+        return set(Path(f"/proc/{node.pid}/task/{node.pid}/children").read_text().split())
+
+    earlier_children = list_children()
+    send_request(connection, node, "POST", "/v1/sessions", json.dumps(document))
+    wait_until(lambda: list_children() - earlier_children)
+    connection.close()
+    client.create_session(document | {"period": "2"})
+    assert [item.period for item in client.list_sessions() if item.topic == document["topic"]] == ["2"]
 
 
 def send_upload(node, session_id, body, encoding):

@@ -85,6 +85,24 @@ def test_slow_sessions_of_one_organizer_take_turns_and_delay_no_other(node):
     assert len(node.automation.errors) == 4
 
 
+def test_waiting_announcement_delays_no_submission_and_starts_once(node):
+    async def wait_forever(*_):
+        await asyncio.Event().wait()
+
+    node.automation._schedules.list_schedules = lambda: [Mock(topic="van")]
+    node.automation._announce_period = AsyncMock(side_effect=wait_forever)
+    node.open_session("organizer 0")
+
+    async def run_passes():
+        for _ in range(3):
+            await asyncio.wait_for(node.automation.run_due_actions(can_announce=True), 5)
+        node.automation.stop()
+
+    asyncio.run(run_passes())
+    assert (len(node.attempted_ids), node.automation._announce_period.await_count) == (3, 1)
+    assert len(node.automation.errors) == 1
+
+
 def test_failure_is_reported_during_the_next_attempt_and_until_the_session_closes(node):
     node.open_session("organizer 0")
     node.run_pass()

@@ -131,8 +131,8 @@ class _Handlers:
         query = _parse_query(request, AnnouncementQuery)
         async with self._receive_upload(request) as data:
             spec = await read_announcement(data, query, self._sessions)
-        check_client_connected(request)
-        return _encode_response(CreatedSession(await self._sessions.announce_session(spec)))
+        session_id = await self._sessions.announce_session(spec, partial(check_client_connected, request))
+        return _encode_response(CreatedSession(session_id))
 
     async def get_session(self, request: web.Request) -> web.Response:
         timeout_seconds = _parse_query(request, StatusQuery).wait

@@ -3,11 +3,11 @@
 Both are derived from the node's sessions on every run, so a restart neither repeats nor skips an action.
 """
 
+import asyncio
 import logging
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from datetime import UTC, datetime, timedelta
 from functools import partial
-from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -54,9 +54,13 @@ class Automation:
         self._schedules = schedules
         self._previous_errors: dict[str, str] = {}
         self._standing = StandingSubmitter(config.standing_submissions, sessions)
+        self._announcement_task: asyncio.Task[None] | None = None
 
     async def run_due_actions(self, can_announce: bool) -> None:
-        """`can_announce` is whether the newest roster version is ready. A submission needs only its own."""
+        """`can_announce` is whether the newest roster version is ready. A submission needs only its own.
+
+        An announcement can wait long for neighbors, so announcements run in a task that outlasts the call.
+        """
         self._previous_errors = dict(self.errors)
         actions: dict[str, Callable[[], Coroutine[Any, Any, None]]] = {}
         for rule in self._config.recurring_sessions if can_announce else ():
@@ -78,9 +82,20 @@ class Automation:
         due_names = {*actions, *(get_action_name(session.id) for session in sessions)}
         self.errors = {name: error for name, error in self.errors.items() if name in due_names}
         self.errors |= self._standing.list_notices()
-        for name, action in chain(actions.items(), self._standing.schedule_actions(sessions)):
-            await self._run_action(name, action())
+        if actions and (self._announcement_task is None or self._announcement_task.done()):
+            self._announcement_task = asyncio.create_task(self._run_actions(actions.items()))
+        await self._run_actions(self._standing.schedule_actions(sessions))
         self.errors |= self._standing.list_notices()
+
+    def stop(self) -> None:
+        if self._announcement_task is not None:
+            self._announcement_task.cancel()
+
+    async def _run_actions(
+        self, actions: Iterable[tuple[str, Callable[[], Coroutine[Any, Any, None]]]]
+    ) -> None:
+        for name, action in actions:
+            await self._run_action(name, action())
 
     async def _run_action(self, name: str, action: Coroutine[Any, Any, None]) -> None:
         try:

@@ -93,6 +93,7 @@ class Node:
 
     async def close(self) -> None:
         """Stop the engines, disconnect, and commit what is queued."""
+        self._automation.stop()
         await self.engines.close()
         await self.store.close()
 

@@ -92,8 +92,10 @@ class SessionService:
         self._applied_arrival_times: dict[bytes, int] = {}
         engines.status_listeners.append(self._handle_status_change)
 
-    async def announce_session(self, spec: SessionSpec) -> str:
-        """Announce `spec` under the newest roster and return the session's identifier."""
+    async def announce_session(
+        self, spec: SessionSpec, check_current: Callable[[], None] = lambda: None
+    ) -> str:
+        """Announce `spec` under the newest roster and return its ID. See `InputRequest.check_current`."""
         self._check_loaded()
         if self._engines.current is not None:
             owner = self._engines.current.engine.owner
@@ -109,6 +111,7 @@ class SessionService:
         if self._engines.current is None:
             raise ForbiddenError("the newest roster does not list this member")
         self._check_close_time(spec, self._engines.current)
+        check_current()
         future: asyncio.Future[str] = asyncio.Future()
         self._engines.scheduler.wake()
         self._engines.current.engine.owner.announce_session(spec, future.set_result)
