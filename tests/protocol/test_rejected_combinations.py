@@ -1,11 +1,13 @@
 """Statistics that release 0.3.0 accepted together get no announcement and no input."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from peermean.errors import InvalidInputError
-from peermean.protocol.sessions import announcement
+from peermean.protocol.sessions import announcement, submissions
 from peermean.statistics.spec import Objective
+from peermean.statistics.submission import Submission
 from peermean.testing.simulator import Simulation
 from tests.open_bugs.test_statistics import RANGE, create_inputs
 from tests.statistics.support import create_spec
@@ -36,3 +38,20 @@ def test_combination_is_rejected_but_its_stored_session_opens(monkeypatch, spec)
     assert simulation.get_status(1, session_id) == "open"
     with pytest.raises(InvalidInputError, match=None if spec.needs_curves else "trim_count"):
         simulation.submit(1, session_id, create_inputs(1)[0])
+
+
+@pytest.mark.parametrize(("spec", "expected_status"), [(SPECS[0], "refused"), (SPECS[-1], "done")])
+def test_stored_inputs_are_withheld_only_if_the_result_would_expose_one(monkeypatch, spec, expected_status):
+    simulation = Simulation(9, seed=1)
+    slopes = np.linspace(-1, 1, CURVE.grid_size)[np.newaxis] if spec.needs_curves else None
+    with monkeypatch.context() as released:
+        for module in (announcement, submissions):
+            released.setattr(module, "check_combination", lambda _: None)
+        session_id = simulation.announce(spec)
+        simulation.run_for(1)
+        for member in range(9):
+            submission = Submission(np.ones(1, bool), np.array([180_000 + member]), np.ones(1, int), slopes)
+            simulation.submit(member, session_id, submission)
+    simulation.close(session_id)
+    simulation.wait_until_final(session_id, range(9))
+    assert simulation.get_status(1, session_id) == expected_status

@@ -83,8 +83,7 @@ def check_combination(spec: SessionSpec) -> None:
 
     `validate_spec` omits these rules, because stored sessions of release 0.3.0 can violate them.
     """
-    has_average = "weighted_mean" in spec.statistics or spec.objective is not None
-    if spec.mode == "exact" and spec.trim_count < 2 and "trimmed_mean" in spec.statistics and has_average:
+    if exposes_highest_cost(spec):
         raise InvalidInputError(
             "weighted_mean or a price can equal the mean, which beside trimmed_mean with trim_count 1 would "
             "expose the highest cost on a lane; the session needs a trim_count of at least 2"
@@ -94,6 +93,11 @@ def check_combination(spec: SessionSpec) -> None:
             "weighted_mean needs volumes, and the files of a curve objective have none; "
             "announce weighted_mean in a session of its own"
         )
+
+
+def exposes_highest_cost(spec: SessionSpec) -> bool:
+    has_average = "weighted_mean" in spec.statistics or spec.objective is not None
+    return spec.mode == "exact" and spec.trim_count < 2 and "trimmed_mean" in spec.statistics and has_average
 
 
 def _check_name(field: str, name: str) -> None:

@@ -36,6 +36,7 @@ from peermean.protocol.sessions.registry import Registry
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.protocol.status import Observation
 from peermean.statistics.submission import Submission
+from peermean.statistics.validation import exposes_highest_cost
 
 FinishCallback = Callable[[SessionProgress, SessionPart | None, ResultCertificate], None]
 """Stores a session's outcome. A refused session has no part."""
@@ -235,14 +236,18 @@ class Slot(Endpoint):
         if instance.contribution.has_stored_entry or (is_checked and self.context.is_state_lost):
             instance.resume_without_contributing()
         elif is_checked:
-            instance.contribute(list(map(self._read_submission, self.composition.session_ids)))
+            instance.contribute(
+                list(map(self._read_submission, self.composition.session_ids, instance.parts))
+            )
 
-    def _read_submission(self, session_id: bytes) -> Submission | None:
+    def _read_submission(self, session_id: bytes, part: SessionPart) -> Submission | None:
         submissions = self._environment.submissions
         record = self._environment.registry.read_required_record(session_id)
         conflict = submissions.find_late_conflict(record)
         description = f"withheld its submission, because session {conflict} has the same topic and period"
-        if conflict is None:
+        if record.has_input and exposes_highest_cost(part.plan.spec):  # Release 0.3.0 accepted such an input.
+            description = f"withheld its submission, because session {session_id.hex()} would expose a cost"
+        elif conflict is None:
             try:
                 return submissions.read_submission(record)
             except ValueError as error:
