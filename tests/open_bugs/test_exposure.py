@@ -10,6 +10,7 @@ from peermean.testing.topic import Topic
 from tests.faults.test_recovery import replace_disk
 from tests.open_bugs.test_statistics import RANGE, expect_failure
 from tests.protocol.test_exposure import COSTS, Member
+from tests.protocol.test_renamed_lanes import rename_lanes
 from tests.statistics.support import create_spec, create_submissions
 
 
@@ -21,11 +22,11 @@ def is_rejected(error_class, submit, *arguments):
     return False
 
 
-@expect_failure("under other lane names, only equal costs can be told from unrelated ones")
-def test_renamed_lanes_with_drifting_costs_share_one_exposure_budget():
-    cost_sets = [
-        {f"{name}/{index}": cost * 1.0002**index for name, cost in COSTS.items()} for index in range(70)
-    ]
+@expect_failure("without names, costs that vary by more than their gaps look like unrelated ones")
+def test_renamed_lanes_with_dense_varying_costs_share_one_exposure_budget():
+    random = np.random.default_rng(1)
+    varied_costs = random.uniform(1000, 3000, 2000) * random.uniform(0.995, 1.005, (70, 2000))
+    cost_sets = [rename_lanes(dict(enumerate(row)), index) for index, row in enumerate(varied_costs)]
     assert Member().count_accepted(cost_sets) <= 60
 
 

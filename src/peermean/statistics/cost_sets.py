@@ -8,11 +8,15 @@ is a repeat only if at least half of the set's shared lanes are close too, and o
 - The lane is close in MIN_CLOSE_SET_COUNT sets, and in most that have it and are not evidently unrelated.
 - The same holds for MIN_CLOSE_USE_COUNT of those sets' contributions.
 
-Under another lane name, only an equal cost is a repeat. Round costs are often equal by chance, so the set and
-the submission must have the same costs throughout, or share MIN_RENAMED_SHARE of the smaller one's as costs
-that occur once in each.
+Under other lane names, round costs are often equal by chance, and the sorted costs of large files are often
+close. So the set and the submission must have the same costs throughout, or agree in one of these ways more
+than their density of costs explains:
+
+- MIN_RENAMED_SHARE of the smaller one's distinct costs occur in both.
+- They have as many lanes, and all their sorted costs are close.
 """
 
+import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -30,6 +34,8 @@ MIN_CLOSE_USE_COUNT = 110
 """More than two weekly topics have in a year."""
 MIN_RENAMED_SHARE = 0.8
 MAX_RENAMED_CHANCE = 1e-12
+MAX_SORTED_CHANCE = 1e-6
+"""It is larger, because only sets of one size are compared."""
 MIN_RENAMED_DIGIT_COUNT = 5
 """Significant digits, in all distinct costs of a file. Unrelated files often agree on fewer."""
 SAMPLE_SIZE = 32
@@ -102,7 +108,12 @@ class CostSetIndex:
             is_match[rows] | (records["cost"][indexes] == submitted["cost"][lanes]) | is_recurring[lanes]
         )
         is_repeat &= (is_close > 0) & (2 * close_counts >= shared_counts)[rows]
-        repeats: list[np.ndarray] = [pairs[is_repeat, :3], *_join_costs(submitted, records, self.sizes)]
+        may_be_renamed = ~is_match & (2 * close_counts >= shared_counts)
+        repeats: list[np.ndarray] = [
+            pairs[is_repeat, :3],
+            *_join_costs(submitted, records, self.sizes),
+            *_join_sorted_costs(submitted, records, self.sizes, may_be_renamed),
+        ]
         rows, indexes, lanes = np.concatenate(repeats, dtype=np.int32).T
         return Comparison(
             rows,
@@ -121,15 +132,15 @@ def _join_costs(
     table[costs[costs != np.float32(_UNKNOWN_COST)].view(np.uint32) % _COST_TABLE_SIZE] = True
     candidates = np.flatnonzero(table[records["cost"].view(np.uint32) % _COST_TABLE_SIZE])
     candidate_counts = np.diff(candidates.searchsorted(stops), prepend=0)
-    min_counts = MIN_RENAMED_SHARE * np.minimum(sizes, len(costs))
+    min_counts = MIN_RENAMED_SHARE * np.minimum(sizes, len(np.unique(costs)))
     for row in np.flatnonzero(candidate_counts >= np.maximum(min_counts, 1)).tolist():
         start = stops[row] - sizes[row]
-        indexes, lanes = _pair_equal_costs(records["cost"][start : stops[row]], costs, min_counts[row])
+        indexes, lanes = _pair_equal_costs(records["cost"][start : stops[row]], costs)
         yield np.column_stack([np.full(len(lanes), row), start + indexes, lanes])
 
 
 def _pair_equal_costs(
-    earlier: NDArray[np.float32], costs: NDArray[np.float32], min_count: float
+    earlier: NDArray[np.float32], costs: NDArray[np.float32]
 ) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
     """Return the indexes of the repeated costs in `earlier` and in `costs`."""
     if len(earlier) == len(costs) and np.array_equal(np.sort(earlier), np.sort(costs)):
@@ -139,24 +150,48 @@ def _pair_equal_costs(
         )
         if len("".join(mantissas).replace(".", "")) >= MIN_RENAMED_DIGIT_COUNT:
             return earlier.argsort(), costs.argsort()
-    earlier_indexes, indexes = _find_unique_indexes(earlier), _find_unique_indexes(costs)
-    _, left, right = np.intersect1d(earlier[earlier_indexes], costs[indexes], return_indices=True)
-    if len(left) >= max(min_count, MIN_CLOSE_LANE_COUNT):
-        larger, positions = (costs, right) if len(costs) > len(earlier) else (earlier, left)
-        if _estimate_densities(larger)[positions].prod() < MAX_RENAMED_CHANCE:
-            return earlier_indexes[left], indexes[right]
-    return left[:0], right[:0]
+    distinct_costs = (np.unique(item[item != np.float32(_UNKNOWN_COST)]) for item in (earlier, costs))
+    smaller, larger = sorted(distinct_costs, key=len)
+    shared, _, positions = np.intersect1d(smaller, larger, assume_unique=True, return_indices=True)
+    if len(shared) >= max(MIN_RENAMED_SHARE * len(smaller), MIN_CLOSE_LANE_COUNT):
+        densities = _find_resolution(shared) / np.gradient(larger)[positions]
+        log_chance = np.log(densities.clip(max=1)).sum() + math.log(math.comb(len(smaller), len(shared)))
+        if log_chance < math.log(MAX_RENAMED_CHANCE):
+            indexes, order = np.flatnonzero(np.isin(costs, shared)), earlier.argsort()
+            return order[earlier.searchsorted(costs[indexes], sorter=order)], indexes
+    return positions[:0], positions[:0]
 
 
-def _estimate_densities(costs: NDArray[np.float32]) -> NDArray[np.float64]:
-    """For each cost that occurs once, estimate the chance that a nearby unrelated one equals it."""
-    gaps = np.gradient(costs[_find_unique_indexes(costs)])
-    return np.asarray(np.diff(np.unique(costs)).min() / gaps, np.float64)
+def _join_sorted_costs(
+    submitted: Records, records: Records, sizes: NDArray[np.int64], is_candidate: NDArray[np.bool_]
+) -> Iterator[NDArray[np.int64]]:
+    """Like `_join_costs`, for the sets whose sorted costs are close to those of `submitted`."""
+    lanes, rows = submitted["cost"].argsort(), np.flatnonzero(is_candidate & (sizes == len(submitted)))
+    if len(lanes) < 2:
+        return
+    indexes = (np.cumsum(sizes) - sizes)[rows, np.newaxis] + np.arange(len(lanes))
+    costs, earlier = submitted["cost"][lanes], np.sort(records["cost"][indexes])
+    for position in np.flatnonzero((np.abs(earlier - costs) <= TOLERANCE * np.abs(earlier)).all(axis=1)):
+        if _estimate_sorted_chance(earlier[position], costs) < MAX_SORTED_CHANCE:
+            order = records["cost"][indexes[position]].argsort()
+            yield np.column_stack([np.full(len(lanes), rows[position]), indexes[position, order], lanes])
 
 
-def _find_unique_indexes(costs: NDArray[np.float32]) -> NDArray[np.intp]:
-    _, indexes, counts = np.unique(costs, return_index=True, return_counts=True)
-    return np.compress(counts == 1, indexes)
+def _estimate_sorted_chance(earlier: NDArray[np.float32], costs: NDArray[np.float32]) -> float:
+    """Estimate the chance that the gaps between unrelated sorted costs agree as well, apart from a factor."""
+    is_usable = (earlier != 0) & (np.maximum(earlier, costs) != np.float32(_UNKNOWN_COST))
+    earlier, costs = earlier[is_usable], costs[is_usable]
+    if len(costs) < 2:
+        return 1.0
+    resolution = max(_find_resolution(earlier), _find_resolution(costs))
+    widths = np.maximum(np.ptp(costs / earlier) * np.abs(earlier[1:]), resolution, dtype=np.float64)
+    return float((widths / np.maximum(np.diff(earlier), widths)).prod())
+
+
+def _find_resolution(costs: NDArray[np.float32]) -> float:
+    """Return the largest step that divides all `costs`, to 6 significant digits. Not all may be 0."""
+    unit = 10.0 ** (math.floor(math.log10(np.abs(costs).max())) - 5)
+    return unit * int(np.gcd.reduce(np.rint(costs.astype(np.float64) / unit).astype(np.int64)))
 
 
 def _find_majorities(
