@@ -10,8 +10,6 @@
 
 **Why no rule on ranges suffices.** A first session has no center and needs a grid, and an organizer can always start a new topic. Standing submissions follow neither that nor a changed range.
 
-**Why colluders cannot be stopped.** No node can tell four colluders and one honest carrier from five honest carriers with the same inputs, whose mean must be published. The colluders subtract their own inputs, and are left with the carrier's cost and its noise. More noise would hide it only by making every lane with five carriers less accurate than promised.
-
-Four colluders know their own inputs, so a mean of five gives them the fifth with five times the mean's error. More noise or a higher `contributor_threshold` trades that against accuracy or published lanes.
+**Why colluders cannot be stopped.** No node can tell four colluders and one honest carrier from five honest carriers with the same inputs, whose mean must be published. The colluders subtract their own inputs, and get the fifth with five times the mean's error. More noise or a higher `contributor_threshold` would break the promised accuracy, or withhold lanes that must be published.
 
 **Test.** `tests/open_bugs/test_exposure.py`, expected to fail.
