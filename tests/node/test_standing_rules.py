@@ -237,6 +237,38 @@ def test_first_range_in_another_unit_decides_no_rate(cluster, member, is_reverse
     assert member.preview_file(second_id, data, options).lanes[0].cost == (2.5 if is_reversed else 1775)
 
 
+def test_each_cost_column_is_interpreted_under_its_own_first_ranges(cluster, member):
+    data = b"lane,Tolls,Linehaul\nA,25.0,2400\nA,90.0,2300\n"
+    for column, minimum, maximum, expected in (("Linehaul", 400, 6000, 2350), ("Tolls", 0, 500, 57.5)):
+        session_id = announce_session(cluster, column, "2027-01", minimum, maximum)
+        member.submit_file(session_id, data, ReadOptions(cost_column=column, duplicates="mean"))
+        assert wait_for_input(member, session_id) == [(expected, None)]
+    # The saved options select the same column, so a changed minimum cannot query its rows.
+    session_id = announce_session(cluster, "Tolls", "2027-02", 50, 500)
+    assert member.preview_file(session_id, data).lanes[0].cost == 57.5
+
+
+@pytest.mark.parametrize("first_column", ["Margin", "Linehaul"])
+@pytest.mark.parametrize("lowest_cost", [-150, 150])
+def test_lower_first_range_does_not_make_a_part_of_a_cost_a_load(cluster, member, first_column, lowest_cost):
+    data = f"lane,Linehaul,Margin,note\nA,2400,300,{first_column}\nA,{lowest_cost},200,\n".encode()
+    first_id = announce_session(cluster, f"margin {first_column} {lowest_cost}", "2027-01", -1000, 2000)
+    member.preview_file(first_id, data, ReadOptions(cost_column=first_column, duplicates="mean"))
+    second_id = announce_session(cluster, f"linehaul {first_column} {lowest_cost}")
+    with pytest.raises(InvalidInputError, match="set outliers to keep"):
+        member.submit_file(second_id, data, ReadOptions(cost_column="Linehaul", duplicates="mean"))
+
+
+def test_raised_minimum_cannot_bisect_the_lowest_row(cluster, member):
+    data, options = b"lane,cost\nA,2400\nA,700\n", ReadOptions(duplicates="mean")
+    member.preview_file(announce_session(cluster, "lowest row"), data, options)
+    for minimum in (401, 800):
+        with pytest.raises(InvalidInputError, match="may be a part of a cost"):
+            member.preview_file(
+                announce_session(cluster, f"minimum {minimum}", minimum=minimum), data, options
+            )
+
+
 def test_week_without_rows_gets_an_input_without_lanes(cluster, member):
     write_file(cluster, "weekly", "lane,cost,shipped\nA,1700,2026-12-02\n")
     assert wait_for_input(member, announce_session(cluster, "weekly", "2026-W02")) == []

@@ -36,9 +36,18 @@ class _LaneError(Exception):
 
 class LaneAggregator:
     def __init__(
-        self, spec: SessionSpec, options: ReadOptions, findings: Findings, limits: SessionSpec
+        self,
+        spec: SessionSpec,
+        options: ReadOptions,
+        findings: Findings,
+        limits: SessionSpec,
+        has_raised_minimum: bool,
     ) -> None:
-        """The ranges of `spec` interpret the rows. Only a value beyond `limits` is out of range."""
+        """The ranges of `spec` interpret the rows. Only a value beyond `limits` is out of range.
+
+        With `has_raised_minimum`, a much lower row is rejected even within its range; see `parse_file`.
+        """
+        self._has_raised_minimum = has_raised_minimum
         self._spec = spec
         self._limits = limits
         self._options = options
@@ -126,8 +135,10 @@ class LaneAggregator:
         if self._options.outliers == "keep" or self._rule in _SELECTORS:
             return
         lowest, highest = _SELECTORS["min"](records), _SELECTORS["max"](records)
-        if float(lowest.cost) < self._spec.lanes[index].min and lowest.cost * OUTLIER_RATIO < highest.cost:
-            problem = f"is below the lane's range, and {describe_rows([highest])} has {highest.cost:f}"
+        is_below_range = float(lowest.cost) < self._spec.lanes[index].min
+        if (is_below_range or self._has_raised_minimum) and lowest.cost * OUTLIER_RATIO < highest.cost:
+            problem = "is below the lane's range" if is_below_range else "may be a part of a cost"
+            problem += f", and {describe_rows([highest])} has {highest.cost:f}"
             raise _LaneError([lowest], f"{self._cost_name} {lowest.cost:f} {problem}; {PARTIAL_COST_HINT}")
 
     def _apply_outlier_rule(self, index: int, records: list[Record]) -> list[Record]:

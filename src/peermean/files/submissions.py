@@ -62,10 +62,13 @@ def parse_file(
     options: ReadOptions = DEFAULT_OPTIONS,
     saved: SavedOptions | None = None,
     ranges: FloatArray | None = None,
+    has_raised_minimum: bool = False,
 ) -> ParsedFile:
     """Raise InvalidInputError or LimitExceededError unless `data` has a cost and no unacceptable row.
 
     With `ranges`, the rows mean what they would if the lanes had those, and no value is out of range.
+    `has_raised_minimum` says that they are another topic's, and too low to recognize a part of a cost. The
+    minimums of `spec` cannot decide that either, because an organizer would bisect the row with them.
     """
     if parsed := parse_plain_file(data, spec, options, saved, ranges):
         return parsed
@@ -86,7 +89,9 @@ def parse_file(
     else:
         convert_unit_rates(records, rate_spec, options, findings)
         combine_charges(records, spec, options, findings)
-        submission = LaneAggregator(spec, options, findings, limits).build_submission(records)
+        submission = LaneAggregator(spec, options, findings, limits, has_raised_minimum).build_submission(
+            records
+        )
         findings.raise_errors()
     if not records:
         raise findings.create_empty_file_error()
@@ -105,9 +110,10 @@ def parse_file_for_encoded_spec(
     options: ReadOptions,
     saved: SavedOptions | None,
     ranges: FloatArray | None = None,
+    has_raised_minimum: bool = False,
 ) -> ParsedFile:
     """`parse_file` with arguments that can be pickled."""
-    return parse_file(data, decode_encoded_spec(encoded_spec), options, saved, ranges)
+    return parse_file(data, decode_encoded_spec(encoded_spec), options, saved, ranges, has_raised_minimum)
 
 
 def read_submission(data: bytes, spec: SessionSpec, options: ReadOptions = DEFAULT_OPTIONS) -> Submission:

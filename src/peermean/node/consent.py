@@ -3,7 +3,7 @@
 Other members see whether this one has an input. That must not depend on how its costs compare with limits
 that the organizer chooses. So a file is rejected only under the first limits that it meets, which catches
 typos, and is limited under any others. Ranges also tell a load from a credit note or a rate per mile, so a
-file's rows are always interpreted under the first range that it met for their lane.
+file's rows are always interpreted under the first range that it met for their lane and cost column.
 
 A standing submission is always limited, and is read under terms that
 the owner has approved. If lanes have changed since, it is projected onto the unchanged ones, and remains an
@@ -13,6 +13,7 @@ input even if it serves none of them. The organizer thus gets only a part of wha
 import contextlib
 from collections.abc import Callable
 from functools import lru_cache
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -37,6 +38,13 @@ MIN_UNCHANGED_SHARE = 0.5
 """Of the approved lanes. A much smaller catalog could be opened at a finer resolution."""
 
 
+class FirstRanges(NamedTuple):
+    """The last arguments of `parse_file`."""
+
+    ranges: FloatArray | None
+    has_raised_minimum: bool = False
+
+
 class ConsentStore:
     """`find_withdrawn_session` searches the sessions with a result of `normalize_session_name`."""
 
@@ -47,11 +55,12 @@ class ConsentStore:
         self._find_withdrawn_session = lru_cache(maxsize=1024)(find_withdrawn_session)
 
     def select_ranges(
-        self, data: bytes, session_id: str, get_spec: Callable[[str], SessionSpec]
-    ) -> FloatArray | None:
-        """Return the `ranges` for `parse_file`: None under the file's first limits, or each lane's first.
+        self, data: bytes, selection_digest: bytes, session_id: str, get_spec: Callable[[str], SessionSpec]
+    ) -> FirstRanges:
+        """Return no ranges under the file's first limits, or else each lane's first.
 
-        The record of a file is the digest of its first limits, and the sessions that brought new lanes.
+        The record of a file is the digest of its first limits, and the sessions that brought new lanes,
+        each with its `selection_digest`. Another column or sheet of the file has first ranges of its own.
         """
         spec = get_spec(session_id)
         key = _CHECKED_FILE_PREFIX + compute_digest("checked file", data)[:_DIGEST_SIZE].hex()
@@ -60,13 +69,14 @@ class ConsentStore:
         # The names tie each range to its lane.
         digest = compute_digest("lane limits", limits, spec.lane_names)[:_DIGEST_SIZE]
         record = self._store.read(key) or digest
-        earlier_ids = record[_DIGEST_SIZE:].decode().split()
+        suffix, entries = f"/{selection_digest[:4].hex()}", record[_DIGEST_SIZE:].decode().split()
+        earlier_ids = [entry.removesuffix(suffix) for entry in entries if entry.endswith(suffix)]
         if record.startswith(digest):
-            ranges, has_new_lanes = None, not earlier_ids
+            ranges, has_new_lanes = FirstRanges(None), not earlier_ids
         else:
             ranges, has_new_lanes = _find_first_ranges(spec, earlier_ids, get_spec)
         if has_new_lanes:
-            self._store.write(key, record + f"{session_id} ".encode())
+            self._store.write(key, record + f"{session_id}{suffix} ".encode())
         return ranges
 
     def approve_terms(self, session_id: str, spec: SessionSpec) -> None:
@@ -158,9 +168,10 @@ class ConsentStore:
 
 def _find_first_ranges(
     spec: SessionSpec, earlier_ids: list[str], get_spec: Callable[[str], SessionSpec]
-) -> tuple[FloatArray, bool]:
+) -> tuple[FirstRanges, bool]:
     """Return each lane's range in the first session that has it, and whether some lane has only its own."""
     ranges, is_new = spec.catalog.bounds, np.ones(spec.lane_count, np.bool_)
+    has_raised_minimum = False
     for session_id in earlier_ids:
         with contextlib.suppress(NotFoundError):
             earlier = get_spec(session_id)
@@ -172,9 +183,12 @@ def _find_first_ranges(
             is_found = is_new & (indexes >= 0)
             ranges[:, is_found] = earlier.catalog.bounds[:, indexes[is_found]]
             is_new &= ~is_found
+            if normalize_name(earlier.topic) != normalize_name(spec.topic):
+                minimums = spec.catalog.bounds[0]
+                has_raised_minimum |= bool((is_found & (minimums >= 0) & (minimums > ranges[0])).any())
         if not is_new.any():
             break
-    return ranges, bool(is_new.any())
+    return FirstRanges(ranges, has_raised_minimum), bool(is_new.any())
 
 
 def _get_withdrawal_key(spec: SessionSpec) -> str:

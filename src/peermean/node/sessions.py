@@ -27,7 +27,7 @@ from peermean.files.previews import SubmissionPreview
 from peermean.files.submissions import ParsedFile, build_preview
 from peermean.membership.policy import SessionPolicy
 from peermean.membership.roster import Roster
-from peermean.node.consent import ConsentStore
+from peermean.node.consent import ConsentStore, FirstRanges
 from peermean.node.earlier_result_store import EarlierResultStore
 from peermean.node.endorsements import Endorsements
 from peermean.node.engines import EngineGroup, RosterEngine
@@ -48,7 +48,7 @@ from peermean.statistics.exposure_report import ExposureReport
 from peermean.statistics.names import normalize_session_name
 from peermean.statistics.projection import find_unchanged_lanes, project_submission
 from peermean.statistics.results import SessionResult
-from peermean.statistics.spec import FloatArray, SessionSpec, decode_encoded_spec
+from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, remove_limits, validate_submission
 from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.store import Store
@@ -123,8 +123,8 @@ class SessionService:
         self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool, request: InputRequest
     ) -> SubmissionReceipt:
         """Make `data` this member's input."""
-        async with self._record_check(session_id, data) as ranges:
-            parsed = await self.uploads.parse_upload(data, self.get_spec(session_id), options, ranges)
+        async with self._record_check(session_id, data, options) as first:
+            parsed = await self.uploads.parse_upload(data, self.get_spec(session_id), options, *first)
             return await self._submit_parsed(session_id, parsed, allow_repeat, request)
 
     async def submit_encoded(
@@ -135,9 +135,9 @@ class SessionService:
             submission = Submission.from_bytes(data)
         except (ValueError, MemoryError) as error:
             raise InvalidInputError(f"the body is not {SUBMISSION_MEDIA_TYPE}: {error}") from error
-        async with self._record_check(session_id, data) as ranges:
+        async with self._record_check(session_id, data, ReadOptions(saved_options="ignore")) as first:
             spec = self.get_spec(session_id)
-            validate_submission(spec if ranges is None else remove_limits(spec), submission)
+            validate_submission(spec if first.ranges is None else remove_limits(spec), submission)
             return await self._submit_parsed(session_id, ParsedFile(submission), allow_repeat, request)
 
     def awaits_standing_input(self, session_id: str, may_be_placeholder: bool) -> bool:
@@ -183,8 +183,8 @@ class SessionService:
     ) -> SubmissionPreview:
         """Raise what `submit_file` would, and submit nothing."""
         spec = self.get_spec(session_id)
-        async with self._record_check(session_id, data) as ranges:
-            parsed = await self.uploads.parse_upload(data, spec, options, ranges)
+        async with self._record_check(session_id, data, options) as first:
+            parsed = await self.uploads.parse_upload(data, spec, options, *first)
             await self._prepare_locks(session_id, parsed.submission, allow_repeat, None)
             self._check_storage()
             self._find_version(session_id).check_input_allowed(session_id, submission=parsed.submission)
@@ -341,9 +341,12 @@ class SessionService:
         await self._wait_for_acknowledgement(future)
 
     @contextlib.asynccontextmanager
-    async def _record_check(self, session_id: str, data: bytes) -> AsyncIterator[FloatArray | None]:
+    async def _record_check(
+        self, session_id: str, data: bytes, options: ReadOptions
+    ) -> AsyncIterator[FirstRanges]:
         """Yield the result of `select_ranges`. Its record of `data` is durable before a rejection leaves."""
-        ranges = self._consent.select_ranges(data, session_id, self.get_spec)
+        selection_digest = self.uploads.compute_selection_digest(self.get_spec(session_id).topic, options)
+        ranges = self._consent.select_ranges(data, selection_digest, session_id, self.get_spec)
         try:
             yield ranges
         except (InvalidInputError, ConflictError):

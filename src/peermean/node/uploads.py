@@ -35,6 +35,7 @@ MAX_PLAIN_THREAD_BYTES = 2 * 2**20
 _TIMEOUT_STEP_COUNT = 20
 """A pause of the node, however long, takes one such step of a worker's time."""
 _SAVED_OPTIONS_PREFIX = "node/read-options/"
+_SELECTING_OPTIONS = ("cost_column", "sheet", "filter_column", "filter_value")
 
 T = TypeVar("T")
 
@@ -52,7 +53,12 @@ class UploadParser:
         self._worker_lock = asyncio.Lock()
 
     async def parse_upload(
-        self, data: bytes, spec: SessionSpec, options: ReadOptions, ranges: FloatArray | None
+        self,
+        data: bytes,
+        spec: SessionSpec,
+        options: ReadOptions,
+        ranges: FloatArray | None,
+        has_raised_minimum: bool = False,
     ) -> ParsedFile:
         """See `parse_file`."""
         arguments = options, self._read_saved_options(spec.topic), ranges
@@ -61,16 +67,24 @@ class UploadParser:
         if len(data) < MAX_PLAIN_THREAD_BYTES and not is_workbook(data):
             async with self._thread_lock:
                 if len(data) < MAX_THREAD_BYTES:
-                    return await asyncio.to_thread(parse_file, data, spec, *arguments)
+                    return await asyncio.to_thread(parse_file, data, spec, *arguments, has_raised_minimum)
                 if parsed := await asyncio.to_thread(parse_plain_file, data, spec, *arguments):
                     return parsed
-        call = partial(parse_file_for_encoded_spec, data, encode_spec(spec), *arguments)
+        call = partial(parse_file_for_encoded_spec, data, encode_spec(spec), *arguments, has_raised_minimum)
         return await self.run_in_worker(call, ["peermean.statistics.curves"] if spec.needs_curves else [])
 
     async def run_in_worker(self, call: Callable[[], T], module_names: Sequence[str] = ()) -> T:
         """Wait for the node's one worker, and `run_worker`."""
         async with self._worker_lock:
             return await run_worker(call, module_names)
+
+    def compute_selection_digest(self, topic: str, options: ReadOptions) -> bytes:
+        """Identify which costs of a file `options` select, together with the saved ones of `topic`."""
+        saved = self._read_saved_options(topic)
+        values = (saved.select_options(options) if saved else {}) | options.explicit_values
+        selected = (values.get(name, getattr(options, name)) or () for name in _SELECTING_OPTIONS)
+        names = [[item] if isinstance(item, str) else item for item in selected]
+        return compute_digest("selection", msgspec.json.encode(names).lower())
 
     def save_options(self, topic: str, saved: SavedOptions) -> None:
         self._store.write(_get_options_key(topic), msgspec.json.encode(saved))
