@@ -1,5 +1,6 @@
 """Which inputs a manifest must count before a protected session opens its counts."""
 
+from peermean.membership import policy
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
@@ -23,4 +24,14 @@ def test_early_close_of_a_new_topic_is_refused():
         session = FreightSession(simulation, input_count, submitters=range(input_count), mode="protected")
         session.close()
         simulation.wait_until_final(session.id, range(48))
+        assert simulation.get_status(0, session.id) == expected_status
+
+
+def test_default_policy_refuses_a_new_topic_below_a_quarter_of_the_members(monkeypatch):
+    monkeypatch.setattr(policy, "IMPLIED_SESSION_POLICY", policy.SessionPolicy())
+    simulation = Simulation(40, seed=1)
+    for input_count, expected_status in ((5, "refused"), (9, "refused"), (10, "done")):
+        session = FreightSession(simulation, input_count, submitters=range(input_count), mode="protected")
+        session.close()
+        simulation.wait_until_final(session.id, range(40))
         assert simulation.get_status(0, session.id) == expected_status

@@ -207,21 +207,28 @@ def test_a_lane_that_crosses_the_threshold_gets_its_band_without_another_pass():
     assert topic.run_session(spec, create_submissions(costs)).lanes[0].mean == pytest.approx(1900, rel=0.05)
 
 
-def test_history_follows_names_and_ranges_through_other_catalogs_and_modes():
-    spec, topic = create_protected_spec([RANGE] * 6), Topic(250)
+@pytest.mark.parametrize(
+    ("member_count", "input_count", "first_mode", "first_band_count"),
+    [(20, 15, "protected", 5), (20, 15, "exact", 0), (250, 250, "exact", 5)],
+)
+def test_history_follows_names_and_ranges_through_other_catalogs_and_modes(
+    member_count, input_count, first_mode, first_band_count
+):
+    """Liars can move an exact mean of 15 costs anywhere, so it locates no band."""
+    spec, topic = create_protected_spec([RANGE] * 6), Topic(member_count)
     centers = np.arange(1, 7) * 80_000
 
     def count_new_lanes(lanes, costs, **fields):
         changed = msgspec.structs.replace(spec, lanes=tuple(lanes), **fields)
-        submissions = create_submissions([costs] * 250, np.full((250, len(lanes)), 9))
+        submissions = create_submissions([costs] * input_count, np.full((input_count, len(lanes)), 9))
         session = topic.run_session(changed, submissions)
         assert session.get_column("mean") == pytest.approx(costs / changed.scale, rel=0.06)
         return session.plan.count_lanes_without_band(submissions[0])
 
     lanes = spec.lanes
-    assert count_new_lanes(lanes[:5], centers[:5], mode="exact") == 0
-    assert count_new_lanes(lanes[3::-1], centers[3::-1]) == 0
-    assert count_new_lanes(lanes, centers * 10, decimals=3) == 1
+    assert count_new_lanes(lanes[:5], centers[:5], mode=first_mode) == 5 * (first_mode == "protected")
+    assert count_new_lanes(lanes[3::-1], centers[3::-1]) == (0 if first_band_count else 4)
+    assert count_new_lanes(lanes, centers * 10, decimals=3) == (1 if first_band_count else 2)
     assert count_new_lanes([msgspec.structs.replace(lanes[0], max=900), lanes[1]], centers[:2]) == 1
     assert count_new_lanes(lanes, centers, statistics=("mean", "weighted_mean"), max_volume=99) == 6
     for _ in range(MAX_AGE):
