@@ -42,7 +42,12 @@ from peermean.testing.contribution_checks import check_bias, check_figures, chec
 from peermean.testing.history import History, SessionHistory, Violation, compute_report_digest
 from peermean.testing.lane_checks import Failure, PublishedLanes, is_exact_session
 from peermean.testing.previous_prices import find_previous_prices
-from peermean.testing.protection_checks import check_band_origin, check_protections
+from peermean.testing.protection_checks import (
+    check_band_origin,
+    check_band_sources,
+    check_protections,
+    is_usable_history,
+)
 from peermean.testing.reference import NO_ROWS, Rows, extract_rows
 
 NO_INPUT_REASON = "no input"
@@ -147,6 +152,10 @@ def _check_result(history: History, session_id: str, result: dict[str, Any]) -> 
     opened = OpenedSession(history.roster, session.outcome)
     if ancestors := _list_ancestors(history, result):
         yield from check_band_origin(opened, history.roster, ancestors)
+        if not all(is_usable_history(history.roster, item) for item in ancestors):
+            results = (item for other in history.sessions.values() for item in other.list_results())
+            topic_results = (item for item in results if item["topic"] == result["topic"])
+            yield from check_band_sources(opened, history.roster, topic_results)
     yield from _check_reports(history, session, opened, candidates)
     yield from _check_contributions(history, opened, result["lanes"], lanes, candidates)
 

@@ -31,6 +31,25 @@ def check_band_origin(
         yield "protection", "a lane has a band, but no earlier result counted min_history_share"
 
 
+def check_band_sources(opened: OpenedSession, roster: Roster, results: Iterable[Result]) -> Iterator[Failure]:
+    """Each band is from one of the topic's `results` that counted `min_history_share` and opened its lane."""
+    if not isinstance(opened.layout, ProtectedLayout):
+        return
+    bands = opened.layout.bands
+    centers = {
+        opened.spec.lane_names[index]: bands.centers[index] / opened.spec.scale
+        for index in np.flatnonzero(bands.has_band)
+    }
+    for result in results:
+        for lane in result["lanes"] if is_usable_history(roster, result) else ():
+            if lane["lane"] in centers and lane["count"] >= roster.policy.contributor_threshold:
+                mean = lane.get("mean")
+                if mean is None or abs(centers[lane["lane"]] - mean) <= CENTER_TOLERANCE * abs(mean):
+                    del centers[lane["lane"]]
+    for name, center in list(centers.items())[:1]:
+        yield "protection", f"lane {name!r} has center {center} from no result with min_history_share"
+
+
 def check_band_centers(opened: OpenedSession, earlier_result: Result) -> Iterator[Failure]:
     """Each band of a lane that `earlier_result` published is centered on that mean."""
     if not isinstance(opened.layout, ProtectedLayout):

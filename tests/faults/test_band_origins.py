@@ -1,0 +1,34 @@
+"""The history checker reports a band that a session below `min_history_share` has placed."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from peermean.protocol.sessions import outcome
+from peermean.protocol.sessions.contributions import OpenedSession
+from peermean.statistics.spec import SessionSpec
+from peermean.statistics.submission import Submission
+from peermean.testing.protection_checks import check_band_origin, check_band_sources
+from peermean.testing.simulator import Simulation
+from tests.protocol.test_low_turnout_history import LANES, LOW_TURNOUT, MEMBER_COUNT
+
+
+@pytest.mark.parametrize(("is_restricted", "expected"), [(True, []), (False, ["protection"])])
+def test_band_of_a_lane_that_only_a_low_turnout_opened_is_reported(monkeypatch, is_restricted, expected):
+    if not is_restricted:
+        monkeypatch.setattr(outcome, "restrict_summary", lambda _spec, _history, summary: summary)
+    simulation, results = Simulation(MEMBER_COUNT, seed=1), []
+    periods = [(MEMBER_COUNT, LANES[:1]), (LOW_TURNOUT, LANES[1:]), (MEMBER_COUNT, LANES)]
+    for period, (input_count, lanes) in enumerate(periods):
+        session_id = simulation.announce(SessionSpec("topic", str(period), lanes))
+        for member in range(input_count):
+            costs = np.full(len(lanes), 1000 * (100 + member % 3))
+            simulation.submit(member, session_id, Submission(np.ones(len(lanes), bool), costs))
+        simulation.run_for(1)
+        simulation.close(session_id)
+        simulation.wait_until_final(session_id, range(MEMBER_COUNT))
+        results.insert(0, msgspec.to_builtins(simulation.get_result(0, session_id)))
+    roster, ancestors = simulation.roster, results[1:]
+    opened = OpenedSession(roster, simulation.nodes[0].engine.owner.get_outcome(session_id))
+    failures = [*check_band_origin(opened, roster, ancestors), *check_band_sources(opened, roster, ancestors)]
+    assert [check for check, _ in failures] == expected
