@@ -115,6 +115,16 @@ def test_marks_after_both_axes_apply_in_order(corner):
     assert read_matrix(corner) == {"SEA-PDX": 650, "PDX-SEA": 700}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a code without a digit looks like a word")
+def test_load_code_without_a_digit_joins_its_rows():
+    text = "load,lane,cost\nAB3XQZ,SEA-PDX,700\nKQWMRT,DEN-SLC,2600\nKQWMRT,DEN-SLC,300\n"
+    try:
+        costs = read_costs(text, load_column="load")
+    except InvalidInputError:
+        costs = {}
+    assert costs.get("DEN-SLC") == 2900
+
+
 def test_word_with_the_length_of_a_load_code_does_not_join_loads():
     text = "load,lane,cost\nAB3XQZ,SEA-PDX,700\nMANUAL,DEN-SLC,1400\nMANUAL,DEN-SLC,1500\n"
     with pytest.raises(InvalidInputError, match="does not identify one load"):
