@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import itertools
 import os
 import random
 import sqlite3
@@ -11,6 +12,7 @@ from unittest import mock
 
 import pytest
 
+from peermean.cli.common import ExitCode
 from peermean.storage import archive_repair, database, store
 from peermean.storage.archive_file import ArchivedValue, ArchiveFile
 from peermean.storage.backup import back_up_store
@@ -24,6 +26,7 @@ from peermean.storage.store_format import (
     DamagedValueError,
     StorageError,
 )
+from tests.cli.support import run_command
 from tests.node.test_archive import (
     MIRROR_NAME,
     PRIMARY_NAME,
@@ -264,3 +267,45 @@ def test_unreadable_copies_of_a_submission_are_not_lost(tmp_path, disk):
     disk.fail_files()
     with contextlib.closing(Database(tmp_path)) as opened:
         assert opened.read("submission/1") == bytes(9000)
+
+
+def test_sporadic_read_errors_do_not_mark_an_intact_archive_as_damaged(tmp_path, disk, monkeypatch):
+    """One read in 100 fails. A verification has hundreds of reads, so it always fails."""
+    write_archived_values(tmp_path, generate_values())
+    read_numbers = itertools.count(1)
+
+    async def run():
+        async with open_store(tmp_path) as opened:
+            monkeypatch.setattr(ArchiveFile, "verify_content", mock.Mock(side_effect=CorruptionError("EIO")))
+            disk.should_fail = lambda name, _: name in ARCHIVE_FILE_NAMES and next(read_numbers) % 100 == 0
+            with contextlib.suppress(StorageError):
+                await opened.repair_archive(verifies_files=True)
+            assert (opened.archive.files.damaged_names, opened.archive.files.repair_count) == (set(), 0)
+
+    asyncio.run(run())
+
+
+def test_archive_that_sqlite_fails_to_read_is_backed_up_as_intact(tmp_path, disk, monkeypatch, caplog):
+    write_archived_values(tmp_path / "state", values := generate_values())
+    monkeypatch.setattr(ArchiveFile, "copy_to", mock.Mock(side_effect=CorruptionError("EIO")))
+    back_up_store(tmp_path / "state", tmp_path / DATABASE_FILE_NAME)
+    assert "damaged" not in caplog.text
+    assert read_values(tmp_path) == (values, [])
+
+
+def test_backup_command_fails_if_its_copy_lacks_a_value(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    run_command("init", "member", "--directory", ".", "--address", "member.example:7400")
+    write_values(tmp_path / "state", {"submission/1": bytes(9000), "submission/2": bytes(9000)})
+    offsets = [copy.offset for copy in read_index(tmp_path / "state")["submission/1"].extent.split_copies()]
+    pread = os.pread
+
+    def read_zeros(descriptor, size, offset):
+        is_source = Path(os.readlink(f"/proc/self/fd/{descriptor}")).parent.name == "state"
+        return bytes(size) if is_source and offset in offsets else pread(descriptor, size, offset)
+
+    monkeypatch.setattr(os, "pread", read_zeros)
+    output = run_command("node", "backup", DATABASE_FILE_NAME, expected_code=ExitCode.UNAVAILABLE)
+    assert "submission/1" in output
+    with contextlib.closing(open_database(tmp_path)) as opened:
+        assert (opened.lost_keys, opened.read("submission/2")) == (["submission/1"], bytes(9000))

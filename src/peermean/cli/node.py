@@ -120,9 +120,14 @@ def write_backup(
     if not output_file.parent.is_dir():
         raise InvalidInputError(f"cannot write {output_file}: {output_file.parent} is not a directory")
     try:
-        back_up_store(state_directory, output_file)
+        lost_keys = back_up_store(state_directory, output_file)
     except StorageError as error:
         raise UnavailableError(f"cannot copy {state_directory} to {output_file}: {error}") from error
+    if lost_keys:
+        raise UnavailableError(
+            f"{output_file} was written, but lacks {len(lost_keys)} values that fail their integrity check, "
+            f"such as {lost_keys[0]}; keep the previous backup, check the disk, and restart the node"
+        )
 
 
 @app.command("dashboard")

@@ -40,7 +40,9 @@ ATTEMPT_COUNT = 3
 LOSS_ATTEMPT_COUNT = 10
 """Before anything counts as lost in both files."""
 REBUILD_BATCH_SIZE = 500
-_READ_CHUNK_SIZE = 2**20
+_MAX_READ_SIZE = 2**20
+_MIN_READ_COUNT = 4096
+"""Of a plain read of a file. A few large reads would miss the sporadic errors that fail a long query."""
 
 T = TypeVar("T")
 Query = Callable[[ArchiveFile], object]
@@ -201,8 +203,9 @@ class ArchiveFiles:
         """Return whether plain reads of the whole file succeed. A missing file counts as empty."""
         try:
             with suppress(FileNotFoundError), (self._directory / name).open("rb") as file:
-                offset = 0
-                while size := len(os.pread(file.fileno(), _READ_CHUNK_SIZE, offset)):
+                offset, file_size = 0, os.fstat(file.fileno()).st_size
+                read_size = min(file_size // _MIN_READ_COUNT + 1, _MAX_READ_SIZE)
+                while size := len(os.pread(file.fileno(), read_size, offset)):
                     self._check_interruption()
                     offset += size
         except OSError:

@@ -32,10 +32,11 @@ MAX_TRANSACTION_BYTES = 4_000_000
 logger = logging.getLogger(__name__)
 
 
-def back_up_store(directory: Path, output_file: Path) -> None:
+def back_up_store(directory: Path, output_file: Path) -> list[str]:
     """Write a tar file with the log and the archive. `open_database` unpacks one that is named like the log.
 
-    The log is copied first, so a value that moves meanwhile is in the copy of the archive.
+    The log is copied first, so a value that moves meanwhile is in the copy of the archive. Return the keys
+    of the log whose values the copy lacks.
     """
     with translate_os_errors(), tempfile.TemporaryDirectory(dir=output_file.parent) as temporary_directory:
         member_path = Path(temporary_directory, DATABASE_FILE_NAME)
@@ -43,7 +44,7 @@ def back_up_store(directory: Path, output_file: Path) -> None:
         tar_path.touch(0o600)
         with tar_path.open("wb") as output:
             with tarfile.open(fileobj=output, mode="w") as backup:
-                back_up_database(directory, member_path)
+                lost_keys = back_up_database(directory, member_path)
                 mark_as_backup(member_path.parent)
                 backup.add(member_path, DATABASE_FILE_NAME)
                 names, damaged_count = [name for name in ARCHIVE_FILE_NAMES if (directory / name).exists()], 0
@@ -59,6 +60,7 @@ def back_up_store(directory: Path, output_file: Path) -> None:
             os.fsync(output.fileno())
         tar_path.replace(output_file)
         sync_directory(output_file.parent)
+    return lost_keys
 
 
 def _copy_archive_file(path: Path, output_file: Path) -> bool:
@@ -73,15 +75,25 @@ def _copy_archive_file(path: Path, output_file: Path) -> bool:
         shutil.copy(path, output_file)
         if has_write_ahead_log(path) or path.stat().st_mtime_ns != modified_at:
             raise
-        if is_damaged := isinstance(error, CorruptionError):
+        if is_damaged := isinstance(error, CorruptionError) and not _can_open_archive(output_file):
             logger.warning("%s may be damaged; restart the node to repair it, and check the disk", path)
         return not is_damaged
 
 
-def back_up_database(directory: Path, output_file: Path) -> None:
+def _can_open_archive(path: Path) -> bool:
+    """SQLite reports a read error of the source like damage, so only the copy tells them apart."""
+    try:
+        with closing(ArchiveFile.open_immutable(path, is_mirror=False)) as file:
+            file.read_generation()
+    except CorruptionError:
+        return False
+    return True
+
+
+def back_up_database(directory: Path, output_file: Path) -> list[str]:
     """Copy one committed state of the database in `directory`, which a running node may be changing.
 
-    The key of a damaged value is copied as lost.
+    The key of a damaged value is copied as lost. Return those keys.
     """
     with (
         translate_os_errors(),
@@ -99,6 +111,7 @@ def back_up_database(directory: Path, output_file: Path) -> None:
                     raise
         copy.path.replace(output_file)
         sync_directory(output_file.parent)
+    return copier.list_lost_keys()
 
 
 class _Copier:
@@ -107,6 +120,9 @@ class _Copier:
         self._copy = copy
         self._copied_entries: dict[str, Entry] = {}
         self._failed_entries: set[ValueLocation] = set()
+
+    def list_lost_keys(self) -> list[str]:
+        return sorted(key for key, entry in self._copied_entries.items() if entry in self._failed_entries)
 
     def copy_changes(self) -> None:
         """Make the copy equal to the source. Raise CorruptionError if the index must be read again."""
