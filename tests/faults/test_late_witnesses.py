@@ -234,3 +234,21 @@ def test_witness_copies_a_record_only_from_enough_valid_replies_to_its_own_query
     for peer, frame in zip(others, frames[: 5 if defect == "too few" else 6], strict=False):
         node.engine.receive_frames(peer, [encode(frame)])
     assert (node.host.read(f"witness/peers/copy/{MEMBER}") is None) == (defect is not None)
+
+
+@pytest.mark.parametrize("is_disk_empty", [False, True])
+def test_loss_is_reported_once_although_three_witnesses_never_return(simulation, is_disk_empty):
+    session, neighbors = FreightSession(simulation, dense=True), simulation.roster.neighbors[MEMBER]
+    backup = withdraw_with_five_witnesses(session, neighbors[-5:])
+    for neighbor in neighbors[-3:]:
+        simulation.crash(neighbor)
+    causes = restart_with_disk(simulation, {} if is_disk_empty else backup)
+    simulation.run_for(LATE_SECONDS)
+    assert causes == ["empty-disk" if is_disk_empty else "old-disk"]
+    causes = restart_with_disk(simulation, simulation.nodes[MEMBER].disk)
+    simulation.run_for(10)
+    assert causes == []
+    assert not get_owner(simulation).get_status(session.id).has_input
+    assert not get_owner(simulation).is_ready
+    start_members(simulation, neighbors[-3:])
+    assert not close_and_check_counted(session)

@@ -28,6 +28,17 @@ def restore_all(simulation, disks):
         replace_disk(simulation, member, disks[member])
 
 
+def list_version2_disks(simulation):
+    disks = [
+        {key: value for key, value in node.disk.items() if not key.rpartition("peers/")[2].isdigit()}
+        for node in simulation.nodes
+    ]
+    for disk in disks:
+        progress = msgspec.msgpack.decode(disk[OWN_KEY], type=Progress)
+        disk[OWN_KEY] = encode(msgspec.structs.replace(progress, epoch=b""))
+    return disks
+
+
 def create_mark_cases(reason):
     unmarked = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
     return [pytest.param(MARK, id="marked"), pytest.param({}, id="unmarked", marks=unmarked)]
@@ -86,13 +97,7 @@ def test_backup_of_protocol_version2_has_no_confirmed_input(mark):
     """That version did not witness inputs, so the witnesses have no record later than any backup."""
     simulation = Simulation(len(MEMBERS), seed=1)
     session = FreightSession(simulation, dense=True)
-    disks = [
-        {key: value for key, value in node.disk.items() if not key.rpartition("peers/")[2].isdigit()}
-        for node in simulation.nodes
-    ]
-    for disk in disks:
-        progress = msgspec.msgpack.decode(disk[OWN_KEY], type=Progress)
-        disk[OWN_KEY] = encode(msgspec.structs.replace(progress, epoch=b""))
+    disks = list_version2_disks(simulation)
     disks[MEMBER] |= mark
     restore_all(simulation, disks)
     simulation.run_for(5)

@@ -123,6 +123,8 @@ class Engine:
     def receive_frames(self, peer: int, encoded_frames: Iterable[bytes]) -> None:
         """Handle every frame, even if an earlier one raises an exception: none would be resent."""
         self._failure_detector.record_frame(peer)
+        if self._vote_witnesses.is_superseded:
+            return  # Until the node restarts it, a guest dealing could still count a withdrawn input.
         failure = None
         guard, name = self.services.host.job_guard, self.services.roster.members[peer].name
         for data in encoded_frames:

@@ -8,7 +8,8 @@ nothing, so nobody waits for its record, which only exposes the loss.
 
 On each start the member asks its witnesses, and neither deals nor votes until that check ends. If an answer
 shows a later record than the disk, the member abstains in every slot that the answers cover, and discards its
-inputs to unfinished sessions.
+inputs to unfinished sessions. One such answer proves the loss, so the member reports it and discards the
+inputs at once, even if the check never ends.
 
 **Assumption.** At most F witnesses of a group are *faulty*: they cheat, or they answer from an old disk
 before a record of their own has exposed it. A disk that is known to be replaced starts no roster version with
@@ -99,6 +100,8 @@ RESTORED_KEY = "witness/backup"
 _REPLACED_KEY = "witness/replaced"
 """The last slot that the disk had joined when it was replaced."""
 _UNCONFIRMED_KEY = "witness/unconfirmed"
+_EXPOSING_RECORD_KEY = "witness/exposing-record"
+"""The latest record that has proven a loss, until the check ends. A restart does not report it again."""
 RECORD_PRIORITY = -1
 GENESIS_RECORDS = {COMPLETE_KEY: b"1", OWN_KEY: encode(Progress())}
 """What a roster version starts with, unless the member's disk may hide a use of that version."""
@@ -129,7 +132,7 @@ class RollbackDetector:
         self.is_start_confirmed = False
         """Whether this process's disk has passed, whatever the verdict on an earlier start is."""
         self.check_listeners: list[Callback] = []
-        """Called when the first check ends, and when a late answer ends `is_unconfirmed`.
+        """Called on the first check's verdict or end, and when a late answer ends `is_unconfirmed`.
 
         Their writes commit atomically with that event.
         """
@@ -299,6 +302,8 @@ class RollbackDetector:
             return
         if not self.is_ready and self._has_own_record and self._is_behind([answer.progress]):
             self._mark_disk_old()
+        if not (self.is_ready or self._group_index) and answer.progress.counter:
+            self._report_proven_loss(answer.progress)
         direct_count = _list_sources(self._answers).count(RecordSource.DIRECT)
         if direct_count >= self._get_required_answer_count() and self._has_input_verdict():
             self._finish_check(unverified_slot_number=None)
@@ -339,6 +344,20 @@ class RollbackDetector:
     def _is_verdict_awaited(self, peer: int) -> bool:
         return self.is_unconfirmed and peer not in self._answers
 
+    def _report_proven_loss(self, reported: Progress) -> None:
+        stored = self._host.read(_EXPOSING_RECORD_KEY)
+        is_new = not stored or reported.is_later_than(msgspec.msgpack.decode(stored, type=Progress))
+        if is_new and self._is_behind([reported]):
+            self._host.write(_EXPOSING_RECORD_KEY, encode(reported))
+            if self.loss_cause is None:
+                self._set_proven_loss()
+                for listener in self.check_listeners:
+                    listener()
+
+    def _set_proven_loss(self) -> None:
+        self.loss_cause = "old-disk" if self._has_own_record else "empty-disk"
+        self._unconfirmed_starts.clear()
+
     def _finish_check(self, unverified_slot_number: int | None) -> None:
         progress = self._progress
         reported = self._list_reported_progress()
@@ -347,11 +366,10 @@ class RollbackDetector:
             self.is_superseded = True
         if self.is_superseded:
             return
-        was_unconfirmed = self.is_unconfirmed
+        was_unconfirmed, has_reported_loss = self.is_unconfirmed, self.loss_cause is not None
         # A roster version that the member has never run also lacks an own record, and has lost nothing.
         if is_behind and any(answer.counter for answer in reported):
-            self.loss_cause = "old-disk" if self._has_own_record else "empty-disk"
-            self._unconfirmed_starts.clear()
+            self._set_proven_loss()
         elif not self._is_conclusive(self._input_answers):
             self._unconfirmed_starts.add_start(progress, self._epoch.value, self._is_restored)
         else:
@@ -362,6 +380,8 @@ class RollbackDetector:
             self._update_verdict()
         is_first_check, self.is_ready, self._has_own_record = not self.is_ready, True, True
         progress.epoch = self._epoch.value
+        if not self._group_index:
+            self._host.delete_prefix(_EXPOSING_RECORD_KEY)
         if self._is_restored:
             self._is_restored = False
             self._host.delete_prefix(RESTORED_KEY)
@@ -369,7 +389,7 @@ class RollbackDetector:
         actions, self._startup_actions = self._startup_actions, []
         for action in (None, *actions):
             self._advance_counter(action)
-        if is_first_check or was_unconfirmed != self.is_unconfirmed:
+        if (is_first_check and not has_reported_loss) or was_unconfirmed != self.is_unconfirmed:
             for listener in self.check_listeners:
                 listener()
         self._on_ready()
