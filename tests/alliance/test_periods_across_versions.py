@@ -1,15 +1,30 @@
 """A topic and period has one session and one contribution over all roster versions, on running nodes."""
 
+import contextlib
 import json
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from peermean.alliance.drafts import RosterChanges
+from peermean.alliance.member_directory import create_member
+from peermean.api.config import load_config
+from peermean.cluster.plan import allocate_ports
 from peermean.errors import ConflictError
 from peermean.membership.identity import Identity
+from peermean.membership.roster_directory import get_roster_path
+from peermean.storage.backup import back_up_database
 from peermean.storage.store import initialize_state_directory
-from tests.alliance.support import create_document, run_alliance
-from tests.alliance.test_live_changes import kill_nodes, open_directory
+from tests.alliance.support import create_document, create_file, run_alliance
+from tests.alliance.test_live_changes import (
+    adopt_changes,
+    install_roster,
+    kill_nodes,
+    open_directory,
+    run_node,
+    wait_for_version,
+)
 from tests.node.support import TIMEOUT_SECONDS, wait_until
 
 BATCH_SIZE = 200
@@ -112,3 +127,153 @@ def test_session_that_a_stricter_policy_blocks_can_be_announced_again(tmp_path):
         assert second_id != first_id
         alliance.submit_costs(second_id)
         assert len(alliance.finish_session(second_id).counted) == len(alliance.nodes)
+
+
+def remove_version(alliance, version):
+    """Stop the late nodes, and delete their roster file of `version`."""
+    kill_nodes(alliance.late_nodes)
+    get_roster_path(alliance.cluster.directory / "late-rosters", version).unlink()
+
+
+@pytest.mark.parametrize("absent_count", [4, 5])
+def test_member_without_the_first_version_takes_an_input_with_neighbors_down(tmp_path, absent_count):
+    with run_alliance(tmp_path, node_count=9, late_indexes=[8]) as alliance:
+        alliance.submit_costs(first_id := alliance.announce_session("van"))
+        alliance.finish_session(first_id)
+        alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
+        remove_version(alliance, 1)
+        alliance.replace_state(8)
+        alliance.start_nodes()
+        wait_for_version(alliance.nodes, 2)
+        alliance.submit_costs(session_id := alliance.announce_session("reefer"))
+        alliance.finish_session(session_id, index=8)
+        kill_nodes(alliance.late_nodes)
+        alliance.start_nodes()
+        repeat_id = alliance.announce_session("van", grace_seconds=1)
+        session_id = alliance.announce_session("van", "2027-02")
+        kill_nodes(alliance.nodes[8 - absent_count : 8])
+        alliance.clients[8].submit_file(session_id, create_file(2000))
+        with pytest.raises(ConflictError, match=f"already have a submission in session {first_id}"):
+            alliance.clients[8].submit_file(repeat_id, create_file(2000))
+
+
+def repeat_period_without_the_newest_version(alliance):
+    """Count members 0 to 5 under version 2. Return a session of version 1 with the same topic and period."""
+    alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
+    alliance.submit_costs(session_id := alliance.announce_session("van"), range(6))
+    alliance.finish_session(session_id)
+    remove_version(alliance, 2)
+    for node in alliance.late_nodes:
+        alliance.replace_state(alliance.nodes.index(node))
+    alliance.start_nodes()
+    return alliance.announce_session("van", grace_seconds=1)
+
+
+def test_member_that_lost_its_state_and_the_newest_roster_is_not_counted_twice(tmp_path):
+    with run_alliance(tmp_path, node_count=9, late_indexes=range(6)) as alliance:
+        session_id = repeat_period_without_the_newest_version(alliance)
+        with pytest.raises(ConflictError, match="already have a submission in session"):
+            alliance.submit_cost(session_id, 5)
+
+
+@pytest.mark.parametrize("is_new_session_older", [False, True])
+def test_discarded_input_frees_its_period_for_another_session(tmp_path, is_new_session_older):
+    with run_alliance(tmp_path) as alliance:
+        other_id = alliance.announce_session("van", grace_seconds=1)
+        if is_new_session_older:
+            alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
+        alliance.submit_costs(discarded_id := alliance.announce_session("van"), range(6))
+        back_up_database(Path(alliance.nodes[5].state_directory), tmp_path / "backup.db")
+        wait_until(lambda: alliance.clients[5].withdraw_input(discarded_id) or True)
+        alliance.submit_cost(other_id, 5)
+        alliance.replace_state(5, tmp_path / "backup.db")
+        alliance.start_nodes()
+        alliance.submit_cost(other_id, 5)
+        with pytest.raises(ConflictError, match=f"already have a submission in session {other_id}"):
+            alliance.submit_cost(discarded_id, 5)
+        assert alliance.nodes[5].name not in alliance.finish_session(discarded_id).counted
+
+
+def create_node(alliance, directory, name):
+    """Return a node with new keys in `directory`, and its join request."""
+    port, config_file = allocate_ports(2), directory / name / "peermean.toml"
+    address, api_address = f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}"
+    request = create_member(config_file.parent, name, address, address, api_address)
+    fields = {"api_url": f"http://{api_address}", "token": load_config(config_file).token}
+    return replace(alliance.nodes[0], name=name, config_file=str(config_file), **fields), request
+
+
+@contextlib.contextmanager
+def run_new_nodes(roster, new_nodes, running_nodes):
+    """The new nodes get no earlier version."""
+    install_roster([*running_nodes, *new_nodes], roster)
+    with contextlib.ExitStack() as resources:
+        for node in new_nodes:
+            resources.enter_context(run_node(node))
+        wait_for_version([*running_nodes, *new_nodes], roster.version)
+        yield
+
+
+def select_neighbors(roster, name, nodes):
+    neighbor_names = [roster.members[peer].name for peer in roster.neighbors[roster.get_index(name)]]
+    return [node for node in nodes if node.name in neighbor_names]
+
+
+def assert_period_locked(node, session_id, first_id):
+    with node.create_client() as client:
+        client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        with pytest.raises(ConflictError, match=f"already have a submission in session {first_id}"):
+            wait_until(lambda: client.submit_file(session_id, create_file(2000)))
+
+
+def submit_without_neighbors(tmp_path, policy_setting):
+    """Add a member, and let it submit again after all its neighbors have stopped."""
+    with run_alliance(tmp_path) as alliance:
+        node, request = create_node(alliance, tmp_path, "new")
+        roster = alliance.assemble_amendment(policy_setting, added=[request])
+        with run_new_nodes(roster, [node], alliance.nodes), node.create_client() as client:
+            session_ids = [alliance.announce_session("van", period) for period in ("2027-01", "2027-02")]
+            client.wait_for_announcement(session_ids[1], TIMEOUT_SECONDS)
+            wait_until(lambda: client.submit_file(session_ids[0], create_file(2000)))
+            kill_nodes(select_neighbors(roster, "new", alliance.nodes))
+            return client.submit_file(session_ids[1], create_file(2100))
+
+
+def test_new_member_takes_an_input_with_all_neighbors_down(tmp_path):
+    assert submit_without_neighbors(tmp_path, "share_earlier_results=true")
+
+
+def test_replaced_key_among_new_neighbors_is_not_counted_twice(tmp_path):
+    with run_alliance(tmp_path, node_count=9) as alliance, contextlib.ExitStack() as resources:
+        alliance.submit_costs(first_id := alliance.announce_session("van"))
+        alliance.finish_session(first_id)
+        pairs = [create_node(alliance, tmp_path, f"new-{index}") for index in range(11)]
+        new_nodes, founders = [node for node, _ in pairs], alliance.nodes
+        roster = alliance.assemble_amendment("share_earlier_results=false", added=[item for _, item in pairs])
+        resources.enter_context(run_new_nodes(roster, new_nodes, founders))
+        previous = min(founders[1:], key=lambda node: len(select_neighbors(roster, node.name, founders)))
+        owner, request = create_node(alliance, tmp_path, previous.name)
+        roster = adopt_changes([*founders, *new_nodes], RosterChanges(updated=[request]))
+        kill_nodes([previous])
+        running_nodes = [node for node in [*founders, *new_nodes] if node is not previous]
+        resources.enter_context(run_new_nodes(roster, [owner], running_nodes))
+        session_id = alliance.announce_session("van", indexes=[0], grace_seconds=1)
+        kill_nodes(select_neighbors(roster, owner.name, founders)[2:])  # Two cannot attest the session.
+        assert_period_locked(owner, session_id, first_id)
+
+
+def test_fetched_result_locks_the_period_of_a_replaced_key(tmp_path):
+    with run_alliance(tmp_path, node_count=9) as alliance:
+        alliance.submit_costs(first_id := alliance.announce_session("van"))
+        alliance.finish_session(first_id)
+        *others, previous = alliance.nodes
+        owner, request = create_node(alliance, tmp_path, previous.name)
+        roster = alliance.assemble_amendment("share_earlier_results=true", updated=[request])
+        kill_nodes([previous])
+        with run_new_nodes(roster, [owner], others), owner.create_client() as client:
+            assert client.fetch_earlier_results().fetched_count == 1
+            kill_nodes(others)
+            get_roster_path(tmp_path / "rosters", 1).unlink()  # No neighbor lists its sessions.
+            alliance.cluster.start([node.name for node in others])
+            session_id = alliance.announce_session("van", indexes=[0], grace_seconds=1)
+            assert_period_locked(owner, session_id, first_id)

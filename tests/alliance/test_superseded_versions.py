@@ -7,10 +7,11 @@ from pathlib import Path
 import pytest
 
 from peermean.errors import ConflictError
+from peermean.membership.roster_directory import get_roster_path
 from peermean.network.probe import Prober, ProbeStatus
 from peermean.storage.backup import back_up_database
 from tests.alliance.support import STANDING_TOPIC, run_alliance
-from tests.alliance.test_live_changes import install_roster, open_directory
+from tests.alliance.test_live_changes import install_roster, kill_nodes, open_directory
 from tests.node.support import TIMEOUT_SECONDS, read_log_events, wait_until
 from tests.node.test_consent import has_warning
 
@@ -186,3 +187,33 @@ def test_session_from_before_a_rotation_takes_the_input_of_a_member_that_lost_it
         alliance.clients[5].wait_for_announcement(session_id, TIMEOUT_SECONDS)
         alliance.submit_cost(session_id, 5)
         assert len(alliance.finish_session(session_id).counted) == len(alliance.nodes)
+
+
+def test_endorsed_session_takes_a_correction_after_a_restart_without_its_organizer(tmp_path):
+    with run_alliance(tmp_path) as alliance:
+        session_id = alliance.announce_session("van")
+        request = open_directory(alliance.nodes[0]).rotate_key()
+        alliance.install_version(alliance.assemble_amendment(updated=[request]))
+        alliance.replace_state(5)
+        alliance.start_nodes()
+        alliance.clients[5].wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        alliance.submit_cost(session_id, 5)
+        kill_nodes([alliance.nodes[0], alliance.nodes[5]])
+        alliance.cluster.start([alliance.nodes[5].name])
+        alliance.submit_cost(session_id, 5, base_cost=3000)
+
+
+def test_newest_version_exposes_a_disk_that_lacks_a_withdrawal_in_an_earlier_one(tmp_path):
+    with run_alliance(tmp_path, late_indexes=[5]) as alliance:
+        node, client = alliance.nodes[5], alliance.clients[5]
+        alliance.submit_costs(session_id := alliance.announce_session("van"))
+        alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
+        alliance.submit_cost(later_id := alliance.announce_session("reefer"), 5)
+        wait_until(lambda: client.withdraw_input(later_id) or True)
+        back_up_database(Path(node.state_directory), tmp_path / "backup.db")
+        wait_until(lambda: client.withdraw_input(session_id) or True)
+        alliance.announce_session("flatbed")  # The record leaves with the next frames at the latest.
+        alliance.replace_state(5, tmp_path / "backup.db")
+        get_roster_path(tmp_path / "late-rosters", 1).unlink()  # No witness of version 1 answers.
+        alliance.start_nodes()
+        assert client.get_node().state_loss.cause == "old-disk"

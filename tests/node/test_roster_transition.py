@@ -139,3 +139,17 @@ def test_member_endorses_only_a_session_that_its_owner_has_announced(index, is_f
     engine = simulation.nodes[index].engine
     transition = RosterTransition(engine, scenario.latest_roster, engine.services.host.get_unix_seconds())
     assert transition.can_endorse(scenario.session.id) == expected
+
+
+@pytest.mark.parametrize("later_change", [None, "replace key", "demote organizer"])
+def test_endorsement_survives_a_restart_while_its_key_is_authorized(later_change):
+    scenario = Scenario("replace key", delay_seconds=1)
+    simulation, roster = scenario.simulation, scenario.latest_roster
+    scenario.transition.record_endorsement(scenario.session.id)
+    scenario.transition.update_state()
+    scenario.engine.services.host.call_when_durable(lambda: None)
+    simulation.run_for(1)
+    simulation.restart(OBSERVER)
+    roster = amend_roster(roster, later_change) if later_change else roster
+    scenario.transition = RosterTransition(simulation.nodes[OBSERVER].engine, roster, 0)
+    assert scenario.accepts_input(is_standing=False) == (later_change is None)

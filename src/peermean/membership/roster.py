@@ -88,6 +88,11 @@ class RosterDocument(
     """The members of the draft's seed committee that signed the seed, if it has one."""
 
 
+def compute_roster_id(document: RosterDocument) -> bytes:
+    """It excludes the approvers: any quorum of approvals of one draft gives the same roster."""
+    return compute_digest("roster", document.draft.compute_statement(), document.neighbors)
+
+
 class Roster:
     """One roster version with its derived constants. Members are addressed by their index in `members`."""
 
@@ -99,8 +104,7 @@ class Roster:
         self.member_count = len(self.members)
         self.policy = self.draft.policy
         self.neighbors = document.neighbors
-        # Excludes the approvers: any quorum of approvals of one draft gives the same roster.
-        self.roster_id = compute_digest("roster", self.draft.compute_statement(), self.neighbors)
+        self.roster_id = compute_roster_id(document)
         self.byzantine_bound = FAULT_BOUND * self.member_count // self.policy.degree
         self.quorum = (self.member_count + self.byzantine_bound) // 2 + 1
         self.neighbor_array: NDArray[np.int32] = np.array(self.neighbors, dtype=np.int32)

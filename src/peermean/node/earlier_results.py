@@ -60,6 +60,8 @@ class EarlierResultExchange:
         self._fetch_lock = asyncio.Lock()
         self._unresponsive_names: set[str] = set()
         """The neighbors that have timed out during the current fetch."""
+        self._wasted_seconds: defaultdict[str, float] = defaultdict(float)
+        """Per neighbor, the duration of its failed downloads in the current fetch."""
         for request_type in (RosterRequest, ResultListRequest, ResultRequest):
             engines.peer_requests.handlers[request_type] = self._answer_request
 
@@ -86,6 +88,7 @@ class EarlierResultExchange:
         fetched_count = unavailable_count = 0
         async with self._fetch_lock:
             self._unresponsive_names.clear()
+            self._wasted_seconds.clear()
             for roster in await self._fetch_predecessors(latest_roster, neighbors):
                 if roster.version not in own_versions:
                     self._results.add_roster(roster)
@@ -157,18 +160,19 @@ class EarlierResultExchange:
             with suppress(ProtocolViolationError):
                 for session_id, finished_at in decode_peer_data(reply or b"", _list_decoder, "list").items():
                     finish_times[session_id][name] = min(finished_at, time.time())
-        failed_names: set[str] = set()
         return [
-            await self._fetch_result(roster, session_id, sources, failed_names)
+            await self._fetch_result(roster, session_id, sources)
             for session_id, sources in finish_times.items()
             if not self._results.has_session(session_id)
         ]
 
-    async def _fetch_result(
-        self, roster: Roster, session_id: str, finish_times: dict[str, float], failed_names: set[str]
-    ) -> bool:
-        """A neighbor that fails once is not asked again, so a false list costs one timeout."""
-        for name in sorted(finish_times.keys() - failed_names):
+    async def _fetch_result(self, roster: Roster, session_id: str, finish_times: dict[str, float]) -> bool:
+        """Skip a neighbor whose failures add up to a timeout, which bounds the cost of a false list."""
+        wasted_seconds = self._wasted_seconds
+        for name in sorted(finish_times, key=lambda name: (wasted_seconds[name], name)):
+            if wasted_seconds[name] >= REQUEST_TIMEOUT_SECONDS or name in self._unresponsive_names:
+                continue
+            started_at_seconds = time.monotonic()
             reply = await self._download_outcome(name, session_id)
             with suppress(ProtocolViolationError):
                 verified = await asyncio.to_thread(verify_outcome, roster, reply)
@@ -176,7 +180,7 @@ class EarlierResultExchange:
                     median_time = sorted(finish_times.values())[len(finish_times) // 2]
                     self._store_result(roster, session_id, verified.encoded, median_time)
                     return True
-            failed_names.add(name)
+            wasted_seconds[name] += time.monotonic() - started_at_seconds
         return False
 
     async def _download_outcome(self, name: str, session_id: str) -> bytes:
@@ -209,11 +213,13 @@ class EarlierResultExchange:
         self, name: str, request: RosterRequest | ResultListRequest | ResultRequest
     ) -> bytes | None:
         roster = self._engines.latest_roster
-        if roster is None or not roster.policy.session_policy.share_earlier_results:
-            return None
+        is_shared = roster is not None and roster.policy.session_policy.share_earlier_results
         try:
             if isinstance(request, RosterRequest):
-                return encode(self.get_roster(request.version).document)
+                roster = self.get_roster(request.version)
+                return encode(roster.document) if is_shared or roster.find_index(name) is not None else None
+            if not is_shared:
+                return None
             if isinstance(request, ResultRequest):
                 return self._sessions.get_outcome(request.session_id)[
                     request.offset : request.offset + RESULT_PART_BYTES

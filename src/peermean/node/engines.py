@@ -8,6 +8,7 @@ receives an empty batch, which it treats as a link loss, so it resends.
 """
 
 import logging
+import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -18,14 +19,14 @@ from peermean.membership.roster import Roster
 from peermean.network.rotating_transport import RotatingTransport
 from peermean.node.admission import Admission
 from peermean.node.batches import Batch, Batcher, decode_batch, get_roster_tag
-from peermean.node.host import NodeHost
+from peermean.node.host import NodeHost, get_key_prefix
 from peermean.node.peer_requests import PEER_REQUEST_TAG, PeerRequests
 from peermean.node.roster_transition import RosterTransition
 from peermean.node.scheduler import Scheduler
 from peermean.node.session_log import SessionLog
 from peermean.protocol.core.frames import encode
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
+from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS, RESTORED_KEY
 from peermean.protocol.sessions.outcome import StatisticsListener
 from peermean.protocol.status import LossCause, SessionStatus
 from peermean.statistics.submission import Submission
@@ -59,6 +60,10 @@ class RosterEngine:
         detector = self.engine.services.rollback_detector
         return detector.is_ready and not (detector.is_unconfirmed or self.may_have_lost_state)
 
+    def list_live_neighbors(self) -> set[str]:
+        health = self.engine.owner.get_neighbor_health()
+        return {self.roster.members[index].name for index in health if health[index] != "down"}
+
     def check_input_allowed(
         self, session_id: str, is_standing: bool = False, submission: Submission | None = None
     ) -> None:
@@ -80,6 +85,7 @@ class EngineGroup:
         store: Store,
         engine_class: type[Engine],
     ) -> None:
+        self.own_name = identity.name
         self.versions: list[RosterEngine] = []
         self.statistics_listener: StatisticsListener | None = None
         self.status_listeners: list[Callable[[str], None]] = []
@@ -95,14 +101,14 @@ class EngineGroup:
         self.session_log = SessionLog()
         self.scheduler = Scheduler(self._flush_batches, store)
         self._identity = identity
-        self._store = store
+        self.store = store
         self._engine_class = engine_class
         self._versions_by_tag: dict[bytes, RosterEngine] = {}
         self._batchers: dict[bytes, Batcher] = {}
         self.installed_rosters: list[Roster] = []
         """Oldest first. It includes the versions that omit this member, or have not started yet."""
         self.latest_roster: Roster | None = None
-        self._install_times: Mapping[int, float] = {}
+        self._install_times: dict[int, float] = {}
         self._admission = Admission(identity, self.transport)
         self.is_loaded = False
         """Whether the versions that existed at the start are running. Until then, sessions are missing."""
@@ -120,14 +126,30 @@ class EngineGroup:
         """Whether a copy of this member has run since the engines started, so that they must start again."""
         return any(version.engine.services.vote_witnesses.is_superseded for version in self.versions)
 
-    def set_installed_rosters(self, rosters: Sequence[Roster], install_times: Mapping[int, float]) -> None:
+    @property
+    def has_skipped_version(self) -> bool:
+        """Whether an earlier version was unreadable or missing when the engines started, and can run now."""
+        latest_version = self.latest_roster.version if self.latest_roster else 0
+        running_versions = {item.roster.version for item in self.versions}
+        return any(
+            roster.version < latest_version
+            and roster.version not in running_versions
+            and self._find_identity(roster) is not None
+            for roster in self.installed_rosters
+        )
+
+    def set_installed_rosters(self, rosters: Sequence[Roster], file_times: Mapping[int, float]) -> None:
         """Apply the keys, removals and policy of `rosters` at once, because starting them can take long."""
-        self.installed_rosters, self._install_times = list(rosters), install_times
+        self.installed_rosters = list(rosters)
+        for index, roster in enumerate(rosters):
+            if roster.version not in self._install_times:
+                is_new = self._is_new_version(rosters[:index], rosters[index:])
+                self._install_times[roster.version] = time.time() if is_new else file_times[roster.version]
         self._update_members()
 
     async def install_rosters(self, rosters: Sequence[Roster]) -> None:
         """Start the versions in `rosters`, oldest first, that are newer than the installed ones."""
-        is_new_member = self._store.read(NEW_MEMBER_KEY) is not None
+        is_new_member = self.store.read(NEW_MEMBER_KEY) is not None
         for roster in rosters:
             if self.latest_roster is not None and roster.version <= self.latest_roster.version:
                 continue
@@ -142,7 +164,7 @@ class EngineGroup:
                 self._supersede_versions(roster)
                 self._update_members()
         if is_new_member and self.versions:
-            self._store.delete_prefix(NEW_MEMBER_KEY)
+            self.store.delete_prefix(NEW_MEMBER_KEY)
         self.is_loaded = True
 
     def list_running_sessions(self) -> list[SessionStatus]:
@@ -166,15 +188,22 @@ class EngineGroup:
         batcher = self._batchers.setdefault(
             roster.roster_id, Batcher(roster, self.transport.send_frames, self.scheduler.wake)
         )
-        return NodeHost(roster, self._store, self.scheduler, batcher.send_frame)
+        return NodeHost(roster, self.store, self.scheduler, batcher.send_frame)
 
     def _flush_batches(self) -> None:
         # The frames of an aborted job may report writes that never commit.
-        for batcher in () if self._store.is_stopped else self._batchers.values():
+        for batcher in () if self.store.is_stopped else self._batchers.values():
             batcher.flush()
 
     def _has_started(self, roster: Roster) -> bool:
-        return self._create_host(roster).read(STARTED_KEY) is not None
+        return self.store.read(get_key_prefix(roster) + STARTED_KEY) is not None
+
+    def _is_new_version(self, earlier_rosters: Sequence[Roster], rosters: Sequence[Roster]) -> bool:
+        """Return whether the store shows that `rosters[0]` is installed now, whatever its file's time is."""
+        previous = next(filter(self._has_started, reversed(earlier_rosters)), None)
+        if previous is None or any(map(self._has_started, rosters)):
+            return False
+        return self.store.read(get_key_prefix(previous) + RESTORED_KEY) is None
 
     def _start_version(self, roster: Roster, identity: Identity, needs_genesis: bool) -> None:
         host = self._create_host(roster)
@@ -194,6 +223,7 @@ class EngineGroup:
         version = RosterEngine(roster, engine, is_first_run=needs_genesis)
         engine.owner.add_status_listener(partial(self._handle_status_change, version))
         engine.owner.add_loss_listener(partial(self._handle_loss, version))
+        engine.owner.input_listeners.append(partial(self._handle_input_change, version))
         self._supersede_versions(roster)
         self.versions.append(version)
         self._versions_by_tag[get_roster_tag(roster)] = version
@@ -214,6 +244,11 @@ class EngineGroup:
         """A late announcement needs the removed members before it closes."""
         if version.transition is not None:
             self._update_members()
+
+    def _handle_input_change(self, version: RosterEngine) -> None:
+        """Let the newest version expose a disk without the change, because older witnesses can leave."""
+        if version is not self.versions[-1]:
+            self.versions[-1].engine.services.rollback_detector.record_action(None)
 
     def _handle_loss(self, version: RosterEngine, cause: LossCause) -> None:
         """The witnesses of a superseded version may have left, which matters only to its own sessions.

@@ -2,8 +2,10 @@
 
 A node can lack such sessions for long: after a lost disk it fetches each version on its own, from neighbors
 that may have left, and with a replaced key it runs no earlier version at all. Until it has them, it asks
-before it takes an input or announces. It asks its neighbors in every version, and believes F + 1 of one
-version, of whom one is honest. It needs 2F + 1 answers from those of the version in which it wants to act.
+before it takes an input or announces. It asks its neighbors in every version that lists it, and believes
+F + 1 of one version, of whom one is honest. From those of the version in which it wants to act, it needs
+2F + 1 answers, or F + 1 without any that differs. Either way, only F + 1 that cheat or lack a session can
+hide it. A node that has lost state may also have lost the newest roster files, so it always asks about those.
 """
 
 import asyncio
@@ -19,9 +21,11 @@ from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.errors import ConflictError, PeermeanError, UnavailableError
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.node.earlier_result_store import EarlierResultStore
+from peermean.node.earlier_versions import EarlierVersions
 from peermean.node.engines import EngineGroup, RosterEngine
 from peermean.node.peer_requests import PeriodSessionsRequest
 from peermean.node.session_index import SessionIndex
+from peermean.node.state_loss import has_lost_state
 from peermean.protocol.core.frames import ForkRequest, encode
 from peermean.protocol.sessions.outcome import decode_outcome, describe_outcome, verify_outcome
 from peermean.protocol.sessions.registry import SessionRecord
@@ -48,17 +52,23 @@ class PeriodLookup:
     def __init__(
         self, engines: EngineGroup, index: SessionIndex, earlier_results: EarlierResultStore
     ) -> None:
+        self.earlier_versions = EarlierVersions(engines)
         self._engines = engines
         self._index = index
         self._earlier_results = earlier_results
         engines.peer_requests.handlers[PeriodSessionsRequest] = self._answer_request
 
     async def restore_locks(self, version: RosterEngine, session_id: str) -> None:
-        """Lock the session's period for each session of another version that counts this member."""
+        """Lock the session's period for each session of another version that counts this member.
+
+        The locks of discarded inputs go first, because the lookup may find that one of them is counted.
+        """
         lifecycle = version.engine.lifecycle
         record = lifecycle.registry.unfinished.get(bytes.fromhex(session_id))
         if record is None or version.engine.chain.is_session_closed(record):
             return
+        for other_version in self._engines.versions:
+            other_version.engine.owner.release_discarded_locks(record.topic)
         sessions = await self._fetch_sessions(version, record.topic, record.period)
         counting_ids = {item.session_id for item in sessions if item.state == "counted"}
         for counting_id in counting_ids:
@@ -93,24 +103,36 @@ class PeriodLookup:
     async def _fetch_sessions(self, version: RosterEngine, topic: str, period: str) -> list[PeriodSession]:
         """Return the period's sessions in the other versions, or nothing if this node knows them all."""
         normalized_name = normalize_session_name(topic, period)
-        if not self._may_lack_sessions(version, normalized_name):
+        await self.earlier_versions.wait_for_first_attempt()
+        may_lack_sessions = self._may_lack_sessions(version, normalized_name)
+        if not (may_lack_sessions or has_lost_state(self._engines.store)):
             return []
-        groups = {item.roster.version: self._list_live_neighbors(item) for item in self._engines.versions}
+        groups = self.earlier_versions.list_neighbor_groups()
+        groups |= {item.roster.version: item.list_live_neighbors() for item in self._engines.versions}
         replies = await self._collect_replies(PeriodSessionsRequest(normalized_name), groups.values())
-        if (reply_count := len(groups[version.roster.version] & replies.keys())) <= 2 * FAULT_BOUND:
-            raise UnavailableError(
-                f"{reply_count} neighbors have listed the period's sessions under other roster versions, "
-                f"and this node needs {2 * FAULT_BOUND + 1}; retry"
-            )
+        for name, reply in replies.items():
+            replies[name] = [item for item in reply if item.roster_version != version.roster.version]
         sessions: list[PeriodSession] = []
         for group in groups.values():
             sessions += list_attested_sessions([replies[name] for name in group & replies.keys()])
-        return [item for item in sessions if item.roster_version != version.roster.version]
+        if not may_lack_sessions:
+            latest_version = self._engines.installed_rosters[-1].version
+            return [item for item in sessions if item.roster_version > latest_version]
+        require_enough_replies([replies[name] for name in groups[version.roster.version] & replies.keys()])
+        return sessions + self._list_fetched_sessions(normalized_name)
+
+    def _list_fetched_sessions(self, normalized_name: str) -> list[PeriodSession]:
+        """Return the period's results from `fetch-earlier`, of the versions that list this member."""
+        running_versions = {item.roster.version for item in self._engines.versions}
+        return [
+            item
+            for row in self._index.find_rows(SessionFilter(normalized_name=normalized_name))
+            if row.roster_version not in running_versions
+            and (item := self._describe_session(row, self._engines.own_name))
+        ]
 
     def _may_lack_sessions(self, version: RosterEngine, normalized_name: str) -> bool:
-        own_name, rosters = version.engine.services.identity.name, self._engines.installed_rosters
-        listed_count = sum(roster.find_index(own_name) is not None for roster in rosters)
-        if rosters[0].version > 1 or listed_count > len(self._engines.versions):
+        if not self.earlier_versions.is_complete or self.earlier_versions.list_neighbor_groups():
             return True
         return any(
             not item.engine.owner.is_ready
@@ -122,10 +144,6 @@ class PeriodLookup:
             for item in self._engines.versions
             if item is not version
         )
-
-    def _list_live_neighbors(self, version: RosterEngine) -> set[str]:
-        health = version.engine.owner.get_neighbor_health()
-        return {version.roster.members[index].name for index in health if health[index] != "down"}
 
     async def _collect_replies(
         self, request: PeriodSessionsRequest, groups: Collection[set[str]]
@@ -198,6 +216,15 @@ def _require_announcement(version: RosterEngine, session: PeriodSession) -> None
         for neighbor in services.neighbors:
             version.engine.lifecycle.downloader.send_request(neighbor, ForkRequest(session.session_id))
         raise _create_lagging_error(session)
+
+
+def require_enough_replies(replies: list[list[PeriodSession]]) -> None:
+    is_unanimous = len(set(map(frozenset, replies))) == 1
+    if len(replies) <= (FAULT_BOUND if is_unanimous else 2 * FAULT_BOUND):
+        raise UnavailableError(
+            f"{len(replies)} neighbors have listed the period's sessions under other roster versions, and "
+            f"this node needs {2 * FAULT_BOUND + 1}, or {FAULT_BOUND + 1} that all agree; retry"
+        )
 
 
 def list_attested_sessions(replies: list[list[PeriodSession]]) -> list[PeriodSession]:

@@ -29,6 +29,8 @@ _CHECKED_KEY = "node/drained"
 """Present once the engine has been ready while superseded, so that its disk check needs no removed member."""
 _IDLE_SINCE_KEY = "node/idle-since"
 """When the last session that needed the removed members ended. It is empty while there is one."""
+_ENDORSEMENT_PREFIX = "node/endorsement/"
+"""Per unfinished session, the signing key that has endorsed it."""
 _MINIMUM_SETTINGS = (
     "contributor_threshold",
     "minimum_inputs",
@@ -59,13 +61,13 @@ class RosterTransition:
             for index, member in enumerate(self._roster.members)
             if latest_roster.find_index(member.name) is None
         }
-        # A copied roster file has a later time, and a lost store has none.
-        stored_time = float(self._host.read(SUPERSEDED_AT_KEY) or "inf")
-        self._superseded_at = min(stored_time, successor_installed_at, self._host.get_unix_seconds())
-        if self._superseded_at < stored_time:
+        # The first time stands, because a roster file that is copied again can have any time.
+        stored_time = self._host.read(SUPERSEDED_AT_KEY)
+        installed_at = float(stored_time) if stored_time else successor_installed_at
+        self._superseded_at = min(installed_at, self._host.get_unix_seconds())
+        if not stored_time or self._superseded_at < installed_at:
             self._host.write(SUPERSEDED_AT_KEY, repr(self._superseded_at).encode())
         self._ends_at = self._superseded_at + TRANSITION_SECONDS
-        self._endorsed_ids: set[str] = set()
 
     @property
     def has_ended(self) -> bool:
@@ -85,12 +87,13 @@ class RosterTransition:
         record = self._registry.unfinished.get(bytes.fromhex(session_id))
         if record is None or not self._lacks_endorsement(record):
             return None
-        name = self._roster.members[record.organizer].name
-        return name if self.latest_roster.find_index(name) in self.latest_roster.organizers else None
+        return self._roster.members[record.organizer].name if self._find_key(record.organizer) else None
 
     def record_endorsement(self, session_id: str) -> None:
-        """It lasts until the node stops or installs a further version."""
-        self._endorsed_ids.add(session_id)
+        """It lasts while the newest version lists the endorsing key as an organizer's."""
+        record = self._registry.unfinished.get(bytes.fromhex(session_id))
+        if record is not None and (key := self._find_key(record.organizer)):
+            self._host.write(_ENDORSEMENT_PREFIX + session_id, key)
 
     def can_endorse(self, session_id: str) -> bool:
         return any(
@@ -103,6 +106,9 @@ class RosterTransition:
         host, is_ready = self._host, self._engine.owner.is_ready
         if is_ready and host.read(_CHECKED_KEY) is None:
             host.write(_CHECKED_KEY, b"")
+        for key in host.list_recent_keys(_ENDORSEMENT_PREFIX):
+            if self._registry.is_finished(bytes.fromhex(key.removeprefix(_ENDORSEMENT_PREFIX))):
+                host.delete_prefix(key)
         has_sessions = any(map(self._needs_all_members, self._registry.unfinished.values()))
         is_marked_busy = host.read(_IDLE_SINCE_KEY) == b""
         if has_sessions != is_marked_busy:
@@ -149,17 +155,19 @@ class RosterTransition:
         return not self.has_ended and (not is_late or self._engine.chain.is_session_closed(record))
 
     def _lacks_endorsement(self, record: SessionRecord) -> bool:
-        is_endorsed = record.session_id.hex() in self._endorsed_ids
-        return self._is_late(record) and not (is_endorsed or self._is_authorized(record.organizer))
+        if not self._is_late(record) or self._is_authorized(record.organizer):
+            return False
+        endorsing_key = self._host.read(_ENDORSEMENT_PREFIX + record.session_id.hex())
+        return endorsing_key is None or endorsing_key != self._find_key(record.organizer)
 
     def _is_late(self, record: SessionRecord) -> bool:
         return record.announced_at >= self._superseded_at
 
     def _is_authorized(self, organizer: int) -> bool:
-        member, latest_roster = self._roster.members[organizer], self.latest_roster
-        index = latest_roster.find_index(member.name)
-        return (
-            index is not None
-            and index in latest_roster.organizers
-            and latest_roster.members[index].signing_key == member.signing_key
-        )
+        return self._find_key(organizer) == self._roster.members[organizer].signing_key
+
+    def _find_key(self, organizer: int) -> bytes | None:
+        """Return the signing key of `organizer` in the newest version, if it is an organizer there."""
+        roster = self.latest_roster
+        index = roster.find_index(self._roster.members[organizer].name)
+        return roster.members[index].signing_key if index is not None and index in roster.organizers else None

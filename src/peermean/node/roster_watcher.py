@@ -23,20 +23,21 @@ class RosterWatcher:
         """The reason for each rejected file, by file name."""
         self._file_states: dict[Path, tuple[int, int]] = {}
         self._accepted_files: set[Path] = set()
+        self._has_read_error = False
 
     def refresh(self) -> None:
-        """Accept the versions that have appeared since the last call."""
-        file_states = self._scan_files()
-        if file_states == self._file_states:
+        """Accept the versions that have appeared, or have become readable, since the last call."""
+        failures: dict[Path, Exception] = {}
+        file_states = self._scan_files(failures)
+        if file_states == self._file_states and not (failures or self._has_read_error):
             return
         self._file_states = file_states
-        self.errors = {}
         candidates = []
         for file in sorted(file_states.keys() - self._accepted_files):
             try:
                 candidates.append((load_roster(file), file))
-            except (PeermeanError, OSError) as error:
-                self._reject_file(file, error)
+            except PeermeanError as error:
+                failures[file] = error
         # The chain grows in both directions, so the versions nearest to its first one come first.
         first_version = self.rosters[0].version if self.rosters else 0
         for roster, file in sorted(candidates, key=lambda item: abs(item[0].version - first_version)):
@@ -45,14 +46,27 @@ class RosterWatcher:
                 self._accepted_files.add(file)
                 self.install_times.setdefault(roster.version, file_states[file][0] / 1e9)
             except PeermeanError as error:
-                self._reject_file(file, error)
+                failures[file] = error
+        self._has_read_error = any(isinstance(item.__cause__ or item, OSError) for item in failures.values())
+        for file, failure in failures.items():
+            if self.errors.get(file.name) != str(failure):
+                logger.error("roster file rejected", extra={"file": file, "error": str(failure)})
+        self.errors = {file.name: str(failure) for file, failure in failures.items()}
 
-    def _scan_files(self) -> dict[Path, tuple[int, int]]:
+    def _scan_files(self, failures: dict[Path, Exception]) -> dict[Path, tuple[int, int]]:
+        """Return each file's modification time and size. Add the unreadable paths to `failures`."""
         try:
-            statuses = {file: file.stat() for file in list_roster_paths(self.path)}
-        except FileNotFoundError:
-            return self._file_states
-        return {file: (status.st_mtime_ns, status.st_size) for file, status in statuses.items()}
+            files = list_roster_paths(self.path)
+        except OSError as error:
+            files, failures[self.path] = [], error
+        file_states = {}
+        for file in files:
+            try:
+                status = file.stat()
+                file_states[file] = status.st_mtime_ns, status.st_size
+            except OSError as error:
+                failures[file] = error
+        return file_states
 
     def _accept_roster(self, roster: Roster) -> None:
         if any(roster.roster_id == accepted.roster_id for accepted in self.rosters):
@@ -64,7 +78,3 @@ class RosterWatcher:
         if self.rosters:
             verify_succession(self.rosters[-1], roster)
         self.rosters.append(roster)
-
-    def _reject_file(self, file: Path, error: Exception) -> None:
-        self.errors[file.name] = str(error)
-        logger.error("roster file rejected", extra={"file": file, "error": str(error)})

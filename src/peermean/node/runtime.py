@@ -187,6 +187,7 @@ class _Supervisor:
         functions: dict[str, Callable[[], Coroutine[Any, Any, None]]] = {
             "maintenance": node.run_maintenance,
             "archiver": node.run_archiver,
+            "earlier roster versions": node.sessions.periods.earlier_versions.run,
             "repair of earlier results": partial(_fetch_lost_results, node),
             **{f"webhook {index}": webhook.run for index, webhook in enumerate(node.webhooks)},
         }
@@ -225,7 +226,7 @@ class _Supervisor:
             await asyncio.wait_for(self._interruption.wait(), timeout_seconds)
 
     async def _wait_until_interrupted(self, node: Node) -> None:
-        """Return after a signal, corruption, an effective key rotation, or the run of a copy."""
+        """Return after a signal, corruption, a key rotation, the run of a copy, or a roster's return."""
         while not self._interruption.is_set():
             await self._wait_for_interruption(MAINTENANCE_INTERVAL_SECONDS)
             if node.get_health().status == "not-a-member" and self._reload_identity():
@@ -233,6 +234,9 @@ class _Supervisor:
                 return
             if node.engines.is_superseded:
                 logger.error("another node has run with this member's key; restarting to check the store")
+                return
+            if node.engines.has_skipped_version:
+                logger.info("an earlier roster version is available now; restarting")
                 return
 
     def _reload_identity(self) -> bool:

@@ -80,6 +80,11 @@ class StateLossTracker:
         return self._record is not None and normalize_name(topic) not in self._record.paused_sessions
 
 
+def has_lost_state(store: Store) -> bool:
+    """Return whether `store` has ever recorded a loss."""
+    return store.read(_KEY) is not None
+
+
 def list_loss_warnings(loss: StateLoss | None) -> list[str]:
     if loss is None:
         return []

@@ -40,6 +40,8 @@ _NOT_READY_MESSAGE = "this node has not caught up with its neighbors since it st
 class OwnerApi:
     def __init__(self, services: Services, lifecycle: SessionLifecycle) -> None:
         self.accepts_announcements = True
+        self.input_listeners: list[Callable[[], None]] = []
+        """Called on each submission and withdrawal. Their writes commit atomically with it."""
         self._services = services
         self._roster = services.roster
         self._own_index = services.own_index
@@ -201,6 +203,21 @@ class OwnerApi:
         records = filter(self._is_input_mutable, self._registry.unfinished.values())
         return [record.session_id.hex() for record in records if self._submissions.is_discarded(record)]
 
+    def release_discarded_locks(self, topic: str) -> None:
+        """Release the locks of the discarded inputs of `topic` whose sessions are still open.
+
+        If a lost guest entry counts one after all, its decision locks the period again, as on an empty disk.
+        """
+        name = normalize_name(topic)
+        for record in self._registry.unfinished.values() if self.is_ready else ():
+            if (
+                normalize_name(record.topic) == name
+                and self._is_input_mutable(record)
+                and self._submissions.is_discarded(record)
+                and not self._chain.may_count_lost_input(record)
+            ):
+                self._submissions.release_lock(record)
+
     def preview_limits(self, session_id: str, submission: Submission) -> tuple[list[Limit], int]:
         """Return the limited values and the number of lanes without a band, given the latest history."""
         plan = self._chain.queue.parts.build_latest_part(self._find_record(session_id)).plan
@@ -335,6 +352,8 @@ class OwnerApi:
         self._registry.save_record(record)
         self._lifecycle.repair.handle_input_change(record)
         self._services.rollback_detector.record_action(on_witnessed=None)
+        for listener in self.input_listeners:
+            listener()
         self._queue_preparation(record.topic)
 
     def _queue_preparation(self, topic: str) -> None:

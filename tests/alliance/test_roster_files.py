@@ -1,0 +1,77 @@
+"""Faults and timestamps of the files in `rosters/` change neither the versions nor their sessions."""
+
+import errno
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from peermean.membership.roster import save_roster
+from peermean.membership.roster_directory import get_roster_path
+from peermean.node.roster_watcher import RosterWatcher
+from peermean.testing.simulator import create_members
+from tests.alliance.support import run_alliance
+from tests.alliance.test_live_changes import open_directory, wait_for_version
+from tests.node.support import wait_until
+from tests.node.test_recovery import stop_node
+
+
+@pytest.fixture
+def watcher(tmp_path):
+    save_roster(create_members(9, 8, 0)[1], get_roster_path(tmp_path, 1))
+    return RosterWatcher(tmp_path)
+
+
+@pytest.mark.parametrize("target_name", ["missing", "roster-000009.json"])
+def test_broken_symbolic_link_hides_no_other_version(watcher, target_name):
+    (link := get_roster_path(watcher.path, 9)).symlink_to(target_name)
+    watcher.refresh()
+    assert (len(watcher.rosters), list(watcher.errors)) == (1, [link.name])
+    link.unlink()
+    watcher.refresh()
+    assert watcher.errors == {}
+
+
+@pytest.mark.parametrize("method_name", ["read_bytes", "stat", "glob"])
+def test_version_is_accepted_once_its_read_error_has_passed(watcher, monkeypatch, caplog, method_name):
+    def raise_read_error(*_):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, method_name, raise_read_error)
+        for _ in range(3):
+            watcher.refresh()
+    assert (watcher.rosters, len(watcher.errors), len(caplog.records)) == ([], 1, 1)
+    watcher.refresh()
+    assert (len(watcher.rosters), watcher.errors) == (1, {})
+
+
+def test_version_that_was_unreadable_at_the_start_runs_once_it_is_readable(tmp_path):
+    with run_alliance(tmp_path, late_indexes=[9]) as alliance:
+        alliance.submit_costs(session_id := alliance.announce_session("van"))
+        alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
+        stop_node(alliance.nodes[9], signal.SIGTERM)
+        path = get_roster_path(tmp_path / "late-rosters", 1)
+        moved_path = path.rename(tmp_path / "unreadable")
+        alliance.start_nodes()
+        moved_path.rename(path)
+        client = alliance.clients[9]
+        wait_until(lambda: any(item.id == session_id and item.has_input for item in client.list_sessions()))
+
+
+@pytest.mark.parametrize("moment", ["running", "stopped", "after the installation"])
+def test_old_modification_time_makes_no_session_late(tmp_path, moment):
+    with run_alliance(tmp_path, late_indexes=[5]) as alliance:
+        node, session_id = alliance.nodes[5], alliance.announce_session("van")
+        roster = alliance.assemble_amendment(suspended=[alliance.nodes[9].name])
+        alliance.install_version(roster, None if moment == "after the installation" else alliance.early_nodes)
+        if moment != "running":
+            stop_node(node, signal.SIGTERM)
+        save_roster(roster, path := tmp_path / "received")
+        os.utime(path, (0, 0))
+        path.replace(get_roster_path(open_directory(node).config.roster_directory, 2))
+        if moment != "running":
+            alliance.cluster.start([node.name])
+        wait_for_version([node], 2)
+        alliance.submit_cost(session_id, 5)
