@@ -3,12 +3,15 @@
 import shutil
 import signal
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from peermean.alliance.drafts import RosterChanges
-from peermean.protocol.liveness.witness import COMPLETE_KEY
+from peermean.protocol.core.frames import WitnessStore
+from peermean.protocol.liveness.witness import COMPLETE_KEY, _get_key
 from peermean.storage.backup import back_up_database, back_up_store
 from peermean.storage.database import DATABASE_FILE_NAME, Database
 from tests.alliance.support import run_alliance
@@ -101,13 +104,29 @@ def test_one_batch_after_a_current_backup_makes_a_complete_witness_of_the_next_v
         assert [client.get_node().state_loss for client in clients[:6]] == [None] * 6
 
 
-def test_amendment_right_after_three_lost_disks_reports_no_loss_on_intact_nodes(tmp_path):
+def has_witness_records(node, members, directory):
+    """Return whether the running `node` has stored a record of each of `members`."""
+    back_up_database(Path(node.state_directory), directory / DATABASE_FILE_NAME)
+    suffixes = tuple(_get_key(member, 0) for member in members)
+    with closing(Database(directory)) as database:
+        values = [database.read(key) for key in database.list_keys() if key.endswith(suffixes)]
+    return sum(msgspec.msgpack.decode(value, type=WitnessStore).counter > 0 for value in values) == len(
+        members
+    )
+
+
+@pytest.mark.parametrize("awaits_records", [False, True])
+def test_amendment_right_after_three_lost_disks_reports_no_loss_on_intact_nodes(tmp_path, awaits_records):
+    """A node is ready before it sends its first record. If it is killed in between, it has lost nothing."""
     with run_alliance(tmp_path, node_count=9) as alliance:
+        for node in alliance.nodes[:6] if awaits_records else ():
+            (directory := tmp_path / f"copy-{node.name}").mkdir()
+            wait_until(partial(has_witness_records, node, (6, 7, 8), directory))
         for index in (6, 7, 8):
             alliance.replace_state(index)
             alliance.start_nodes()
         for budget in (61, 62):
             alliance.install_version(alliance.assemble_amendment(f"exposure_budget={budget}"))
-        losses = [client.get_node().state_loss for client in alliance.clients]
-        assert [loss and loss.cause for loss in losses[:6]] == [None] * 6
-        assert all(losses[6:])
+            losses = [client.get_node().state_loss for client in alliance.clients]
+            assert [loss and loss.cause for loss in losses[:6]] == [None] * 6
+        assert all(losses[6 if awaits_records else 7 :])
