@@ -1,7 +1,7 @@
 """Orders the periods of a topic. A period is free text, such as `2027-01`, `Q1 2027` or `Jan`."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from hashlib import blake2s
 
 _FORMAT_DIGEST_SIZE = 8
@@ -18,10 +18,14 @@ def sort_period_indexes(periods: Sequence[str]) -> list[int]:
     They are sorted by date only if all have one unambiguous format with a year. `Dec` can precede or follow
     `Jan`, so any other periods stay in announcement order.
     """
-    keys = list(map(compute_sort_key, periods))
-    if len({key[:_FORMAT_DIGEST_SIZE] for key in keys}) > 1:
+    if not has_date_order(periods):
         return list(range(len(periods)))
-    return sorted(range(len(periods)), key=keys.__getitem__)
+    return sorted(range(len(periods)), key=lambda index: compute_sort_key(periods[index]))
+
+
+def has_date_order(periods: Iterable[str]) -> bool:
+    formats = {compute_sort_key(period)[:_FORMAT_DIGEST_SIZE] for period in periods}
+    return len(formats) <= 1 and b"" not in formats
 
 
 def compute_period_key(period: str) -> bytes:

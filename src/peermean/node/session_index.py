@@ -3,10 +3,13 @@
 import math
 from collections import Counter
 from collections.abc import Iterable
+from contextlib import suppress
 
 import msgspec
 
+from peermean.files.periods import has_date_order
 from peermean.membership.roster import Roster
+from peermean.node.announcement_order import ResultOrigin, sort_by_announcement
 from peermean.node.earlier_result_store import SESSION_PREFIX, EarlierSession
 from peermean.node.engines import EngineGroup
 from peermean.node.host import get_key_prefix
@@ -14,6 +17,7 @@ from peermean.protocol.sessions.registry import SessionRecord
 from peermean.statistics.names import normalize_session_name
 from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.store import Store
+from peermean.storage.store_format import StorageError
 
 _record_decoder = msgspec.msgpack.Decoder(SessionRecord)
 
@@ -62,16 +66,26 @@ class SessionIndex:
     def __init__(self, engines: EngineGroup, store: Store) -> None:
         self._engines = engines
         self._store = store
+        self._origins: dict[bytes, ResultOrigin] = {}
 
     def find_rows(self, query: SessionFilter) -> list[SessionRow]:
         """Return the matches, oldest first."""
         rows = {row.id: row for row in self._store.archive.select_sessions(query)}
         rows |= {row.id: row for row in self._list_recent_rows() if query.is_match(row)}
-        return query.sort_and_limit(list(rows.values()))
+        matches = query.sort_and_limit(list(rows.values()))
+        is_one_period = query.normalized_name and query == SessionFilter(
+            normalized_name=query.normalized_name
+        )
+        return self._sort_by_announcement(matches) if is_one_period and len(matches) > 1 else matches
 
     def find_periods(self, query: PeriodRange) -> list[SessionRow]:
         """Return the matches from the earliest period to the latest."""
-        return query.sort_and_limit([*self._store.archive.select_periods(query), *self._list_recent_rows()])
+        rows = query.select_results([*self._store.archive.select_periods(query), *self._list_recent_rows()])
+        has_one_organizer = all(len(version.roster.organizers) == 1 for version in self._engines.versions)
+        if has_one_organizer or has_date_order(row.period for row in rows):
+            return query.sort_and_limit(rows)
+        rows = query.select_results(self.find_rows(SessionFilter(topic=query.topic)))
+        return query.limit_rows(self._sort_by_announcement(rows))
 
     def count_by_status(self) -> Counter[str]:
         archive = self._store.archive
@@ -80,6 +94,18 @@ class SessionIndex:
             for row in self._list_recent_rows()
             if not archive.select_sessions(SessionFilter(id_prefix=row.id.hex()))
         )
+
+    def _sort_by_announcement(self, rows: list[SessionRow]) -> list[SessionRow]:
+        prefixes = {item.roster.version: get_key_prefix(item.roster) for item in self._engines.versions}
+        for row in rows:
+            if row.status == "done" and row.id not in self._origins and row.roster_version in prefixes:
+                with suppress(StorageError):  # A damaged record must not fail reports on other periods.
+                    stored = self._store.read(f"{prefixes[row.roster_version]}finished/{row.id.hex()}")
+                    if stored and (record := _record_decoder.decode(stored)).slot_number is not None:
+                        self._origins[row.id] = ResultOrigin(
+                            record.organizer, record.slot_number, record.has_input
+                        )
+        return sort_by_announcement(rows, self._origins)
 
     def _list_recent_rows(self) -> list[SessionRow]:
         rows = read_recent_earlier_rows(self._store)

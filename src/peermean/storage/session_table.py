@@ -71,10 +71,15 @@ class PeriodRange(NamedTuple):
 
     def sort_and_limit(self, rows: list[SessionRow]) -> list[SessionRow]:
         """`rows` may have repeated and other sessions."""
-        rows = sorted(
+        rows = self.select_results(rows)
+        return self.limit_rows([rows[index] for index in sort_period_indexes([row.period for row in rows])])
+
+    def select_results(self, rows: list[SessionRow]) -> list[SessionRow]:
+        return sorted(
             {row.id: row for row in rows if row.topic == self.topic and row.status == "done"}.values()
         )
-        rows = [rows[index] for index in sort_period_indexes([row.period for row in rows])]
+
+    def limit_rows(self, rows: list[SessionRow]) -> list[SessionRow]:
         stop = [row.id for row in rows].index(self.last.id) + 1 if self.last else len(rows)
         return rows[:stop][-self.result_count :]
 
