@@ -34,6 +34,10 @@ class _LaneError(Exception):
         self.records = records
 
 
+class _ZeroVolumeError(Exception):
+    """The volume of a lane's selected records is 0 after rounding."""
+
+
 class LaneAggregator:
     def __init__(
         self,
@@ -56,6 +60,7 @@ class LaneAggregator:
         self._counts_rows = options.volume_source == "rows"
         self._rule = "mean" if self._counts_rows and options.duplicates == "error" else options.duplicates
         self._needs_volumes = spec.needs_volumes
+        self._skips_zero_volumes = spec.needs_volumes and limits is not spec
 
     def build_submission(self, lane_records: Mapping[int, list[Record]]) -> Submission:
         """Lanes with an error are added to the findings and left out."""
@@ -63,15 +68,15 @@ class LaneAggregator:
         present = np.zeros(spec.lane_count, np.bool_)
         costs, volumes = np.zeros((2, spec.lane_count), np.int64)
         remainders = np.zeros(spec.lane_count)
-        skips_zero_volumes = self._needs_volumes and self._limits is not spec
         for index, records in lane_records.items():
-            if skips_zero_volumes and not any(record.quantity for record in records):
-                for record in records:
-                    self._findings.skip_record(record, spec.lane_names[index], "a volume of 0")
+            if self._skips_zero_volumes and not any(record.quantity for record in records):
+                self._skip_lane(index, records)
                 continue
             try:
                 costs[index], remainders[index], volumes[index] = self._read_lane(index, records)
                 present[index] = True
+            except _ZeroVolumeError:
+                self._skip_lane(index, records)
             except _LaneError as error:
                 self._findings.reject_records(error.records, spec.lane_names[index], str(error))
         remainders = remainders.round(_REMAINDER_DECIMALS)
@@ -81,6 +86,10 @@ class LaneAggregator:
             volumes if self._needs_volumes else None,
             remainders=remainders if spec.mode == "protected" and remainders.any() else None,
         )
+
+    def _skip_lane(self, index: int, records: list[Record]) -> None:
+        for record in records:
+            self._findings.skip_record(record, self._spec.lane_names[index], "a volume of 0")
 
     def _read_lane(self, index: int, records: list[Record]) -> tuple[int, float, int]:
         """Return the lane's cost in fixed-point units, the remainder of that rounding, and its volume."""
@@ -181,6 +190,8 @@ class LaneAggregator:
         column = "the row count" if self._counts_rows else self._options.volume_column
         total = sum((record.quantity for record in records), Decimal(0))
         volume = self._convert_to_integer(records, column, total, 0, records[0].quantity_decimals)
+        if volume == 0 and self._skips_zero_volumes:
+            raise _ZeroVolumeError
         # A protected session limits the volume instead.
         max_volume = (self._limits.max_volume or 1) if self._spec.mode == "exact" else MAX_SUBMITTED_VOLUME
         if not 1 <= volume <= max_volume:

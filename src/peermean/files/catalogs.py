@@ -2,7 +2,7 @@
 
 import contextlib
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 
 from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.files.alignment import check_quoting
@@ -11,9 +11,11 @@ from peermean.files.currency_columns import CurrencyColumns
 from peermean.files.grids import open_grids
 from peermean.files.numbers import NumberFormatError, NumberParser, has_currency, is_number
 from peermean.files.options import ReadOptions
+from peermean.files.side_tables import check_catalog_side_table
 from peermean.files.tables import Table, TableNotFoundError, find_tables, normalize_column_name
 from peermean.files.totals import find_total_label
 from peermean.statistics.catalog import DISTANCE_ATTRIBUTES, LaneSpec
+from peermean.statistics.names import normalize_name
 from peermean.statistics.validation import MAX_LANE_COUNT
 
 DEFAULT_ATTRIBUTES = (*DISTANCE_ATTRIBUTES, "equipment")
@@ -21,6 +23,7 @@ DEFAULT_ATTRIBUTES = (*DISTANCE_ATTRIBUTES, "equipment")
 
 _RANGE_COLUMNS = (("min", "max"), ("minimum", "maximum"))
 _LANE_COLUMNS = (("lane",), ("origin", "destination"))
+_DEFAULT_PRICE = re.compile("default[ -]?price")
 _AMOUNT_TEXT = re.compile(r"[$€£]|[0-9][.,][0-9]{2}")
 _LENGTH = re.compile(r"[0-9]{2} ?ft\.?", re.I)  # `Ft` is also the sign of the forint.
 
@@ -35,9 +38,7 @@ def read_catalog(data: bytes, attribute_names: Sequence[str] | None, options: Re
     if attribute_names is None:
         _check_default_attributes(table, attribute_indexes, rows)
     minimum_index, maximum_index, *name_indexes = table.indexes
-    price_indexes = [index for index, name in enumerate(table.names) if name == "default price"]
-    if len(price_indexes) > 1:
-        raise InvalidInputError(f"the header has {len(price_indexes)} columns for default_price")
+    price_indexes = _find_price_column(table, rows, attribute_indexes.values())
     number_indexes = (minimum_index, maximum_index, *price_indexes, *attribute_indexes.values())
 
     def create_parser() -> NumberParser:
@@ -71,7 +72,24 @@ def read_catalog(data: bytes, attribute_names: Sequence[str] | None, options: Re
             parse_amount(row_number, "default_price", index) for index in price_indexes if cells[index] != ""
         ]
         lanes.append(LaneSpec(options.lane_separator.join(parts), minimum, maximum, attributes, *prices))
+    check_catalog_side_table(table, {normalize_name(lane.lane) for lane in lanes}, options.lane_separator)
     return lanes
+
+
+def _find_price_column(
+    table: Table, rows: dict[int, list[Cell]], attribute_indexes: Container[int]
+) -> list[int]:
+    """Return the index of `default_price`, if the table has that column."""
+    indexes = table.header.find_column("default_price")
+    if len(indexes) > 1:
+        raise InvalidInputError(f"the header has {len(indexes)} columns for default_price")
+    for index, name in enumerate(() if indexes else table.names):
+        is_candidate = _DEFAULT_PRICE.match(name) and index not in attribute_indexes
+        if is_candidate and any(is_number(cells[index]) for cells in rows.values()):
+            raise InvalidInputError(
+                f"column {name!r} may hold the default prices; rename it to default_price, or remove it"
+            )
+    return indexes
 
 
 def _find_catalog(grids: Sequence[Grid], options: ReadOptions) -> Table:

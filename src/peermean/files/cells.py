@@ -21,6 +21,8 @@ class NumberFormat(msgspec.Struct, frozen=True, gc=False):
     zero_padded_width: int = 0
     is_percentage: bool = False
     shows_zero_as_dash: bool = False
+    suffix: str = ""
+    """The normalized text after the digits, such as `km` or `/mi`."""
 
 
 class Number(msgspec.Struct, frozen=True, gc=False):
@@ -116,6 +118,10 @@ class Record(msgspec.Struct, gc=False):
 
 def is_merged_copy(cell: Cell) -> bool:
     return cell.is_merged_copy if isinstance(cell, Number) else isinstance(cell, MergedText)
+
+
+def get_format_suffix(cell: Cell) -> str:
+    return cell.format.suffix if isinstance(cell, Number) else ""
 
 
 def format_row_number(row_number: int, sheet: str | None) -> str:

@@ -3,10 +3,11 @@
 import re
 from collections.abc import Sequence
 from decimal import Decimal
+from functools import lru_cache
 
 from peermean.errors import InvalidInputError
 from peermean.files.alignment import NOTE_COLUMN
-from peermean.files.cells import Cell, ChargeMarks, quote_cells
+from peermean.files.cells import Cell, ChargeMarks, get_format_suffix, quote_cells
 from peermean.files.cost_tables import CostTable
 from peermean.files.numbers import NumberFormatError, NumberParser
 from peermean.files.options import ReadOptions
@@ -74,8 +75,11 @@ class ChargeColumns:
         elif len(names) == 1 or is_unit_rate(units[0]):  # A row's unit may apply to only one cost column.
             self._distance_indexes = {unit: self._find_distance_column(unit) for unit in _DISTANCE_WORDS}
 
-    def find_marks(self, texts: Sequence[str]) -> ChargeMarks:
+    def find_marks(self, texts: Sequence[str], cost_cell: Cell) -> ChargeMarks:
+        """A rate's unit in the format of `cost_cell` counts like one in a cell of its own."""
         text = "\n".join([texts[index] for index in self._indexes]).lower()
+        if (suffix := get_format_suffix(cost_cell)) and is_unit_rate(_find_unit(suffix)):
+            text += f"\n{suffix}"
         matches = list(_MARK_CELL.finditer(f"\n{text}\n"))
         if not matches:
             return self._column_marks
@@ -95,7 +99,10 @@ class ChargeColumns:
         index = self._distance_indexes.get(unit)
         if index is None:
             return None
+        displayed_unit = get_format_suffix(cells[index]) or str(cells[index]).lower().lstrip("0123456789., ")
         for other_unit, pattern in _DISTANCE_WORDS.items() if unit else ():
+            if other_unit != unit and pattern.search(displayed_unit):
+                return None
             if other_unit != unit and not _DISTANCE_WORDS[str(unit)].search(self._table.names[index]):
                 texts = (str(cells[other]).lower() for other in self._indexes)
                 has_unit_cell = any(pattern.fullmatch(text) for text in texts)
@@ -133,6 +140,7 @@ class ChargeColumns:
         return None if self._table.has_group_name(indexes[0]) else indexes[0]
 
 
+@lru_cache(maxsize=1024)
 def _find_unit(column_name: str) -> str | None:
     for unit, pattern in UNIT_PATTERNS.items():
         if re.search(rf"(?:(?<![a-z])|(?=/))(?!mileage)(?:{pattern})\b", column_name[:200]):

@@ -34,6 +34,7 @@ def combine_charges(
     lanes: dict[int, list[Record]], spec: SessionSpec, options: ReadOptions, findings: Findings
 ) -> None:
     """Add up the records of each load in `lanes` if `load_column` is set. Reject other parts of loads."""
+    _reject_merged_costs(lanes, spec, findings)
     if options.outliers != "keep":
         for index, record, problem in _find_partial_costs(lanes, bool(options.load_column)):
             findings.reject_records([record], spec.lane_names[index], problem)
@@ -44,7 +45,8 @@ def combine_charges(
     for index, records in list(lanes.items()):
         loads = []
         for rows in _group_by_load(records):
-            if load_problem := _find_load_problem(rows, has_load_numbers):
+            excluded_row = findings.rows_outside_dates.get((index, rows[0].load_id))
+            if load_problem := _find_load_problem(rows, has_load_numbers, excluded_row):
                 findings.reject_records(rows, spec.lane_names[index], load_problem)
             loads.append(_sum_load(rows, spec.lane_names[index], findings))
         lanes[index] = list(filter(None, loads))
@@ -65,18 +67,43 @@ def _group_by_load(records: list[Record]) -> list[list[Record]]:
     return list(loads.values())
 
 
-def _find_load_problem(records: list[Record], has_load_numbers: bool) -> str | None:
-    """Return why `records`, which share a cell in `load_column`, cannot be added up."""
+def _reject_merged_costs(lanes: dict[int, list[Record]], spec: SessionSpec, findings: Findings) -> None:
+    """A cost that is merged over the stops or legs of one load would count once for each row."""
+    if not any(record.is_merged_copy for records in lanes.values() for record in records):
+        return
+    rows = [(index, record) for index, records in lanes.items() for record in records]
+    loads: dict[tuple[str | None, str], list[tuple[int, Record]]] = defaultdict(list)
+    load_id = ""
+    for index, record in sorted(rows, key=lambda row: (row[1].sheet or "", row[1].row_number)):
+        load_id = record.load_id or (load_id if record.is_merged_copy else "")
+        if load_id and not is_placeholder(load_id):
+            loads[record.sheet, load_id].append((index, record))
+    for items in loads.values():
+        records = [record for _, record in items]
+        if len(records) > 1 and any(record.is_merged_copy for record in records):
+            problem = "the rows of one load share a merged cost; give each row its own amount, or filter them"
+            findings.reject_records(records, spec.lane_names[items[0][0]], problem)
+
+
+def _find_load_problem(records: list[Record], has_load_numbers: bool, excluded_row: str | None) -> str | None:
+    """Return why `records`, which share a cell in `load_column`, cannot be added up.
+
+    `excluded_row` has the same cell and lane, and a date outside the selected range.
+    """
     load_id = records[0].load_id
     if not load_id:
         return "load_column is empty"
-    if len(records) == 1:
+    if len(records) == 1 and not excluded_row:
         return None
     is_unnumbered = is_placeholder(load_id) or (has_load_numbers and not _NONZERO_DIGIT.search(load_id))
     if is_unnumbered or _ROUNDED_NUMBER.fullmatch(load_id):
-        return f"{load_id[:40]!r} in load_column does not identify one load; give each load its own number"
-    if any(record.is_merged_copy for record in records):
-        return "the rows of one load share a merged cost; give each row its own amount"
+        problem = f"{load_id[:40]!r} in load_column does not identify one load; give each load its own number"
+        return problem if len(records) > 1 else None
+    if excluded_row:
+        return (
+            f"load {load_id[:40]!r} has another amount in row {excluded_row}, outside the date range; set "
+            "date_column to a date that the rows of a load share, or filter such rows out"
+        )
     if any(record.quantity != records[0].quantity for record in records):
         return "the rows of one load have different volumes"
     return None

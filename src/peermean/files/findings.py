@@ -1,4 +1,4 @@
-"""Collects a file's errors and its report in bounded memory."""
+"""Collects a file's errors and its report. It lists a bounded number of each."""
 
 from collections import Counter
 from collections.abc import Sequence
@@ -18,6 +18,8 @@ class Findings:
     def __init__(self) -> None:
         self.counts: Counter[str] = Counter()
         self.sheet: str | None = None
+        self.rows_outside_dates: dict[tuple[int, str], str] = {}
+        """By catalog index and load number, the first row with an amount outside the date range."""
         self._errors: list[str] = []
         self._skipped_rows: list[SkippedRow] = []
         self._outliers: list[Outlier] = []

@@ -12,6 +12,7 @@ from peermean.files.cells import (
     Cell,
     HiddenCells,
     Record,
+    format_row_number,
     is_merged_copy,
     quote_cell,
     quote_cells,
@@ -30,6 +31,7 @@ from peermean.files.numbers import (
     is_placeholder,
 )
 from peermean.files.options import ReadOptions
+from peermean.files.side_tables import SideTableChecker
 from peermean.statistics.spec import SessionSpec
 
 _NONZERO_DIGIT = re.compile("[1-9]")
@@ -78,6 +80,7 @@ class RecordReader:
         self._filter_gaps = FilterGapChecker(
             table, self.filter, self._charges.load_index if options.load_column else None
         )
+        self._side_tables = SideTableChecker(source, options, findings)
         self._points_without_cost: dict[int, int] = {}
         self._cost_sum = Decimal(0)
         self._unit_quantity = Decimal(1)
@@ -101,7 +104,8 @@ class RecordReader:
             if lane_index in self._records:
                 self._findings.add_error(
                     f"row {row_number}, lane {self._spec.lane_names[lane_index]!r}: a point of the curve has "
-                    "a placeholder, which may stand for 0; write 0 in a plain format, or remove the row"
+                    "an empty cost or a placeholder, which may stand for 0; write 0 in a plain format, or "
+                    "remove the row"
                 )
 
     def _read_row(self, row_number: int, row: Sequence[Cell], texts: list[str]) -> bool:
@@ -114,6 +118,7 @@ class RecordReader:
         name = self._lanes.join_name([texts[index] for index in self._lane_indexes])
         lane_index = self._lanes.find_lane(name)
         cost_cell = cells[self._cost_indexes[0]]
+        self._side_tables.check_row(row_number, cells, lane_index)
         if lane_index is not None:
             self.named_lanes.add(lane_index)
             if self._other_header_error:
@@ -138,6 +143,8 @@ class RecordReader:
         label = totals.find_total_label([texts[index] for index in self._label_indexes])
         try:
             if not self.filter.matches_date(cells):
+                if self._options.load_column and lane_index is not None and not label:
+                    self._add_row_outside_dates(row_number, lane_index, texts)
                 return False
         except DateFormatError as error:
             if cost_cell != "" and not is_placeholder(cost_cell):
@@ -149,6 +156,8 @@ class RecordReader:
         elif lane_index is not None and (not _has_no_amount(cost_cell) or self._has_surcharge(cells)):
             self._add_record(row_number, lane_index, cells, texts, label, len(row))
         elif cost_cell == "" and (lane_index is not None or not self._has_unassigned_value(cells)):
+            if self._spec.needs_curves and lane_index is not None and cells[self._source.value_indexes[-1]]:
+                self._points_without_cost.setdefault(lane_index, row_number)
             self._findings.counts["empty_row_count"] += 1
         elif is_placeholder(cost_cell):
             if self._spec.needs_curves and lane_index is not None:
@@ -157,6 +166,14 @@ class RecordReader:
         else:
             self._handle_unknown_lane(row_number, cells, name)
         return True
+
+    def _add_row_outside_dates(self, row_number: int, lane_index: int, texts: list[str]) -> None:
+        is_skipped = row_number in self._hidden.row_numbers and self._options.hidden_cells == "skip"
+        if not is_skipped and any(_NONZERO_DIGIT.search(texts[index]) for index in self._cost_indexes):
+            key = lane_index, texts[cast(int, self._charges.load_index)]
+            self._findings.rows_outside_dates.setdefault(
+                key, format_row_number(row_number, self._findings.sheet)
+            )
 
     def _reject_missing_result(self, row_number: int, cells: Sequence[Cell], indexes: Iterable[int]) -> bool:
         """Return True, after adding an error, if a row with a cost has an uncalculated cell at `indexes`."""
@@ -296,7 +313,7 @@ class RecordReader:
         if values is None:
             return
         quantity = values.pop() if len(values) > len(self._cost_indexes) else self._unit_quantity
-        marks = self._charges.find_marks(texts)
+        marks = self._charges.find_marks(texts, cells[self._cost_indexes[0]])
         record = Record(
             row_number,
             sum(values[1:], values[0]),

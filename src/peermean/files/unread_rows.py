@@ -24,7 +24,7 @@ from peermean.files.matrices import COST_WORD, OTHER_QUANTITY
 from peermean.files.numbers import is_number
 from peermean.files.totals import Run, is_mean, is_sum
 
-_PIVOT_COLUMN = re.compile(r"(?:sum|average|count|min|max) of ")
+PIVOT_COLUMN = re.compile(r"(?:sum|average|count|min|max) of ")
 
 
 def check_rows_above_header(source: CostTable, findings: Findings) -> None:
@@ -53,7 +53,7 @@ def check_unread_worksheet(
     reason, first_row = "a worksheet without amounts for catalog lanes", None
     for row_number, cells in grid.read_rows():
         first_row = first_row or ((row_number, cells) if cells else None)
-        if not any(map(_is_amount, cells)):
+        if not any(map(is_amount, cells)):
             if sum(map(bool, cells)) > 1 and not (header and source.lanes.find_lanes(cells)):
                 header, names = cells, [normalize_column_name(str(cell)) for cell in cells]
             continue
@@ -73,7 +73,7 @@ def check_unread_worksheet(
         if summarized:
             summarized_lanes.add(min(summarized))
             reason = "a worksheet that summarizes the costs"
-        elif all(_is_other_quantity(name, grid.title or "") for name, _ in amounts):
+        elif all(is_other_quantity(name, grid.title or "") for name, _ in amounts):
             reason = "a worksheet with other quantities than costs"
         else:
             raise InvalidInputError(
@@ -84,7 +84,7 @@ def check_unread_worksheet(
         findings.skip_row(*first_row, reason, grid.title)
 
 
-def _is_amount(cell: Cell) -> bool:
+def is_amount(cell: Cell) -> bool:
     return is_number(cell) or cell == UNCALCULATED_FORMULA
 
 
@@ -93,11 +93,11 @@ def _list_amount_indexes(cells: Sequence[Cell], lane_indexes: set[int], lanes: L
     return [
         index
         for index, cell in enumerate(cells if lane_indexes else ())
-        if _is_amount(cell) and not any(lanes.is_name_part(cell, lane_index) for lane_index in lane_indexes)
+        if is_amount(cell) and not any(lanes.is_name_part(cell, lane_index) for lane_index in lane_indexes)
     ]
 
 
-def _is_other_quantity(column_name: str, sheet_title: str) -> bool:
+def is_other_quantity(column_name: str, sheet_title: str) -> bool:
     is_named = OTHER_QUANTITY.search(column_name) or OTHER_QUANTITY.fullmatch(sheet_title)
     return bool(is_named) and not re.search(f"{COST_WORD.pattern}|rpm|cwt|per |/", column_name)
 
@@ -106,7 +106,7 @@ def _is_summary(amounts: Sequence[tuple[str, Cell]], records: Sequence[Record]) 
     """Whether a column is a pivot table's, or a named one has the sum or mean of the costs of `records`."""
     runs = [Run(sum((record.cost for record in records), Decimal(0)), len(records))]
     return any(
-        _PIVOT_COLUMN.match(name)
+        PIVOT_COLUMN.match(name)
         or (name and isinstance(cell, Number) and (is_sum(cell.value, runs) or is_mean(cell.value, runs)))
         for name, cell in amounts
     )

@@ -38,6 +38,7 @@ from peermean.files.cells import (
     Number,
     NumberFormat,
     Row,
+    normalize_text,
 )
 from peermean.files.currencies import find_currency_code
 from peermean.files.formulas import is_result_stale
@@ -57,6 +58,7 @@ _CODES_BY_SIGN_AND_LOCALE = {
 }
 _BRACKETS_AND_PADDING = re.compile(r"\[[^\]]*\]|[_*].")
 _QUOTED_LITERAL = re.compile(r'"[^"]*"|\\.')
+_FORMAT_DIGITS = re.compile(r"(?<![0-9])[0#?][0#?,.]*|general", re.I)
 _LITERAL_SEPARATOR = re.compile(r"[0#?][0#?,.]*|[\s()+-]")
 
 
@@ -119,7 +121,8 @@ def parse_number_format(code: str) -> NumberFormat:
             zero_sections = [sections.pop(index)]
             break
     pattern = _QUOTED_LITERAL.sub("", sections[0]).strip()
-    literals = _LITERAL_SEPARATOR.split(re.sub(r'["\\]', "", sections[0]))
+    displayed_code = re.sub(r'["\\]', "", sections[0])
+    literals = _LITERAL_SEPARATOR.split(displayed_code)
     marks = [
         _CODES_BY_SIGN_AND_LOCALE.get((mark.lower().rstrip(". "), locale.lower().lstrip("0")), mark)
         for mark, locale in _LOCALE_CURRENCY.findall(code)
@@ -131,6 +134,7 @@ def parse_number_format(code: str) -> NumberFormat:
         zero_padded_width=len(pattern) if not pattern.strip("0") else 0,
         is_percentage="%" in pattern,
         shows_zero_as_dash=any(not re.search("0|general|@", section, re.I) for section in zero_sections),
+        suffix=normalize_text(_FORMAT_DIGITS.split(displayed_code)[-1]),
     )
 
 
