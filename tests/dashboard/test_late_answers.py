@@ -133,6 +133,8 @@ def test_unconfirmed_withdrawal_can_be_retried(page):
     expect(card).to_contain_text("retry")
     expect(card).to_contain_text("You have submitted nothing")
     page.unroute("**/input*")
+    page.reload()
+    expect(card).to_contain_text("You have submitted nothing")
     click_button(page, "Withdraw")
     expect(card.get_by_role("button", name="Withdraw")).to_be_hidden()
     assert len(messages) == 2
