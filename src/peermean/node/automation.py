@@ -65,7 +65,8 @@ class Automation:
         actions: dict[str, Callable[[], Coroutine[Any, Any, None]]] = {}
         for rule in self._config.recurring_sessions if can_announce else ():
             read_spec = partial(_read_spec_file, rule.spec_file)
-            actions[f"recurring session {rule.spec_file}"] = partial(self._announce_period, rule, read_spec)
+            name = f"recurring session {rule.spec_file} (every {rule.every}, {rule.open_hours:g} hours)"
+            actions[name] = partial(self._announce_period, rule, read_spec)
         for schedule in self._schedules.list_schedules() if can_announce else ():
             read_spec = partial(self._sessions.get_spec, schedule.session)
             actions[f"schedule of topic {schedule.topic!r}"] = partial(

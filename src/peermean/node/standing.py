@@ -5,13 +5,15 @@ is made must not depend on both the member's data and the organizer's choices (s
 selects the rows, a session whose rows are missing or rejected therefore gets an input without lanes. The rows
 take its place once they are acceptable. Only a period above a week waits for a file that predates its end,
 because its session would otherwise have a result before the members' exports arrive.
+
+A cost is never replaced, so the rows of a period in progress wait for a later export or for `closes_at`.
 """
 
 import re
 import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterator, Sequence
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -35,6 +37,10 @@ MAX_CLOCK_LAG_SECONDS = 3600.0
 """A file server has its own clock, so only this node's observations show the age of a younger file."""
 MAX_QUEUE_SECONDS = 1.0
 """In one pass, no further session of an organizer and topic starts after its others have taken this long."""
+CLOSING_MARGIN_SECONDS = 3600.0
+"""This long before `closes_at`, the rows of a period in progress are submitted as they are."""
+MAX_EXPORT_DELAY_SECONDS = 86_400.0
+"""This long after a period's end, an earlier export counts as its last."""
 _DEFAULT_OPTIONS = {"unknown_lanes": "skip", "rounding": "nearest"}
 _SAFE_PERIOD = re.compile(r"\w[\w. -]*")
 
@@ -56,6 +62,17 @@ def _needs_placeholder(period: str, file: Path) -> bool:
         return False
     export_date = datetime.fromtimestamp(file.stat().st_mtime, UTC).date()
     return (dates[1] - dates[0]).days < 7 or dates[1] < export_date
+
+
+def compute_submission_time(period: str, closes_at: float | None, exported_at: float) -> float:
+    """Return the Unix time before which a later export may add rows of `period` in time for its session."""
+    if closes_at is None or (dates := parse_period(period)) is None:
+        return 0.0
+    starts_at, last_day_at = (datetime(*day.timetuple()[:3], tzinfo=UTC).timestamp() for day in dates)
+    ends_at = last_day_at + timedelta(days=1).total_seconds()
+    if closes_at <= starts_at or exported_at >= ends_at:
+        return 0.0
+    return min(closes_at - CLOSING_MARGIN_SECONDS, ends_at + MAX_EXPORT_DELAY_SECONDS)
 
 
 class _Reading(NamedTuple):
@@ -112,6 +129,7 @@ class StandingSubmitter:
         file = get_source_file(source, session.period)
         await self._sessions.request_endorsement(session.id)
         # An OSError after the approval's write would count as an incomplete job, so the read comes first.
+        exported_at = file.stat().st_mtime  # Before the read, so that it is not that of a later export.
         if (data := self._read_complete_file(file)) is None:
             return
         selects_rows = bool(options.date_column) and not (options.date_from and options.date_to)
@@ -123,6 +141,13 @@ class StandingSubmitter:
                 approved, period=session.period if selects_rows else "", closes_at=None
             )
             parsed = await self._parse_file(session.id, data, terms, options)
+            closes_at = self._sessions.get_spec(session.id).closes_at if selects_rows else None
+            if time.time() < (submits_at := compute_submission_time(session.period, closes_at, exported_at)):
+                raise InvalidInputError(
+                    f"the file predates the end of period {session.period!r}, so its rows wait for a later "
+                    f"export, or until {datetime.fromtimestamp(submits_at, UTC):%Y-%m-%d %H:%M} UTC; submit "
+                    "the file yourself if the session may be closed earlier"
+                )
             await self._submit_parsed(session, approved, parsed)
         except (InvalidInputError, RepeatedDataError) as error:
             if not needs_placeholder:
