@@ -102,3 +102,33 @@ def test_quorum_below_minimum_inputs_opens_nothing(monkeypatch, role, return_sec
         assert len(session.wait_for_result([observer]).counted) == 12
     else:
         assert (status.status, status.reason[:37]) == ("refused", "too few inputs: 10 of the required 11")
+
+
+@pytest.mark.parametrize("fault", ["pause", "restart"])
+@pytest.mark.parametrize("return_seconds", [550, None])
+def test_session_with_enough_inputs_waits_600_seconds_under_every_coordinator(fault, return_seconds):
+    """The first absent submitter skips the decisions that count the second, and later coordinates."""
+    simulation, first_member, second_member = create_simulation(9), *SUBMITTERS[-2:]
+    session = FreightSession(simulation, submitters=SUBMITTERS)
+    if fault == "pause":
+        pause_member(simulation, first_member, 45)
+    else:
+        simulation.crash(first_member)
+        simulation.call_later(45, partial(simulation.restart, first_member))
+    session.close()
+    simulation.call_later(15, partial(simulation.crash, second_member))
+    assert wait_for_status(session, timeout_seconds=550).status == "delayed"
+    if return_seconds:
+        simulation.restart(second_member)
+    assert wait_for_status(session, timeout_seconds=150).status == ("done" if return_seconds else "refused")
+
+
+def test_voters_reject_a_refusal_before_600_seconds_if_the_attempts_had_enough_inputs(monkeypatch):
+    monkeypatch.setattr("peermean.protocol.chain.grace.GracePeriod.should_await_inputs", lambda *_: False)
+    simulation = create_simulation(9)
+    session = FreightSession(simulation, submitters=SUBMITTERS)
+    pause_member(simulation, SUBMITTERS[-2], 20)
+    session.close()
+    simulation.run_for(15)
+    pause_member(simulation, SUBMITTERS[-1], 150)
+    assert wait_for_status(session, timeout_seconds=250).status == "done"

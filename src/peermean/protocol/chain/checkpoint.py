@@ -30,6 +30,8 @@ class Checkpoint(msgspec.Struct, array_like=True, frozen=True):
     """The number of consecutive retries. A slot for cancellations alone is none."""
     has_many_absences: bool = False
     """Whether the latest manifest lacked so many entries that the next needs ring masks too."""
+    submitters: tuple[tuple[bytes, bytes], ...] = ()
+    """Per session that is not consumed, the bitmap of the members with an input in any manifest."""
 
     def has_sequence(self, record: SessionRecord) -> bool:
         return any(
@@ -52,7 +54,10 @@ class Checkpoint(msgspec.Struct, array_like=True, frozen=True):
                 [*ranges, SequenceRange(record.organizer, record.sequence, record.sequence + 1)]
             )
         counts = tuple(item for item in self.shortfall_counts if item[0] != record.session_id)
-        return replace(self, consumed_ranges=ranges, consumed_forks=forks, shortfall_counts=counts)
+        submitters = tuple(item for item in self.submitters if item[0] != record.session_id)
+        return replace(
+            self, consumed_ranges=ranges, consumed_forks=forks, shortfall_counts=counts, submitters=submitters
+        )
 
 
 class ChainRecord(msgspec.Struct, array_like=True, frozen=True):

@@ -48,13 +48,6 @@ class GracePeriod:
     missed_members: set[int] = field(default_factory=set)
     present_members: set[int] = field(default_factory=set)
     """Those with an entry in a deferred attempt."""
-    submitters: set[int] = field(default_factory=set)
-    """Those with an input in any attempt."""
-
-    @property
-    def allows_refusal(self) -> bool:
-        """Each voter checks this, so no restart, proposer or coordinator can shorten the wait."""
-        return self.get_closed_seconds() >= MIN_SHORTFALL_SECONDS
 
     @property
     def in_slot_seconds(self) -> float:
@@ -106,9 +99,12 @@ class GracePeriod:
             self.is_extended and not find_missed_members(manifest) <= self.missed_members
         )
 
-    def should_await_inputs(self, counted_members: list[int], min_input_count: int) -> bool:
-        has_enough_inputs = len(self.submitters.union(counted_members)) >= min_input_count
-        return self.attempt_seconds < (MAX_SHORTFALL_SECONDS if has_enough_inputs else MIN_SHORTFALL_SECONDS)
+    def should_await_inputs(self, wait_seconds: float) -> bool:
+        return self.attempt_seconds < wait_seconds
+
+    def allows_refusal(self, wait_seconds: float) -> bool:
+        """Each voter checks this, so no restart, proposer or coordinator can shorten the wait."""
+        return self.get_closed_seconds() >= wait_seconds
 
     def record_deferral(self, manifest: Manifest) -> float:
         """Return the seconds until the next attempt."""

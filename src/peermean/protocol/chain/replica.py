@@ -304,10 +304,8 @@ class Chain:
     def _record_failures(self, decided: SlotDecision, dealt_ids: list[bytes]) -> None:
         manifest, record = decided.manifest, decided.record
         reasons = dict.fromkeys(dealt_ids, manifest.describe_retry()) if manifest.is_retry else {}
-        for index, session_id in enumerate(record.composition.session_ids):
+        for session_id in record.composition.session_ids:
             self.failure_reasons.pop(session_id, None)
-            if session_id in self._registry.unfinished and session_id not in decided.consumed_ids:
-                self.queue.get_grace_period(session_id).submitters.update(manifest.list_counted(index))
         reasons |= dict(record.shortfalls)
         for session_id in record.deferred_ids:
             reasons[session_id] = f"its grace period has not ended, and {manifest.describe_absent_members()}"

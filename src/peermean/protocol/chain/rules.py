@@ -18,9 +18,15 @@ from msgspec.structs import replace
 from peermean.decoding import decode_peer_data
 from peermean.protocol.chain.checkpoint import ChainRecord
 from peermean.protocol.chain.eligibility import Eligibility
-from peermean.protocol.chain.grace import GracePeriod, find_missed_members
+from peermean.protocol.chain.grace import (
+    MAX_SHORTFALL_SECONDS,
+    MIN_SHORTFALL_SECONDS,
+    GracePeriod,
+    find_missed_members,
+)
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT, encode_sessions
 from peermean.protocol.core.frames import Close, encode
+from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap
 from peermean.protocol.core.step import Context
 from peermean.protocol.core.timeouts import MAX_IN_SLOT_GRACE_SECONDS
 from peermean.protocol.instance.session_part import SessionPart
@@ -101,11 +107,8 @@ class SlotRules:
             ]
         awaited_ids = [  # Voters that have restarted may have rejected a refusal in the first view.
             session_id
-            for index, (session_id, part) in enumerate(self._parts.items())
-            if not is_first_view
-            or self.grace_periods[session_id].should_await_inputs(
-                manifest.list_counted(index), self.get_min_input_count(part)
-            )
+            for session_id, wait_seconds in self._compute_shortfall_waits(manifest).items()
+            if not is_first_view or self.grace_periods[session_id].should_await_inputs(wait_seconds)
         ]
         return self._add_chain_record(manifest, cancellations, deferred_ids, awaited_ids)
 
@@ -116,7 +119,11 @@ class SlotRules:
     def is_allowed(self, manifest: Manifest) -> bool:
         record = decode_chain_record(manifest)
         awaited_ids = [session_id for session_id, _ in record.shortfalls]
-        awaited_ids += [key for key, period in self.grace_periods.items() if not period.allows_refusal]
+        awaited_ids += [
+            session_id
+            for session_id, wait_seconds in self._compute_shortfall_waits(manifest).items()
+            if not self.grace_periods[session_id].allows_refusal(wait_seconds)
+        ]
         return (
             (manifest.is_retry or self._is_composition_allowed())
             and (
@@ -128,6 +135,23 @@ class SlotRules:
             ).columns
             == manifest.columns
         )
+
+    def _merge_submitters(self, manifest: Manifest) -> dict[bytes, MemberMask]:
+        """Return per session of `manifest` the members with an input in it or in an earlier one."""
+        bitmaps, masks = dict(self._eligibility.checkpoint.submitters), {}
+        for index, session_id in enumerate(() if manifest.is_retry else self._parts):
+            mask = manifest.get_counted_mask(index)
+            bitmap = bitmaps.get(session_id)
+            masks[session_id] = mask if bitmap is None else mask | decode_bitmap(bitmap, len(mask))
+        return masks
+
+    def _compute_shortfall_waits(self, manifest: Manifest) -> dict[bytes, float]:
+        return {
+            session_id: MAX_SHORTFALL_SECONDS
+            if mask.sum() >= self.get_min_input_count(self._parts[session_id])
+            else MIN_SHORTFALL_SECONDS
+            for session_id, mask in self._merge_submitters(manifest).items()
+        }
 
     def _is_composition_allowed(self) -> bool:
         eligibility, session_ids = self._eligibility, self._composition.session_ids
@@ -178,11 +202,13 @@ class SlotRules:
                     refusals[session_id] = manifest.describe_shortfall(index, minimum)
                 else:
                     shortfalls.append((session_id, manifest.describe_shortfall(index, minimum)))
+        submitters = {key: encode_bitmap(mask) for key, mask in self._merge_submitters(manifest).items()}
         retry = manifest.columns.retry
         has_failed = retry is not None and (retry.entry_count is not None or not refusals)
         checkpoint = replace(
             checkpoint,
             shortfall_counts=tuple(shortfall_counts.items()),
+            submitters=tuple((dict(checkpoint.submitters) | submitters).items()),
             retry_count=checkpoint.retry_count + 1 if has_failed else 0,
             has_many_absences=not manifest.is_retry
             and manifest.entry_count < (1 - RETRY_ABSENT_SHARE) * manifest.roster.member_count,
