@@ -138,3 +138,28 @@ def test_session_closes_on_time_while_the_organizer_and_others_are_absent(member
         simulation.crash(member)
     assert sorted(wait_for_exclusions(session, 1)) == sorted(absent_members)
     assert 20 < simulation.now_seconds < 26
+
+
+@pytest.mark.parametrize(("member_count", "slow_count"), [(16, 4), (24, 5), (24, 8), (64, 8)])
+def test_member_with_a_slow_clock_among_slow_neighbors_is_counted(member_count, slow_count):
+    simulation = create_simulation(member_count)
+    neighbors = simulation.roster.neighbors
+    member = next(index for index in range(1, member_count) if 0 not in neighbors[index])
+    set_clock_skews(simulation, [member, *neighbors[member][:slow_count]], -20)
+    session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + 10)
+    simulation.crash(0)
+    assert list(wait_for_exclusions(session, member)) == [0]
+    assert simulation.now_seconds < 20
+
+
+def test_three_fast_clocks_do_not_close_the_session_on_a_member_with_absent_neighbors():
+    simulation, member = create_simulation(16), 5
+    session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + 1800)
+    neighbors = sorted(simulation.roster.neighbors[member], reverse=True)
+    for neighbor in neighbors[:3]:
+        simulation.pause(neighbor)
+    simulation.run_for(5)
+    for skew_seconds in (3600, 0):
+        set_clock_skews(simulation, neighbors[3:6], skew_seconds)
+        simulation.run_for(5)
+    assert list_closed_members(session) == []

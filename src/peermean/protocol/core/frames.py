@@ -144,7 +144,7 @@ class Inventory(_Frame, tag=13, frozen=True):
     forked_ids: tuple[bytes, ...]
     """The sessions that share their organizer and sequence number with another one."""
     due_ids: tuple[bytes, ...] = ()
-    """Those of `open_ids` whose `closes_at` has passed on the sender's clock."""
+    """Those of `open_ids` whose `closes_at` has passed on the sender's clock, or on which it has dealt."""
     half_opened_ids: tuple[bytes, ...] = ()
     outdated_ids: tuple[bytes, ...] = ()
     """Those of `open_ids` that have the format of release 0.1.0, and reached the sender after its upgrade."""

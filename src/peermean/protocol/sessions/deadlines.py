@@ -4,10 +4,10 @@
 |-------------------------------|------------------------------------------------------------------|
 | Rejects inputs                | Its own                                                          |
 | Proposes, or signs the close  | A majority of its own and all its neighbors', present or not     |
-| Deals on a proposed session   | Its own and F + 1 neighbors' or all live ones, or most live ones |
+| Deals on a proposed session   | F + 2, or its own and all live neighbors', or most live ones     |
 
 Only a signed close, a dealing and a decision are irreversible. Each follows the majority of a neighborhood,
-or a cheating proposer.
+or a cheating proposer. A member that has dealt reports the session as due, so that slow neighbors follow.
 """
 
 from collections import Counter
@@ -55,7 +55,11 @@ class Deadlines:
         )
 
     def list_due_ids(self) -> tuple[bytes, ...]:
-        return tuple(record.session_id for record in self._list_unsigned_records() if self._is_past(record))
+        return tuple(
+            record.session_id
+            for record in self._list_unsigned_records()
+            if self._is_past(record) or (record.is_closed and record.closes_at is not None)
+        )
 
     def list_set_back_ids(self) -> tuple[bytes, ...]:
         cutoff_seconds = self._host.get_monotonic_seconds() - MIN_CLOCK_STEP_SECONDS
@@ -63,17 +67,21 @@ class Deadlines:
             record.session_id
             for record in self._list_unsigned_records()
             if self._monotonic_deadlines.get(record.session_id, cutoff_seconds) < cutoff_seconds
-            and not self._is_past(record)
+            and not (self._is_past(record) or record.is_closed)
         )
 
     def is_due(self, record: SessionRecord) -> bool:
         return self._due_counts[record.session_id] + self._is_past(record) >= self._majority_count
 
     def may_deal(self, record: SessionRecord) -> bool:
-        """The proposer has had a majority, so fewer clocks suffice where neighbors are absent."""
+        """The proposer has had a majority, so fewer clocks suffice where neighbors are absent or slow."""
         count = self._due_counts[record.session_id]
-        is_confirmed = self._is_past(record) and (count > FAULT_BOUND or 0 < count == self._live_count)
-        return is_confirmed or count > max(FAULT_BOUND, self._live_count // 2)
+        is_past = self._is_past(record)
+        return (
+            count + is_past > FAULT_BOUND + 1
+            or (is_past and 0 < count == self._live_count)
+            or count > max(FAULT_BOUND, self._live_count // 2)
+        )
 
     def may_sign_close(self, record: SessionRecord) -> bool:
         """If F + 1 clocks are past `closes_at`, those that have been set back count toward the majority."""
