@@ -8,8 +8,9 @@
 - **Fix.** The own clock alone only rejects inputs, while it is past `closes_at`. A proposal, the grace period and the organizer's signature need a majority of the whole neighborhood, 5 of 9 clocks, however many are absent.
   Once a session is proposed, 4 clocks or most live ones let a member deal, and a neighbor that has dealt counts as one. So members with slow or absent neighbors are counted.
 - **Clocks that are set back.** Release 0.3.0 closed on time if most clocks were set back while the session was open. Neighbors report that by their monotonic clocks, and an organizer with 3 clocks past `closes_at` counts them toward its majority.
-- **What remains.** Five fast clocks in the neighborhood of the organizer or a proposer close a session early, and a cheating proposer can do so with the weaker rule: 2 cheating neighbors and 2 fast clocks. With 9 members the five are the roster's majority, which looks like correct clocks beside four slow ones.
+- **What remains.** Five fast clocks in the neighborhood of the organizer or a proposer close a session early, and a cheating proposer can do so with the weaker rule: 2 cheating neighbors and 2 fast clocks. That is the price of counting a member with 4 slow neighbors, which hears the same from them.
+  With 9 members the five are the roster's majority, which looks like correct clocks beside four slow ones.
   A larger roster could tell, with a certificate of most members' clocks. That needs a collector with its own failover, and was not built.
 - **Cost.** A scheduled close takes one further commit and hop. If most clocks near the organizer and the proposers were slow from the start, the session closes when they reach `closes_at`, or on the organizer's `close`.
   With the organizer and 25 to 30% of 12, 40 and 100 simulated members absent, 18 closes took as long as before, except for one with 0.4 s more and one with 0.4 s less.
-- **Test.** `tests/protocol/test_clock_skew.py`, and `test_fast_clocks_of_a_minority_of_the_roster_close_no_session`, which is expected to fail.
+- **Test.** `tests/protocol/test_clock_skew.py`, and two in `tests/open_bugs/test_live_members.py` that are expected to fail.

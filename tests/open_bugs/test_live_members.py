@@ -1,13 +1,16 @@
 """Only the coordinator's deadline excludes a live submitter."""
 
+from peermean.testing.engine_adapter import get_slot_leader
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
 from tests.open_bugs.support import (
     create_simulation,
     get_status,
     parametrize_trigger,
+    wait_for_exclusions,
 )
 from tests.protocol.agreement_harness import Network
+from tests.protocol.chain_support import filter_frames
 from tests.protocol.test_omissions import create_omitting_agreement, list_followers
 
 
@@ -28,3 +31,38 @@ def test_fast_clocks_of_a_minority_of_the_roster_close_no_session(fast_count):
     simulation.run_for(10)
     correct_member = next(node.index for node in simulation.nodes if not node.clock_skew_seconds)
     assert get_status(session, correct_member).status == "open"
+
+
+@parametrize_trigger("fast_count", 1, 2, "a proposal and 4 clocks of a neighborhood close the session")
+def test_two_cheaters_and_fast_clocks_close_no_session(fast_count):
+    """Both cheaters report the deadline as past, and one proposes the session without a majority."""
+    simulation = create_simulation(9)
+    proposer = get_slot_leader(simulation.roster, 0, "composition")
+    correct_member, *other_members = [member for member in range(9) if member != proposer]
+    session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + 90)
+    simulation.nodes[proposer].engine.lifecycle._deadlines.is_due = lambda _: True
+    for member in (proposer, *other_members[: 1 + fast_count]):
+        simulation.nodes[member].clock_skew_seconds = 3600
+    simulation.run_for(10)
+    assert get_status(session, correct_member).status == "open"
+
+
+@parametrize_trigger("is_report_lost", False, True, "a lost report looks like one that was ignored")
+def test_lost_frames_cause_no_observation_of_an_honest_coordinator(monkeypatch, is_report_lost):
+    """The certificate of one entry reaches a single neighbor."""
+    simulation = create_simulation(24)
+    coordinator = get_slot_leader(simulation.roster, 0, "manifest")
+    member = max(set(range(24)) - {coordinator})
+    neighbor = max(set(simulation.roster.neighbors[member]) - {coordinator})
+
+    def is_dropped(source, destination, name, _):
+        if source == member:
+            return name in ("EntryCertified", "Report", "CertificateSet") and destination != neighbor
+        return is_report_lost and (source, name) == (neighbor, "Report")
+
+    session = FreightSession(simulation)
+    filter_frames(simulation, monkeypatch, is_dropped)
+    session.close()
+    wait_for_exclusions(session, neighbor)
+    simulation.run_for(2)
+    assert get_status(session, neighbor).observations == []
