@@ -14,6 +14,9 @@ Two marks apply to the axes in order. A value in an added surcharge column that 
 
 **Failed attempts.** A model that retested them found two wrong readings: giving a mark to the nearest axis transposed `O/D (rows/columns)`, and accepting load codes without a digit joined two loads named `MANUAL`.
 
+Such a code now joins its rows if it has the length of the file's codes with letters and digits, and only one row reaches half of its highest amount. `KQWMRT` with 1700 and 1200
+has the cells of two loads named `MANUAL`, so it needs `outliers=keep`.
+
 **Still errors.** `Tarp` on a lane far shorter than the rest may be that fee alone, and `per contract` beside two cost columns may be a unit. Each error names the option that settles it.
 
 **Cost.** None.

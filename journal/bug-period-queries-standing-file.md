@@ -8,7 +8,7 @@
 
 **Fix.** A period that selects data needs an approved format. Approval alone leaves a daily topic open, so a period whose rows are missing, invalid or repeated gets an input without lanes. An export often arrives after its session opens, so acceptable rows later take that input's place. A withdrawal revokes the approvals that its submission added, except a topic's first.
 
-The other fields: the topic must equal the rule's; lanes, ranges, attributes, default prices and all parameters are read from the approved terms; `closes_at` selects nothing. Whether a `{period}` file exists is the owner's decision to take part. In a manual submission, unknown lanes and extra decimals remain errors, which the owner reads.
+The other fields: the topic must equal the rule's; lanes, ranges, attributes, default prices and all parameters are read from the approved terms; `closes_at` selects no rows, only [the export](bug-standing-period-in-progress.md). Whether a `{period}` file exists is the owner's decision to take part. In a manual submission, unknown lanes and extra decimals remain errors, which the owner reads.
 
 **Failed attempts.** Inputs without lanes for every period. A model that retested it ran a monthly session before the exports arrived: it met `minimum_inputs` and used up the period. Giving them only to days and weeks showed which months a file has.
 

@@ -115,14 +115,23 @@ def test_marks_after_both_axes_apply_in_order(corner):
     assert read_matrix(corner) == {"SEA-PDX": 650, "PDX-SEA": 700}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a code without a digit looks like a word")
 def test_load_code_without_a_digit_joins_its_rows():
     text = "load,lane,cost\nAB3XQZ,SEA-PDX,700\nKQWMRT,DEN-SLC,2600\nKQWMRT,DEN-SLC,300\n"
-    try:
-        costs = read_costs(text, load_column="load")
-    except InvalidInputError:
-        costs = {}
-    assert costs.get("DEN-SLC") == 2900
+    assert read_costs(text, load_column="load")["DEN-SLC"] == 2900
+
+
+def test_load_code_without_a_digit_joins_similar_amounts_on_request():
+    text = "load,lane,cost\nAB3XQZ,SEA-PDX,700\nKQWMRT,DEN-SLC,1700\nKQWMRT,DEN-SLC,1200\n"
+    with pytest.raises(InvalidInputError, match="set outliers to keep to add them up"):
+        read_costs(text, load_column="load")
+    assert read_costs(text, load_column="load", outliers="keep")["DEN-SLC"] == 2900
+
+
+@pytest.mark.parametrize(("number", "word"), [("AB3XQZ", "TBD"), ("100234", "MANUAL"), ("AB3XQZ", "000000")])
+def test_word_without_the_form_of_a_load_code_never_joins_rows(number, word):
+    text = f"load,lane,cost\n{number},SEA-PDX,700\n{word},DEN-SLC,2600\n{word},DEN-SLC,300\n"
+    with pytest.raises(InvalidInputError, match="does not identify one load"):
+        read_costs(text, load_column="load", outliers="keep")
 
 
 def test_word_with_the_length_of_a_load_code_does_not_join_loads():

@@ -41,12 +41,14 @@ def combine_charges(
             lanes.pop(index, None)
     if not options.load_column:
         return
-    has_load_numbers = any(_NONZERO_DIGIT.search(row.load_id) for rows in lanes.values() for row in rows)
+    numbers = {row.load_id for rows in lanes.values() for row in rows if _NONZERO_DIGIT.search(row.load_id)}
+    code_lengths = {len(number) for number in numbers if any(map(str.isalpha, number))}
     for index, records in list(lanes.items()):
         loads = []
         for rows in _group_by_load(records):
             excluded_row = findings.rows_outside_dates.get((index, rows[0].load_id))
-            if load_problem := _find_load_problem(rows, has_load_numbers, excluded_row):
+            load_problem = _find_load_problem(rows, bool(numbers), code_lengths, excluded_row, options)
+            if load_problem:
                 findings.reject_records(rows, spec.lane_names[index], load_problem)
             loads.append(_sum_load(rows, spec.lane_names[index], findings))
         lanes[index] = list(filter(None, loads))
@@ -85,20 +87,33 @@ def _reject_merged_costs(lanes: dict[int, list[Record]], spec: SessionSpec, find
             findings.reject_records(records, spec.lane_names[items[0][0]], problem)
 
 
-def _find_load_problem(records: list[Record], has_load_numbers: bool, excluded_row: str | None) -> str | None:
+def _find_load_problem(
+    records: list[Record],
+    has_load_numbers: bool,
+    code_lengths: set[int],
+    excluded_row: str | None,
+    options: ReadOptions,
+) -> str | None:
     """Return why `records`, which share a cell in `load_column`, cannot be added up.
 
-    `excluded_row` has the same cell and lane, and a date outside the selected range.
+    `code_lengths` are those of the file's load numbers with both letters and digits, among which a code may
+    lack digits by chance. `excluded_row` has the same cell and lane, and a date outside the selected range.
     """
     load_id = records[0].load_id
     if not load_id:
         return "load_column is empty"
     if len(records) == 1 and not excluded_row:
         return None
-    is_unnumbered = is_placeholder(load_id) or (has_load_numbers and not _NONZERO_DIGIT.search(load_id))
-    if is_unnumbered or _ROUNDED_NUMBER.fullmatch(load_id):
+    is_unnumbered = has_load_numbers and not _NONZERO_DIGIT.search(load_id)
+    may_be_code = len(load_id) in code_lengths and any(map(str.isalpha, load_id))
+    if is_placeholder(load_id) or (is_unnumbered and not may_be_code) or _ROUNDED_NUMBER.fullmatch(load_id):
         problem = f"{load_id[:40]!r} in load_column does not identify one load; give each load its own number"
         return problem if len(records) > 1 else None
+    if is_unnumbered and options.outliers != "keep" and _count_main_charges(records) > 1:
+        return (
+            f"{load_id[:40]!r} in load_column does not identify one load if it is a word, and its rows may "
+            "be whole loads; give each load its own number, or set outliers to keep to add them up"
+        )
     if excluded_row:
         return (
             f"load {load_id[:40]!r} has another amount in row {excluded_row}, outside the date range; set "
@@ -107,6 +122,12 @@ def _find_load_problem(records: list[Record], has_load_numbers: bool, excluded_r
     if any(record.quantity != records[0].quantity for record in records):
         return "the rows of one load have different volumes"
     return None
+
+
+def _count_main_charges(records: list[Record]) -> int:
+    """Count the records with at least half of the highest cost, each of which may be a whole load."""
+    highest_cost = max(record.cost for record in records)
+    return sum(2 * record.cost >= highest_cost for record in records)
 
 
 def _sum_load(records: list[Record], lane: str, findings: Findings) -> Record | None:
