@@ -56,6 +56,8 @@ class SessionRecord(msgspec.Struct):
     """Whether an earlier protocol version may have opened or cancelled it; see `migration`."""
     denial: bytes = b""
     """This member's; see `outcome_poll`."""
+    is_closed_without_input: bool = False
+    """Whether a process that had checked its disk found no input after the submissions had ended."""
     slot_number: int | None = None
     """The slot that consumed it, once its outcome is stored."""
     finished_at: float | None = None
@@ -204,15 +206,17 @@ class Registry:
 
     def count_free_sessions(self, organizer: int, is_session_missing: bool = False) -> int:
         """Return how many further announcements of `organizer` are within its limit."""
-        count = sum(
-            record.organizer == organizer and not (record.is_fork or record.is_backfilled)
-            for record in self.unfinished.values()
-        )
+        count = len(self._list_limited_sequences(organizer))
         return MAX_UNFINISHED_SESSIONS * (1 + is_session_missing) - count - len(self._invalid_ids[organizer])
 
     def is_filled_by_pending(self, organizer: int, consumed_sequences: list[range]) -> bool:
-        """Return whether the organizer is at its limit without the sessions that a slot has consumed."""
-        sequences = {record.sequence for record in self.unfinished.values() if record.organizer == organizer}
+        """Return whether the organizer is at its limit without the sessions that a slot has consumed.
+
+        Beyond the limit of forks, a consumed sequence number may have a session here that never ends.
+        """
+        sequences = self._list_limited_sequences(organizer)
+        if not self.is_below_fork_limit(organizer):
+            consumed_sequences = []
         count = sum(not any(sequence in item for item in consumed_sequences) for sequence in sequences)
         return count + len(self._invalid_ids[organizer]) >= MAX_UNFINISHED_SESSIONS
 
@@ -316,6 +320,16 @@ class Registry:
             if record.is_backfilled and topic_digest in self.unfetched_result_counts:
                 self.unfetched_result_counts[topic_digest] -= 1
         self.save_record(record)
+
+    def _list_limited_sequences(self, organizer: int) -> list[int]:
+        """Both sessions of a fork are exempt from the limit, because members receive them in either order."""
+        forked_ids = set(self.forked_ids)
+        return [
+            record.sequence
+            for session_id, record in self.unfinished.items()
+            if record.organizer == organizer
+            and not (record.is_fork or record.is_backfilled or session_id in forked_ids)
+        ]
 
     def _index_own_periods(self) -> None:
         """Once, add the own sessions that a release before 0.3.0 finished and indexed by specification."""
