@@ -10,6 +10,7 @@ sequence number, so that the organizer's later ones follow.
 
 Two announcements with one sequence number, a fork, are two sessions. A member notices a fork when a neighbor
 that is not ahead lists an unknown session. From then on its inventory lists both, so that everyone gets both.
+Members can disagree for good on an organizer at its limit of forks, so no proposer names its sessions.
 """
 
 import math
@@ -121,6 +122,8 @@ class CatchUp:
         self._source_counts: Counter[int] = Counter()
         self._outcome_sources: dict[bytes, list[int]] = {}
         self._damaged_ids: list[bytes] = []
+        self._rejected_ids: set[bytes] = set()
+        """The sessions that neighbors list, and whose organizer's limit of forks has kept them out."""
         self._unsent_closes: set[tuple[int, Close]] = set()
         """Those that await a commit, each with its receiver."""
         self._is_inventory_scheduled = False
@@ -177,6 +180,11 @@ class CatchUp:
         self._uploader.handle_round()
         self._downloader.handle_round()
         self.cancel_obsolete_fetches()
+        if self._rejected_ids:
+            id_lists = (
+                item.open_ids + item.closed_ids + item.forked_ids for item in self._peer_inventories.values()
+            )
+            self._rejected_ids &= set[bytes]().union(*id_lists)
         if self._host.get_monotonic_seconds() - self._inventory_sent_at_seconds > INVENTORY_INTERVAL_SECONDS:
             self.publish_inventory()
 
@@ -233,7 +241,7 @@ class CatchUp:
         for organizer, count in frame.announcement_counts.items():
             if count > self._registry.announcement_counts.get(organizer, 0):
                 self._fetch_announcements(organizer)
-        self._fetch_forks(peer, [*other_ids, *frame.forked_ids])
+        self._fetch_forks(peer, [*(() if self._is_peer_ahead(peer) else other_ids), *frame.forked_ids])
 
     def handle_announcement_request(self, peer: int, frame: AnnouncementRequest) -> None:
         count = self._registry.announcement_counts.get(frame.organizer, 0)
@@ -255,6 +263,8 @@ class CatchUp:
                     request = AnnouncementRequest(organizer, announcement.sequence, max_count)
                     self._downloader.cancel_request(request)
                 advanced_organizers.add(organizer)
+            elif not self._registry.is_below_fork_limit(organizer):
+                self._rejected_ids.add(announcement.compute_session_id(self._roster))
         for organizer in advanced_organizers:
             self._announcement_fetches.pop(organizer, None)
             self._fetch_announcements(organizer)
@@ -432,18 +442,23 @@ class CatchUp:
         inventories = self._peer_inventories.items()
         return [peer for peer, item in inventories if item.announcement_counts.get(organizer, 0) > own_count]
 
-    def _fetch_forks(self, peer: int, session_ids: list[bytes]) -> None:
-        """Request each unknown session of a peer that is not ahead. The next inventory is the retry."""
-        own_counts = self._registry.announcement_counts
-        if all(
-            count <= own_counts.get(key, 0)
+    def _is_peer_ahead(self, peer: int) -> bool:
+        """A member may never catch up on an organizer at its limit of forks, so that one does not count."""
+        registry = self._registry
+        return any(
+            count > registry.announcement_counts.get(key, 0) and registry.is_below_fork_limit(key)
             for key, count in self._peer_inventories[peer].announcement_counts.items()
-        ):
-            for session_id in session_ids:
-                if self._registry.get_record(session_id) is None and not self._registry.is_invalid(
-                    session_id
-                ):
-                    self._downloader.send_request(peer, ForkRequest(session_id))
+        )
+
+    def _fetch_forks(self, peer: int, session_ids: list[bytes]) -> None:
+        """Request each unknown session that may be admitted. The next inventory is the retry."""
+        registry = self._registry
+        rejected_ids = self._rejected_ids and self._rejected_ids.difference(
+            registry.attested_ids, self._chain.list_missing_sessions()
+        )
+        for session_id in filterfalse(rejected_ids.__contains__, session_ids):
+            if registry.get_record(session_id) is None and not registry.is_invalid(session_id):
+                self._downloader.send_request(peer, ForkRequest(session_id))
 
     def _fetch_outcomes(self) -> None:
         for session_id, sources in self._outcome_sources.items():
