@@ -10,7 +10,7 @@ import msgspec
 from peermean.crypto.expansions import expand_shared_seed
 from peermean.crypto.field import decode_vector, sum_vectors
 from peermean.protocol.core.dealers import get_member, get_spare_user, is_guest
-from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame, encode_direct_prefix
+from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame, encode, encode_direct_prefix
 from peermean.protocol.dealing.items import (
     BLOCK_COUNT,
     FIRST_MASK_ITEM,
@@ -22,6 +22,7 @@ from peermean.protocol.dealing.items import (
 )
 from peermean.protocol.dealing.scheme import PublicDealing, Scheme
 from peermean.protocol.instance.endpoint import decode_message
+from peermean.protocol.instance.ephemeral_keys import has_secrets
 from peermean.protocol.phases.contribution.encryption import (
     KEYS_PURPOSE,
     SEEDS_PURPOSE,
@@ -44,6 +45,17 @@ MAX_SPLIT_SIZE = 1024
 def decode_session_message(data):
     frame = decode_frame(data)
     return decode_message(frame.body) if isinstance(frame, Direct | Gossip | Relayed) else None
+
+
+def remove_ephemeral_layer(simulation, source, destination, data):
+    """Return a frame that is being sent as it appears to a holder of the instance's ephemeral keys."""
+    message = decode_session_message(data)
+    if message is None or not has_secrets(message):
+        return data
+    instance_id = decode_frame(data).instance_id
+    keys = simulation.nodes[source].engine.router.endpoints[instance_id].context.ephemeral_keys
+    decrypted = keys.decrypt_message(destination, message)
+    return b"" if decrypted is None else encode_direct_prefix(instance_id) + encode(decrypted)
 
 
 def call_on_first_message(simulation, message_type, callback, sender=None, condition=lambda _: True):
@@ -90,7 +102,12 @@ class Recording:
         self._recorder = InstanceRecorder(self.simulation)
 
     def _record_frame(self, source, destination, data):
-        """Record the messages of a guest without their envelope, on a link of its guest ID."""
+        """Record the messages of a guest without their envelope, on a link of its guest ID.
+
+        The observer gets every ephemeral key, so only the long-term keys protect the recording.
+        """
+        if not (data := remove_ephemeral_layer(self.simulation, source, destination, data)):
+            return  # It is a resend of a recorded secret, for the receiver's earlier process.
         if isinstance(message := decode_session_message(data), GuestMessage):
             is_from_guest = get_member(self.roster, message.guest_id) == source
             source, destination = (

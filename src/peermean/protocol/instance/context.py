@@ -20,6 +20,7 @@ from peermean.protocol.core.uplink import UplinkEstimator, compute_busy_seconds
 from peermean.protocol.delivery.gossip import Broadcaster
 from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES, Relay
+from peermean.protocol.instance.ephemeral_keys import EphemeralKeys, has_secrets
 from peermean.protocol.liveness.clock import Clock
 from peermean.protocol.liveness.failure_detector import FailureDetector, PeerState
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
@@ -106,6 +107,7 @@ class InstanceContext:
         self._polled_members: set[int] = set()
         self._deferred_callbacks: dict[object, Callback] = {}
         self._has_ended = False
+        self.ephemeral_keys = EphemeralKeys(services.host.generate_random_bytes, self._send_to_peer)
 
     @property
     def layout(self) -> BatchLayout:
@@ -135,15 +137,28 @@ class InstanceContext:
         if self.own_index in peers:
             self.call_soon(partial(self._dispatch, self.own_index, message))
             peers = tuple(peer for peer in peers if peer != self.own_index)
-        if peers:
-            frame = LazyFrame(self._direct_prefix, message)
-            size = self.outbox.multicast(
-                peers, type(message), DeferrableFrame(frame) if message.is_deferrable else frame
-            )
-            self._services.counters[f"bytes_{type(message).__name__}"] += size * len(peers)
+        if has_secrets(message):
+            for peer in peers:
+                self.ephemeral_keys.send_message(peer, message)
+        elif peers:
+            self._send_frames(peers, message)
+
+    def _send_frames(self, peers: tuple[int, ...], message: Message) -> None:
+        frame = LazyFrame(self._direct_prefix, message)
+        size = self.outbox.multicast(
+            peers, type(message), DeferrableFrame(frame) if message.is_deferrable else frame
+        )
+        self._services.counters[f"bytes_{type(message).__name__}"] += size * len(peers)
+
+    def _send_to_peer(self, peer: int, message: Message) -> None:
+        if self.roster.members[peer].address or self.roster.members[self.own_index].address:
+            self._send_frames((peer,), message)
+        else:
+            self._services.relay.send(self.instance_id, peer, encode(message))
 
     def withdraw(self, message_type: type[Message], peer: int | None = None) -> None:
         self.outbox.withdraw(message_type, peer)
+        self.ephemeral_keys.withdraw_messages(message_type, peer)
 
     def send_to_collector(self, collector: int, message: Message) -> None:
         body = encode(message)
@@ -151,6 +166,7 @@ class InstanceContext:
             collector == self.own_index
             or collector in self.neighbors
             or collector in self._polling_collectors
+            or has_secrets(message)
             or len(body) > MAX_RELAYED_BYTES
         ):
             self.send(collector, message)

@@ -69,7 +69,11 @@ class Endpoint:
     def handle_frame(self, peer: int, frame: InstanceFrame | Relayed) -> None:
         broadcaster = self.context.broadcaster
         if isinstance(frame, _MESSAGE_FRAMES):
-            self.dispatch(peer, decode_message(frame.body))
+            keys, message = self.context.ephemeral_keys, decode_message(frame.body)
+            if type(message) is contribution_messages.KeyOffer:
+                keys.handle_offer(peer, message)
+            elif (decrypted := keys.decrypt_message(peer, message)) is not None:
+                self.dispatch(peer, decrypted)
         elif isinstance(frame, Gossip):
             if broadcaster.accept_gossip(peer, frame):
                 self.dispatch(peer, decode_message(frame.body))

@@ -79,6 +79,7 @@ class Instance(Endpoint):
         if layout.needs_price_agreement:
             self.price_agreement = self.price_agreement_class(context, self._handle_prices)
             self._add_steps(*self.price_agreement.consensus.steps)
+        context.call_soon(self._offer_key)
         self._opened_parts: list[SessionPart] = []
         self.manifest: Manifest
         self._totals: PassTotals
@@ -108,6 +109,17 @@ class Instance(Endpoint):
         self._apply_event(Event.RESULT_STORED)
         self.mixing.stop()
         self.contribution.stop()
+
+    def _offer_key(self) -> None:
+        """Send it to the mask issuers and all within two hops, so that their secrets need not wait."""
+        context = self.context
+        roster, own_index = context.roster, context.own_index
+        peers = [*(roster.mask_issuers[own_index] if context.is_retry else context.neighbors)]
+        peers += (peer for neighbor in context.neighbors for peer in roster.neighbors[neighbor])
+        is_listening = roster.members[own_index].address is not None
+        context.ephemeral_keys.offer_key(
+            peer for peer in peers if peer != own_index and (is_listening or roster.members[peer].address)
+        )
 
     def _apply_event(self, event: Event) -> bool:
         """Enter the phase that follows `event`. Return False if the event is obsolete in this phase."""

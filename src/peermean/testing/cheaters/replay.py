@@ -22,6 +22,9 @@ from peermean.protocol.core.frames import (
 )
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE
+from peermean.protocol.core.step import Message
+from peermean.protocol.instance.endpoint import decode_message
+from peermean.protocol.instance.ephemeral_keys import has_secrets
 from peermean.testing.cheaters._frames import InterceptingEngine
 
 
@@ -29,6 +32,8 @@ class CheatingEngine(InterceptingEngine):
     def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
         self._recorded_id = b""
         self._recorded_frames: list[tuple[int, Direct | Gossip]] = []
+        self._recorded_secrets: list[tuple[int, Message]] = []
+        """Without the ephemeral layer, which the replay renews."""
         self._recorded_close: Close | None = None
         self._started_ids: set[bytes] = set()
         super().__init__(roster, identity, host)
@@ -40,8 +45,16 @@ class CheatingEngine(InterceptingEngine):
                 self._started_ids.add(decoded.instance_id)
                 self._replay_instance(decoded.instance_id)
             if self._recorded_id.startswith(decoded.instance_id):
-                self._recorded_frames.append((peer, decoded))
+                self._record_frame(peer, decoded)
         super().send_frame(peer, frame)
+
+    def _record_frame(self, peer: int, frame: Direct | Gossip) -> None:
+        if not has_secrets(message := decode_message(frame.body)):
+            self._recorded_frames.append((peer, frame))
+            return
+        keys = self.router.endpoints[frame.instance_id].context.ephemeral_keys
+        if (decrypted := keys.decrypt_message(peer, message)) is not None:
+            self._recorded_secrets.append((peer, decrypted))
 
     def _replay_instance(self, instance_id: bytes) -> None:
         """Replay the recorded instance. Once that has finished, record the one of `instance_id`."""
@@ -58,6 +71,8 @@ class CheatingEngine(InterceptingEngine):
                 send_frame(neighbor, encode(OutcomeReply(session_id, outcome)))
         for peer, frame in self._recorded_frames:
             send_frame(peer, encode(replace(frame, instance_id=instance_id[: len(frame.instance_id)])))
+        for peer, message in self._recorded_secrets:
+            self.router.endpoints[instance_id].context.send(peer, message)
         if outcome is not None or old_close is None:
-            self._recorded_id, self._recorded_frames = instance_id, []
+            self._recorded_id, self._recorded_frames, self._recorded_secrets = instance_id, [], []
             self._recorded_close = self.lifecycle.registry.read_required_record(session_id).signed_close

@@ -2,8 +2,10 @@
 
 AES-256-GCM under a key that derives from the pairwise key, the purpose, the instance and the direction. The
 key of a backup derives from the member's own secret and the dealing. Nonces are random, because a counter
-could repeat after a disk rollback.
+could repeat after a disk rollback. In transit, `instance.ephemeral_keys` adds a second layer.
 """
+
+from collections.abc import Callable
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -18,28 +20,31 @@ KEYS_PURPOSE = "block keys"
 
 
 def encrypt_payload(context: Context, purpose: str, receiver: int, plaintext: bytes) -> bytes:
-    return _encrypt_bytes(context, _derive_link_key(context, purpose, context.own_index, receiver), plaintext)
+    key = _derive_link_key(context, purpose, context.own_index, receiver)
+    return encrypt_bytes(context.generate_random_bytes, key, plaintext)
 
 
 def decrypt_payload(context: Context, purpose: str, sender: int, ciphertext: bytes) -> bytes:
     key = _derive_link_key(context, purpose, sender, context.own_index)
-    return _decrypt_bytes(key, ciphertext, f"the {purpose} from member {sender}")
+    return decrypt_bytes(key, ciphertext, f"the {purpose} from member {sender}")
 
 
 def encrypt_backup(context: Context, dealing_digest: bytes, plaintext: bytes) -> bytes:
-    return _encrypt_bytes(context, _derive_backup_key(context, dealing_digest), plaintext)
+    return encrypt_bytes(
+        context.generate_random_bytes, _derive_backup_key(context, dealing_digest), plaintext
+    )
 
 
 def decrypt_backup(context: Context, dealing_digest: bytes, ciphertext: bytes) -> bytes:
-    return _decrypt_bytes(_derive_backup_key(context, dealing_digest), ciphertext, "the backup of a role")
+    return decrypt_bytes(_derive_backup_key(context, dealing_digest), ciphertext, "the backup of a role")
 
 
-def _encrypt_bytes(context: Context, key: bytes, plaintext: bytes) -> bytes:
-    nonce = context.generate_random_bytes(NONCE_SIZE)
+def encrypt_bytes(generate_random_bytes: Callable[[int], bytes], key: bytes, plaintext: bytes) -> bytes:
+    nonce = generate_random_bytes(NONCE_SIZE)
     return nonce + AESGCM(key).encrypt(nonce, plaintext, None)
 
 
-def _decrypt_bytes(key: bytes, ciphertext: bytes, description: str) -> bytes:
+def decrypt_bytes(key: bytes, ciphertext: bytes, description: str = "a secret") -> bytes:
     try:
         return AESGCM(key).decrypt(ciphertext[:NONCE_SIZE], ciphertext[NONCE_SIZE:], None)
     except (InvalidTag, ValueError) as error:
