@@ -7,6 +7,7 @@ from peermean.protocol.sessions.announcement import decode_announcement, sign_cl
 from peermean.protocol.sessions.registry import MAX_FORKED_SESSIONS, MAX_UNFINISHED_SESSIONS
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
+from tests.open_bugs.support import parametrize_trigger
 from tests.protocol.transfer_support import create_announcement_reply, create_spec, inject_frames
 
 CHEATERS = (1, 2)
@@ -122,3 +123,24 @@ def test_members_stop_requesting_forks_beyond_the_limit(simulation):
     simulation.frame_listeners.append(lambda _, __, data: frame_types.add(type(decode_frame(data))))
     assert_honest_session_counts_everybody(simulation)
     assert ForkRequest not in frame_types
+
+
+def close_session_at_fork_count(simulation, fork_pair_count):
+    """Return the status of a session that organizer 1 announces and closes after that many forks."""
+    send_fork_pairs(simulation, 1, range(fork_pair_count))
+    session_id = send_announcement(simulation, 1, fork_pair_count, MEMBERS)
+    send_close(simulation, 1, session_id)
+    simulation.run_for(30)
+    return simulation.nodes[0].engine.owner.get_status(session_id.hex())
+
+
+def test_session_of_an_organizer_at_the_fork_limit_says_why_it_waits(simulation):
+    status = close_session_at_fork_count(simulation, MAX_FORK_PAIR_COUNT)
+    assert status.status == "delayed"
+    assert "amend the roster" in status.reason
+    assert_honest_session_counts_everybody(simulation)
+
+
+@parametrize_trigger("fork_pair_count", 63, 64, "no proposer names a session of that organizer")
+def test_session_of_a_forking_organizer_ends(simulation, fork_pair_count):
+    assert close_session_at_fork_count(simulation, fork_pair_count).is_final

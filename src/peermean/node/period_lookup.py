@@ -80,8 +80,13 @@ class PeriodLookup:
             item.roster.version for item in self._engines.versions if item.engine.owner.is_ready
         }
         for item in () if counting_ids else sessions:
-            if item.state == "running" and item.roster_version not in ready_versions:
+            is_unchecked = item.state == "running" and item.roster_version not in ready_versions
+            if is_unchecked and not self._is_closed_without_input(item.session_id):
                 raise _create_lagging_error(item)
+
+    def _is_closed_without_input(self, session_id: bytes) -> bool:
+        records = (item.engine.lifecycle.registry.get_record(session_id) for item in self._engines.versions)
+        return any(record.is_closed_without_input for record in filter(None, records))
 
     async def find_earlier_announcement(self, version: RosterEngine, spec: SessionSpec) -> str | None:
         """Return the session, unless refused, that this member has announced with `spec` before `version`."""

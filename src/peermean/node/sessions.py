@@ -197,9 +197,11 @@ class SessionService:
     async def withdraw_input(self, session_id: str, request: InputRequest) -> None:
         spec = self.get_spec(session_id)
         is_open = self.get_session(session_id).status == "open"
-        self._check_request_order(session_id, request).withdraw_input(session_id)
+        owner = self._check_request_order(session_id, request)
+        is_resent = owner.is_withdrawn(session_id)
+        owner.withdraw_input(session_id)
         self._applied_arrival_times[bytes.fromhex(session_id)] = request.arrival_time
-        if is_open:
+        if is_open or not is_resent:
             self._consent.record_withdrawal(session_id, spec)
             self.standing_notices.delete_notice(spec.topic, session_id)
         await self._wait_until_witnessed(session_id)

@@ -218,5 +218,6 @@ class Engine:
             self._relay.derive_keys()
         self._request_counts.clear()
         lifecycle.handle_round()
+        self.owner.mark_sessions_without_input()
         self._failure_detector.handle_round()
         self._clock.set_active(self.chain.is_active or lifecycle.catch_up.is_fetching)

@@ -34,6 +34,10 @@ from peermean.statistics.submission import Submission, validate_structure
 PREPARATION_PRIORITY = 2**63
 """After the jobs of every slot."""
 _CANNOT_VOTE_REASON = "since its start, this node has reached too few members within two hops to vote"
+_FORK_LIMIT_REASON = (
+    "its organizer has signed too many announcements with equal sequence numbers, so none of its sessions "
+    "runs under this roster version; amend the roster and announce it again"
+)
 _NOT_READY_MESSAGE = "this node has not caught up with its neighbors since it started; retry"
 
 
@@ -232,15 +236,30 @@ class OwnerApi:
         return partial(build_contribution_report, self._roster, self._services.identity, outcome, submission)
 
     def withdraw_input(self, session_id: str) -> None:
-        """Remove the input, so that the session does not count this member, and release its locks."""
+        """Remove the input, so that the session does not count this member, and release its locks.
+
+        A pending cancellation is ignored, as if the network had delayed it, because it may never be decided.
+        """
         record = self._find_record(session_id)
         self._check_submission_allowed(record)
-        if self._is_input_mutable(record):
+        if self._is_input_mutable(replace(record, signed_cancellation=None)):
             self._submissions.withdraw_submission(record)
             self._record_input_change(record, has_input=False)
             self._lifecycle.guest_check.add_change(record)
         elif not self._submissions.is_withdrawn(record):
             raise _create_closed_error(record)
+
+    def mark_sessions_without_input(self) -> None:
+        """Store what a later process cannot find out if the witnesses of this roster version have left."""
+        for record in self._registry.unfinished.values():
+            if (
+                not (record.is_open or record.has_input or record.is_closed_without_input)
+                and not self._chain.eligibility.may_be_consumed(record)
+                and self.is_ready
+                and not self._chain.may_count_lost_input(record)
+            ):
+                record.is_closed_without_input = True
+                self._registry.save_record(record)
 
     def close_session(self, session_id: str) -> None:
         record = self._find_own_record(session_id, "close")
@@ -339,6 +358,9 @@ class OwnerApi:
         if record.is_half_opened and record.organizer == self._own_index and not status.is_final:
             members = lifecycle.outcome_poll.list_awaited_members(record)[:MAX_AWAITED_MEMBER_COUNT]
             status = replace(status, awaited_members=[self._roster.members[item].name for item in members])
+        is_unproposed = status.phase == "queued" and not self._chain.eligibility.may_be_consumed(record)
+        if is_unproposed and not self._registry.is_below_fork_limit(record.organizer):
+            status = replace(status, status="delayed", reason=_FORK_LIMIT_REASON)
         if status.status == "delayed" and not self._services.vote_witnesses.can_vote:
             status = replace(status, reason=f"{status.reason}; {_CANNOT_VOTE_REASON}")
         return lifecycle.repair.annotate_status(record, status, self._chain.may_count_lost_input(record))

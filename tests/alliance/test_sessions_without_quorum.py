@@ -1,0 +1,37 @@
+"""A session that has no quorum in its roster version locks its period only where it may count an input."""
+
+import pytest
+
+from peermean.errors import ConflictError
+from tests.alliance.support import run_alliance
+from tests.alliance.test_live_changes import kill_nodes, open_directory
+from tests.node.support import wait_until
+
+
+def test_restarted_member_without_an_input_submits_under_the_next_version(tmp_path):
+    with run_alliance(tmp_path, node_count=15) as alliance:
+        roster = open_directory(alliance.nodes[0]).load_latest_roster()
+        member = 5
+        removed_indexes = [index for index in roster.neighbors[member] if index > 1][:4]
+        kept_indexes = [index for index in range(15) if index not in removed_indexes]
+        removed_indexes += [index for index in kept_indexes if index not in roster.neighbors[member]][-2:]
+        kept_indexes = [index for index in range(15) if index not in removed_indexes]
+        assert {0, member} <= set(kept_indexes)
+        assert len(kept_indexes) < roster.quorum
+        first_id = alliance.announce_session("van")
+        alliance.submit_costs(first_id, [0])
+        removed_nodes = [alliance.nodes[index] for index in removed_indexes]
+        alliance.install_version(alliance.assemble_amendment(expelled=[node.name for node in removed_nodes]))
+        kill_nodes(removed_nodes)
+        alliance.clients[0].close_session(first_id)
+        for index in kept_indexes:
+            wait_until(
+                lambda client=alliance.clients[index]: client.get_session(first_id).status == "delayed"
+            )
+        second_id = alliance.announce_session("van", indexes=kept_indexes, grace_seconds=1)
+
+        kill_nodes([alliance.nodes[member]])
+        alliance.cluster.start([alliance.nodes[member].name])
+        assert alliance.submit_cost(second_id, member)
+        with pytest.raises(ConflictError, match=f"already have a submission in session {first_id}"):
+            alliance.submit_cost(second_id, 0)

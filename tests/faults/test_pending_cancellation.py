@@ -1,0 +1,97 @@
+"""What a member may do while a session's cancellation or result lacks a quorum."""
+
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from peermean.errors import ConflictError
+from peermean.protocol.core.frames import Close, encode
+from peermean.protocol.sessions.announcement import sign_close
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation
+from tests.faults.test_recovery import replace_disk
+from tests.open_bugs.support import parametrize_trigger
+from tests.protocol.transfer_support import inject_frames
+
+MEMBER = 5
+MEMBERS = range(12)
+ABSENT_MEMBERS = range(7, 12)
+
+
+def call_owner(session, member, method_name):
+    node = session.simulation.nodes[member]
+    node.execute(node.host, partial(getattr(node.engine.owner, method_name), session.id))
+
+
+def cancel_without_quorum(is_closed):
+    """Return the cancelled session, and a function that submits to a second one of its period."""
+    simulation = Simulation(len(MEMBERS), seed=1)
+    session = FreightSession(simulation, dense=True)
+    second_id = simulation.announce(replace(session.spec, grace_seconds=1))
+    simulation.run_for(5)
+    for member in ABSENT_MEMBERS:
+        simulation.pause(member)
+    if is_closed:
+        session.close()
+        simulation.run_for(5)
+    call_owner(session, 0, "cancel_session")
+    simulation.run_for(30)
+    assert simulation.nodes[MEMBER].engine.owner.get_status(session.id).is_cancellation_pending
+    return session, partial(simulation.submit, MEMBER, second_id, session.market.get_submission(MEMBER))
+
+
+@parametrize_trigger("is_closed", False, True, "the absent members may have counted the dealing")
+def test_withdrawal_frees_the_period_of_a_pending_cancellation(is_closed):
+    session, submit_to_second = cancel_without_quorum(is_closed)
+    with pytest.raises(ConflictError, match="already have a submission"):
+        submit_to_second()
+    errors = []
+    try:
+        call_owner(session, MEMBER, "withdraw_input")
+        submit_to_second()
+    except ConflictError as error:
+        errors.append(error)
+    assert errors == []
+
+
+def test_input_stays_locked_once_it_is_dealt():
+    session, submit_to_second = cancel_without_quorum(is_closed=True)
+    with pytest.raises(ConflictError, match="is closed"):
+        call_owner(session, MEMBER, "withdraw_input")
+    with pytest.raises(ConflictError, match="already have a submission"):
+        submit_to_second()
+
+
+def test_withdrawn_input_is_not_counted_if_the_result_wins_over_the_cancellation():
+    """A cheating organizer signs both, and only `MEMBER` gets the cancellation."""
+    simulation = Simulation(len(MEMBERS), seed=1)
+    session = FreightSession(simulation, dense=True)
+    cancellation = sign_close(simulation.identities[0], Close(bytes.fromhex(session.id), True))
+    simulation.drop_frames(lambda _, __, data: data == encode(cancellation))
+    inject_frames(simulation, 0, MEMBER, cancellation)
+    call_owner(session, MEMBER, "withdraw_input")
+    session.close()
+    assert session.list_counted(session.wait_for_result(MEMBERS)) == [
+        item for item in MEMBERS if item != MEMBER
+    ]
+
+
+@pytest.mark.parametrize("has_lost_input", [False, True])
+def test_old_disk_is_never_marked_as_closed_without_input(has_lost_input):
+    """The disk is from before the submission, and its check lacks the paused neighbors."""
+    simulation = Simulation(len(MEMBERS), seed=1)
+    session = FreightSession(simulation, dense=True, submitters=[item for item in MEMBERS if item != MEMBER])
+    simulation.run_for(5)
+    old_disk = dict(simulation.nodes[MEMBER].disk)
+    if has_lost_input:
+        simulation.submit(MEMBER, session.id, session.market.get_submission(MEMBER))
+    for member in ABSENT_MEMBERS:
+        simulation.pause(member)
+    session.close()
+    simulation.run_for(5)
+    replace_disk(simulation, MEMBER, old_disk if has_lost_input else dict(simulation.nodes[MEMBER].disk))
+    simulation.run_for(200)
+    record = simulation.nodes[MEMBER].engine.lifecycle.registry.unfinished[bytes.fromhex(session.id)]
+    assert not record.has_input
+    assert record.is_closed_without_input != has_lost_input
