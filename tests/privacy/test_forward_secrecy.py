@@ -9,6 +9,7 @@ import pytest
 from peermean.protocol.core.frames import decode_frame
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.endpoint import decode_message
+from peermean.protocol.instance.ephemeral_keys import MAX_KEYS_PER_PEER
 from peermean.protocol.phases.contribution.encryption import (
     KEYS_PURPOSE,
     SEEDS_PURPOSE,
@@ -19,6 +20,7 @@ from peermean.protocol.phases.contribution.messages import (
     BackupReply,
     Dealing,
     GuestMessage,
+    KeyOffer,
     MaskOffer,
     RoleBackup,
 )
@@ -116,3 +118,25 @@ def test_receiver_that_restarts_gets_the_secrets_again_and_accuses_nobody(messag
     assert not any(
         simulation.nodes[member].engine.owner.get_status(session.id).observations for member in members
     )
+
+
+def test_stream_of_new_keys_causes_few_resends():
+    simulation = Simulation(12, seed=1)
+    session = FreightSession(simulation, dense=True)
+    for member in range(7, 12):
+        simulation.pause(member)
+    session.close()
+    simulation.run_for(5)
+    peer = next(item for item in simulation.roster.neighbors[MEMBER] if item < 7)
+    (instance,) = simulation.nodes[MEMBER].engine.chain.list_instances()
+    context, messages = instance.context, []
+    context.send(peer, MaskOffer(b"marked", b"seeds"))
+    simulation.frame_listeners.append(lambda _, __, data: messages.append(decode_session_message(data)))
+    for number in range(100):
+        context.ephemeral_keys.handle_offer(peer, KeyOffer(bytes([9 + number]) + bytes(31)))
+    context.outbox.rewind(peer)
+    context.outbox.flush(peer)
+    assert sum(getattr(item, "issuer_commitment", b"") == b"marked" for item in messages) == MAX_KEYS_PER_PEER
+    for public_key in (b"", bytes(32)):
+        with pytest.raises(ProtocolViolationError, match="invalid ephemeral key"):
+            context.ephemeral_keys.handle_offer(11, KeyOffer(public_key))

@@ -107,7 +107,7 @@ class InstanceContext:
         self._polled_members: set[int] = set()
         self._deferred_callbacks: dict[object, Callback] = {}
         self._has_ended = False
-        self.ephemeral_keys = EphemeralKeys(services.host.generate_random_bytes, self._send_to_peer)
+        self.ephemeral_keys = EphemeralKeys(self.generate_random_bytes, self._send_to_peer, self.outbox)
 
     @property
     def layout(self) -> BatchLayout:

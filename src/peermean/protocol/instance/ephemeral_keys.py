@@ -18,6 +18,7 @@ from peermean.crypto.hashing import compute_digest
 from peermean.decoding import decode_peer_data
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.step import Message, ProtocolViolationError
+from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.phases.contribution.encryption import decrypt_bytes, encrypt_bytes
 from peermean.protocol.phases.contribution.messages import (
     BackupReply,
@@ -29,8 +30,9 @@ from peermean.protocol.phases.contribution.messages import (
 )
 
 KEY_SIZE = 32
-MAX_OFFERS_PER_PEER = 64
-"""Each can cause a key exchange and a resend."""
+MAX_REPLIES_PER_PEER = 64
+MAX_KEYS_PER_PEER = 8
+"""Each new key causes a resend, which can include a difference."""
 
 _guest_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(MaskOffer | Dealing)
 
@@ -55,17 +57,22 @@ def has_secrets(message: Message) -> bool:
 
 
 class EphemeralKeys:
-    """`send` delivers a message to a peer as it is."""
+    """`send` delivers a message to a peer as it is, and keeps it in `outbox`."""
 
     def __init__(
-        self, generate_random_bytes: Callable[[int], bytes], send: Callable[[int, Message], None]
+        self,
+        generate_random_bytes: Callable[[int], bytes],
+        send: Callable[[int, Message], None],
+        outbox: Outbox,
     ) -> None:
+        self._outbox = outbox
         self._generate_random_bytes = generate_random_bytes
         self._send = send
         self._informed_peers: set[int] = set()
         self._peer_keys: dict[int, bytes] = {}
         self._shared_keys: dict[int, bytes] = {}
-        self._offer_counts: Counter[int] = Counter()
+        self._reply_counts: Counter[int] = Counter()
+        self._key_counts: Counter[int] = Counter()
         self._messages: defaultdict[int, list[Message]] = defaultdict(list)
 
     @cached_property
@@ -84,20 +91,24 @@ class EphemeralKeys:
                 self._send(peer, KeyOffer(self._public_key))
 
     def handle_offer(self, peer: int, offer: KeyOffer) -> None:
-        is_new = self._peer_keys.get(peer) != offer.public_key
-        if not (is_new or offer.needs_reply) or self._offer_counts[peer] == MAX_OFFERS_PER_PEER:
+        if offer.needs_reply and self._reply_counts[peer] < MAX_REPLIES_PER_PEER:
+            self._reply_counts[peer] += 1
+            self._informed_peers.discard(peer)
+        self.offer_key([peer])
+        if self._peer_keys.get(peer) == offer.public_key or self._key_counts[peer] == MAX_KEYS_PER_PEER:
             return
-        self._offer_counts[peer] += 1
+        self._key_counts[peer] += 1
         try:
             point = self._private_key.exchange(X25519PublicKey.from_public_bytes(offer.public_key))
         except ValueError as error:
             raise ProtocolViolationError(f"invalid ephemeral key: {error}") from error
+        messages = self._messages[peer]
+        # The envelopes of guests share their type with messages that have no secret.
+        for kind in set(map(type, messages)) - {GuestMessage} if peer in self._peer_keys else ():
+            self._outbox.withdraw(kind, peer)
         self._peer_keys[peer] = offer.public_key
         self._shared_keys[peer] = compute_digest("ephemeral key", point)
-        if offer.needs_reply:
-            self._informed_peers.discard(peer)
-        self.offer_key([peer])
-        for message in self._messages[peer] if is_new else ():
+        for message in messages:
             self._send_encrypted(peer, message)
 
     def send_message(self, peer: int, message: Message) -> None:
