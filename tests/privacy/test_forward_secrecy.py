@@ -9,7 +9,7 @@ import pytest
 from peermean.protocol.core.frames import decode_frame
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.endpoint import decode_message
-from peermean.protocol.instance.ephemeral_keys import MAX_KEYS_PER_PEER
+from peermean.protocol.instance.ephemeral_keys import MAX_KEYS_PER_PEER, KeyOffer
 from peermean.protocol.phases.contribution.encryption import (
     KEYS_PURPOSE,
     SEEDS_PURPOSE,
@@ -20,7 +20,6 @@ from peermean.protocol.phases.contribution.messages import (
     BackupReply,
     Dealing,
     GuestMessage,
-    KeyOffer,
     MaskOffer,
     RoleBackup,
 )

@@ -21,6 +21,7 @@ from peermean.protocol.core.frames import (
 )
 from peermean.protocol.core.step import Message, Step
 from peermean.protocol.instance.context import InstanceContext
+from peermean.protocol.instance.ephemeral_keys import KeyOffer
 from peermean.protocol.phases.agreement import messages as agreement_messages
 from peermean.protocol.phases.audit import messages as audit_messages
 from peermean.protocol.phases.certification import messages as certification_messages
@@ -42,8 +43,9 @@ _MESSAGE_MODULES = (
     prices_messages,
     certification_messages,
 )
-MESSAGE_TYPES: tuple[type[Message], ...] = tuple(
-    dict.fromkeys(kind for module in _MESSAGE_MODULES for kind in module.MESSAGE_TYPES)
+MESSAGE_TYPES: tuple[type[Message], ...] = (
+    *dict.fromkeys(kind for module in _MESSAGE_MODULES for kind in module.MESSAGE_TYPES),
+    KeyOffer,
 )
 MAX_RESENDS_PER_PEER = 16
 
@@ -70,7 +72,7 @@ class Endpoint:
         broadcaster = self.context.broadcaster
         if isinstance(frame, _MESSAGE_FRAMES):
             keys, message = self.context.ephemeral_keys, decode_message(frame.body)
-            if type(message) is contribution_messages.KeyOffer:
+            if type(message) is KeyOffer:
                 keys.handle_offer(peer, message)
             elif (decrypted := keys.decrypt_message(peer, message)) is not None:
                 self.dispatch(peer, decrypted)

@@ -24,7 +24,6 @@ from peermean.protocol.phases.contribution.messages import (
     BackupReply,
     Dealing,
     GuestMessage,
-    KeyOffer,
     MaskOffer,
     RoleBackup,
 )
@@ -35,6 +34,13 @@ MAX_KEYS_PER_PEER = 8
 """Each new key causes a resend, which can include a difference."""
 
 _guest_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(MaskOffer | Dealing)
+
+
+class KeyOffer(Message, frozen=True, tag=117):
+    """From the receiver of a secret, before it. Any member may send one."""
+
+    public_key: bytes
+    needs_reply: bool = False
 
 
 def transform_secrets(message: Message, transform: Callable[[bytes], bytes]) -> Message:
@@ -103,9 +109,9 @@ class EphemeralKeys:
         except ValueError as error:
             raise ProtocolViolationError(f"invalid ephemeral key: {error}") from error
         messages = self._messages[peer]
-        # The envelopes of guests share their type with messages that have no secret.
-        for kind in set(map(type, messages)) - {GuestMessage} if peer in self._peer_keys else ():
-            self._outbox.withdraw(kind, peer)
+        for kind in dict.fromkeys(map(type, messages)) if peer in self._peer_keys else ():
+            if kind is not GuestMessage:  # Other envelopes have no secret, and are not sent again.
+                self._outbox.withdraw(kind, peer)
         self._peer_keys[peer] = offer.public_key
         self._shared_keys[peer] = compute_digest("ephemeral key", point)
         for message in messages:

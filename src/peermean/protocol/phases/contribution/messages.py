@@ -5,13 +5,6 @@ from peermean.protocol.core.step import Message
 from peermean.protocol.dealing.structures import DealingHeader, EntryRequest, Excerpt, SpareIndex
 
 
-class KeyOffer(Message, frozen=True, tag=117):
-    """Before any secret, from its receiver; see `instance.ephemeral_keys`."""
-
-    public_key: bytes
-    needs_reply: bool = False
-
-
 class MaskOffer(Message, frozen=True, tag=10):
     """Round 1, from an issuer to a user."""
 
@@ -122,7 +115,6 @@ class GuestMessage(Message, frozen=True, tag=113):
 
 
 MESSAGE_TYPES: tuple[type[Message], ...] = (
-    KeyOffer,
     MaskOffer,
     MaskChallenge,
     Dealing,
