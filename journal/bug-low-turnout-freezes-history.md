@@ -6,7 +6,9 @@
 
 **Cause.** A result below `min_history_share` left no history at all. Its lost bands, its age and its prices were dropped with its centers.
 
-**Fix.** From half of that share, a result of format 4 leaves a restricted history. It places and renews no band, so only a result with the full share centers one. It ages the bands, removes those that it lost or whose mean moved by over 15%, and records its prices.
+**Fix.** Below that share, a result of format 4 leaves a restricted history. It places and renews no band, so only a result with the full share centers one. It ages the bands, removes those that it lost or whose mean moved by over 15%, and records its prices.
+
+**Failed attempts.** A model that tested the fix found two gaps. A removed band had the age of a concurrent session's copy, which restored it; a removal now counts as new. A lower bound of half the share dropped the prices of small exact sessions.
 
 **Cost.** Such a lane uses a grid until turnout returns. An organizer that closes early can remove bands through liars, as it already can by changing a range. `history_session` can name a result with a low turnout.
 

@@ -30,3 +30,11 @@ def test_index_of_an_upgraded_store_moves_to_the_version_of_its_session(stores, 
 def test_fetched_outcome_of_a_later_version_is_no_history_of_an_earlier_one(stores):
     stores[1].add_history("topic", RECORD)
     assert list_visibility(stores) == [False, True, True]
+
+
+def test_late_result_of_an_earlier_version_does_not_displace_the_migrated_history(stores):
+    stores[0].add_history("topic", RECORD)
+    stores[1].migrate_indexes(lambda _: True)
+    late_rank = HistoryRank(1, 0, b"1" * 32, roster_version=1)
+    stores[0].add_history("topic", HistoryRecord(late_rank, b"late summary"))
+    assert stores[1].list_latest_ids("topic") == [RECORD.rank.session_id, late_rank.session_id]

@@ -71,7 +71,8 @@ class Listener:
         if member is None or frame_type != HELLO_FRAME or link.is_closing:
             link.abort(f"unexpected frame type {frame_type}")
         else:
-            del self._pending_links[link], self._remote_hosts[link]
+            del self._pending_links[link]
+            self._limiter.return_token(self._remote_hosts.pop(link))
             self._on_link(member, link)
 
     def handle_frame(self, frame: bytes) -> None:
@@ -86,8 +87,7 @@ class Listener:
     def handle_close(self, link: Link) -> None:
         self._pending_links.pop(link, None)
         self._environment.links.discard(link)
-        if (host := self._remote_hosts.pop(link, None)) is not None:
-            self._limiter.record_failure(host, time.monotonic())
+        self._remote_hosts.pop(link, None)
         if not link.is_established:
             self._environment.counters.failed_handshakes += 1
 
@@ -101,7 +101,7 @@ class Listener:
             len(self._pending_links) >= self._limits.max_inbound_handshakes
             or len(environment.links) >= environment.max_connections
         )
-        if self._limiter.is_blocked(host, now_seconds) or (
+        if not self._limiter.acquire_token(host, now_seconds) or (
             is_full and not self._abort_oldest_handshake(now_seconds - self._limits.handshake_grace_seconds)
         ):
             environment.counters.failed_handshakes += 1

@@ -25,7 +25,7 @@ class RateLimiter:
 
 
 class HandshakeLimiter:
-    """Only failures are charged, because many members can share an address."""
+    """Each connection takes a token. A member's handshake returns it, because many can share an address."""
 
     def __init__(self, limits: TransportLimits) -> None:
         self._cost_seconds = 1 / limits.failed_handshakes_per_second
@@ -33,17 +33,15 @@ class HandshakeLimiter:
         self._refill_times: dict[str, float] = {}
         """Per IP address, the monotonic time at which its bucket is full again."""
 
-    def is_blocked(self, host: str, now_seconds: float) -> bool:
-        return self._compute_refill_time(host, now_seconds) > now_seconds + self._burst_seconds
+    def acquire_token(self, host: str, now_seconds: float) -> bool:
+        refill_time = max(self._refill_times.get(host, now_seconds), now_seconds) + self._cost_seconds
+        if is_available := refill_time <= now_seconds + self._burst_seconds:
+            self._refill_times[host] = refill_time
+        return is_available
 
-    def record_failure(self, host: str, now_seconds: float) -> None:
-        """The bucket has no debt: a node that resumes after a pause finds many abandoned connections."""
-        refill_time = self._compute_refill_time(host, now_seconds)
-        self._refill_times[host] = min(refill_time, now_seconds + self._burst_seconds)
+    def return_token(self, host: str) -> None:
+        if host in self._refill_times:
+            self._refill_times[host] -= self._cost_seconds
 
     def remove_idle_hosts(self, now_seconds: float) -> None:
         self._refill_times = {host: time for host, time in self._refill_times.items() if time > now_seconds}
-
-    def _compute_refill_time(self, host: str, now_seconds: float) -> float:
-        """Return the refill time after one more failure."""
-        return max(self._refill_times.get(host, now_seconds), now_seconds) + self._cost_seconds

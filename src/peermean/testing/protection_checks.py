@@ -77,6 +77,6 @@ def check_protections(
             if (
                 earlier is None
                 or earlier["topic"] != result["topic"]
-                or not is_usable_history(roster, earlier, share_factor=0.5)
+                or not (earlier["protections"]["mode"] == "exact" or is_usable_history(roster, earlier, 0.5))
             ):
                 yield session_id, f"history {history_id} is no result of the topic with enough members"

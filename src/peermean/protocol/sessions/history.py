@@ -112,7 +112,9 @@ class HistoryStore:
                 for rank in self._read_stored_ranks(topic_digest, 0):
                     if is_own_session(rank.session_id):
                         self._host.write(key, b"")
-                        self._update_latest_ranks(topic_digest, rank)
+                        # Otherwise a late result of an earlier version would outrank and displace it.
+                        versioned_rank = msgspec.structs.replace(rank, roster_version=self._roster_version)
+                        self._update_latest_ranks(topic_digest, versioned_rank)
         self._host.write(_MIGRATED_KEY, b"1")
 
     def get_latest_id(self, topic: str) -> bytes:

@@ -100,12 +100,10 @@ class VerifiedOutcome:
         if outcome is None or self.refusal:
             return None
         is_legacy = outcome.format_version <= LEGACY_FORMAT_VERSION
-        input_count = _get_opening(outcome).input_count
-        if not is_usable_history(roster, input_count):
-            # From half of the usable turnout, a session ages its history and records its prices.
-            if is_legacy or not is_usable_history(roster, 2 * input_count):
-                return None
-            if not (self.history_ids or decode_encoded_spec(outcome.announcement.encoded_spec).objective):
+        if not is_usable_history(roster, _get_opening(outcome).input_count):
+            # Such a session only ages its history and records its prices.
+            spec = decode_encoded_spec(outcome.announcement.encoded_spec)
+            if is_legacy or not (self.history_ids or spec.objective):
                 return None
         fields = outcome.progress.history_generation + 1, outcome.announcement.sequence, self.session_id
         if is_legacy:  # It must equal the rank that others have stored.

@@ -21,9 +21,10 @@ def restrict_summary(spec: SessionSpec, history: bytes, summary: bytes) -> bytes
     bands, proposed = previous.read_bands(), History(spec, summary).read_bands()
     magnitudes = np.maximum(np.abs(bands.centers), bands.scale_min_magnitudes(compute_min_magnitudes(spec)))
     has_moved = np.abs(proposed.centers - bands.centers) > MAX_DRIFT * magnitudes
-    bands = bands.remove_lanes(has_moved | ~proposed.has_band)
+    # A removal counts as new, so that it wins against a concurrent session's copy of the band.
+    is_removed = bands.has_band & (has_moved | ~proposed.has_band)
     aged, updated = (
         msgspec.msgpack.decode(item, type=EncodedHistory)
-        for item in (previous.encode_update(bands, np.zeros(spec.lane_count, np.bool_)), summary)
+        for item in (previous.encode_update(bands.remove_lanes(is_removed), is_removed), summary)
     )
     return msgspec.structs.replace(updated, entries=aged.entries, caps=aged.caps).to_bytes()
