@@ -14,6 +14,6 @@
 - **No fix for case 3.** In that second run the result can count a member that has dealt, and a further session of the period would count it twice. A member whose disk is unchecked cannot tell whether it has dealt:
   its disk may be a copy from before its submission.
 - **Not built.** A member that has stored a close but has not dealt could withdraw too. A later version's witnesses could vouch for a disk, if each submission to an older version waited for them.
-- **Open.** A session that is cancelled before any close shows `running`, because only a close starts its age.
+- **Status.** A session that was cancelled before any close stayed `running`, because only a close started its age. A cancellation now does too.
 - **Cost.** One more write per closed session without an input. Without a quorum, the withdrawal takes effect but may answer 503.
 - **Tests.** `tests/alliance/test_sessions_without_quorum.py` and `tests/faults/test_pending_cancellation.py`, which also has case 3. The refusal is `test_session_is_cancelled_without_a_quorum` in `tests/faults/test_absence_limits.py`.

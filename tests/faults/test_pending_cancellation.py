@@ -97,7 +97,7 @@ def test_old_disk_is_never_marked_as_closed_without_input(has_lost_input):
     assert record.is_closed_without_input != has_lost_input
 
 
-@parametrize_trigger("is_closed", True, False, "only a close starts the session's age")
+@pytest.mark.parametrize("is_closed", [True, False])
 def test_cancellation_without_a_quorum_is_reported_as_delayed(is_closed):
     session, _ = cancel_without_quorum(is_closed)
     assert session.simulation.get_status(MEMBER, session.id) == "delayed"

@@ -54,6 +54,7 @@ class SessionQueue:
         self._grace_periods: dict[bytes, GracePeriod] = {}
         self._attempt_times: dict[bytes, float] = {}
         """When each deferred session may return."""
+        self._cancellation_times: dict[bytes, float] = {}
         self._retry_time = 0.0
 
     @property
@@ -61,8 +62,11 @@ class SessionQueue:
         return self._host.get_monotonic_seconds() < self._retry_time
 
     def get_closed_seconds(self, session_id: bytes) -> float:
-        period = self._grace_periods.get(session_id)
-        return period.get_closed_seconds() if period else 0.0
+        """Without a close, return the time since the cancellation."""
+        if period := self._grace_periods.get(session_id):
+            return period.get_closed_seconds()
+        now_seconds = self._host.get_monotonic_seconds()
+        return now_seconds - self._cancellation_times.get(session_id, now_seconds)
 
     def get_grace_period(self, session_id: bytes) -> GracePeriod:
         """The session must be closed. The first call starts the period."""
@@ -74,9 +78,13 @@ class SessionQueue:
         self.parts.discard_part(session_id)
         self._grace_periods.pop(session_id, None)
         self._attempt_times.pop(session_id, None)
+        self._cancellation_times.pop(session_id, None)
 
     def has_work(self, eligibility: Eligibility) -> bool:
-        """Return whether a session or a cancellation waits for a slot. It also records new closes."""
+        """Return whether a session or a cancellation waits for a slot. It also records when each began."""
+        for session_id, record in self._registry.unfinished.items():
+            if record.signed_cancellation is not None:
+                self._cancellation_times.setdefault(session_id, self._host.get_monotonic_seconds())
         return any(self._iterate_waiting_records(eligibility)) or bool(eligibility.list_cancellations())
 
     def choose_composition(self, eligibility: Eligibility) -> Composition | None:
