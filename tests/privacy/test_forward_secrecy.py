@@ -25,7 +25,7 @@ from peermean.protocol.phases.contribution.messages import (
 )
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
-from tests.faults.test_role_backups import wait_until_decided
+from tests.open_bugs.test_progress import wait_until_decided
 from tests.privacy import recording
 from tests.privacy.recording import call_on_first_message, decode_session_message
 

@@ -101,9 +101,6 @@ class Member(HarnessContext):
         for step in self.summing_steps:
             step.start(self.network.manifest, self.network.graph)
 
-    def send_to_collector(self, collector, message):
-        self.send(collector, message)
-
     def send(self, peer, message):
         if is_guest(self.roster, peer):
             peer, message = get_member(self.roster, peer), GuestMessage(peer, msgspec.msgpack.encode(message))

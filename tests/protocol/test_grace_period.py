@@ -27,7 +27,7 @@ def run_session(session, members):
 
 @pytest.mark.parametrize(
     ("pause_seconds", "fields", "is_counted"),
-    [(1, {"grace_seconds": 1.2}, True), (1, {}, True), (3, {"grace_seconds": 3.6}, True), (3.05, {}, False)],
+    [(1, {"grace_seconds": 1.2}, True), (1, {}, True), (3, {"grace_seconds": 3.6}, True), (3, {}, False)],
 )
 def test_pause_at_the_close(pause_seconds, fields, is_counted):
     simulation = Simulation(MEMBER_COUNT, seed=1)

@@ -73,11 +73,7 @@ def test_silent_holders_are_replaced_after_their_timeout(silent_count, hedge_cou
 def test_silent_spare_holder_costs_no_second_timeout():
     network, silent, _ = create_network(1)
     silent.append(network.members[DEALER].contribution.dealer._assigner.rank_holders()[0])
-    started_at = network.now
-    while count_proofs(network) == 5:
-        network.run_ticks(0.01)
-        assert network.now - started_at < HEDGE_TICKS + 4 * network.max_delay
-    network.run_ticks(4 * network.max_delay)  # The dealing, its backup, and their receipts.
+    network.run_ticks(HEDGE_TICKS + 4 * network.max_delay)
     assert any(sender == DEALER for sender, _, _ in network.get_sent_messages(DealingCertified))
     network.run_ticks()
     assert count_proofs(network) == 7

@@ -1,33 +1,25 @@
 """Copies of a holder's role at other holders, so that a lost disk loses no block.
 
-A cheating dealer with F cheating holders leaves some block with one honest holder. That holder sends its role
-to the dealer's other holders, encrypted under a key that derives from its key file. It signs only once F + 1
-have stored the copy, of which one is honest. A dealing needs 2F other holders anyway.
-
-A holder that lacks its role in a dealing of the manifest asks the others for the copy and the header.
+A cheating dealer with F cheating holders leaves some block with one honest holder. Before that holder signs,
+it sends its role to F + 2 of the dealer's other holders, encrypted under a key that derives from its key
+file. A holder that lacks its role in a dealing of the manifest asks them for the copy and the header.
 """
 
 from collections import Counter
-from collections.abc import Iterable
-from functools import partial
 
 import msgspec
 
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.dealers import remove_nonce
-from peermean.protocol.core.step import Callback, Context, Handlers, Message, ProtocolViolationError, Step
+from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.dealing.records import DEALING_KEY_PREFIX, DealingStore, HeldRole, Holding
 from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.contribution.encryption import decrypt_backup, encrypt_backup
-from peermean.protocol.phases.contribution.messages import (
-    BackupReceipt,
-    BackupReply,
-    BackupRequest,
-    RoleBackup,
-)
+from peermean.protocol.phases.contribution.messages import BackupReply, BackupRequest, RoleBackup
 from peermean.protocol.phases.contribution.rounds import require_member
 
+BACKUP_COPY_COUNT = FAULT_BOUND + 2
 MAX_BACKUP_SIZE = 300
 MAX_BACKUPS_PER_ROLE = 4
 """Per dealer and holder. An honest holder signs another dealing only after a disk loss."""
@@ -43,9 +35,6 @@ class RoleBackups(Step):
         self._records = records
         self._scheme = records.scheme
         self._reply_counts: Counter[tuple[int, int]] = Counter()
-        self._receipt_counts: Counter[tuple[int, int]] = Counter()
-        self._pending_backups: dict[tuple[int, bytes], tuple[set[int], Callback]] = {}
-        """Per dealer and dealing digest, the holders that have stored the copy, and `on_stored`."""
         self._missing_digests: dict[int, set[bytes]] = {}
         self._fetched_dealings: dict[tuple[int, bytes], PublicDealing] = {}
         self._fetched_roles: dict[tuple[int, bytes], HeldRole] = {}
@@ -53,17 +42,14 @@ class RoleBackups(Step):
     def get_handlers(self) -> Handlers:
         return {
             RoleBackup: self._handle_backup,
-            BackupReceipt: self._handle_receipt,
             BackupRequest: self._handle_request,
             BackupReply: self._handle_reply,
         }
 
-    def send_backup(self, dealing: PublicDealing, role: HeldRole, on_stored: Callback) -> None:
-        """Call `on_stored` once F + 1 other holders have stored the copy of `role`."""
-        self._pending_backups[dealing.dealer, dealing.digest] = set(), on_stored
+    def send_backup(self, dealing: PublicDealing, role: HeldRole) -> None:
         encrypted_role = encrypt_backup(self.context, dealing.digest, msgspec.msgpack.encode(role))
-        backup = RoleBackup(dealing.dealer, dealing.digest, encrypted_role)
-        self._send_to_holders(self._list_other_holders(dealing.dealer), backup)
+        backup_holders = self._list_other_holders(dealing.dealer)[:BACKUP_COPY_COUNT]
+        self.context.multicast(backup_holders, RoleBackup(dealing.dealer, dealing.digest, encrypted_role))
 
     def restore_roles(self, manifest: Manifest) -> None:
         """Fetch each role that this member lacks in its neighbors' dealings in `manifest`."""
@@ -78,17 +64,7 @@ class RoleBackups(Step):
             }
             if digests:
                 self._missing_digests[dealer] = digests
-                self._send_to_holders(self._list_other_holders(dealer), BackupRequest(dealer))
-
-    def _send_to_holders(self, holders: Iterable[int], message: Message) -> None:
-        """Two outbound-only members have no link, so their messages are relayed."""
-        context, linked_holders = self.context, []
-        for holder in holders:
-            if context.roster.members[context.own_index].address or context.roster.members[holder].address:
-                linked_holders.append(holder)
-            else:
-                context.send_to_collector(holder, message)
-        context.multicast(linked_holders, message)
+                self.context.multicast(self._list_other_holders(dealer), BackupRequest(dealer))
 
     def _list_other_holders(self, dealer: int) -> tuple[int, ...]:
         """Return them in cyclic order, starting after this member."""
@@ -105,30 +81,18 @@ class RoleBackups(Step):
         return () if data is None else _backups_decoder.decode(data)
 
     def _handle_backup(self, sender: int, message: RoleBackup) -> None:
-        dealer = message.dealer
-        self._require_holders(dealer, sender)
-        backups = self._load_backups(dealer, sender)
-        if all(backup.dealing_digest != message.dealing_digest for backup in backups):
-            if (
-                len(message.dealing_digest) + len(message.encrypted_role) > MAX_BACKUP_SIZE
-                or len(backups) >= MAX_BACKUPS_PER_ROLE
-            ):
-                raise ProtocolViolationError(f"a backup for dealer {dealer} exceeds the size or count limit")
-            self.context.store(self._get_key(dealer, sender), msgspec.msgpack.encode((*backups, message)))
-        key = (remove_nonce(self.context.roster, dealer), sender)
-        if self._receipt_counts[key] < MAX_REPLIES_PER_ROLE:
-            self._receipt_counts[key] += 1
-            receipt = BackupReceipt(dealer, message.dealing_digest)
-            self.context.call_when_durable(partial(self._send_to_holders, [sender], receipt))
-
-    def _handle_receipt(self, sender: int, message: BackupReceipt) -> None:
         self._require_holders(message.dealer, sender)
-        if (key := (message.dealer, message.dealing_digest)) in self._pending_backups:
-            storing_holders, on_stored = self._pending_backups[key]
-            storing_holders.add(sender)
-            if len(storing_holders) > FAULT_BOUND:
-                del self._pending_backups[key]
-                on_stored()
+        backups = self._load_backups(message.dealer, sender)
+        if any(backup.dealing_digest == message.dealing_digest for backup in backups):
+            return
+        if (
+            len(message.dealing_digest) + len(message.encrypted_role) > MAX_BACKUP_SIZE
+            or len(backups) >= MAX_BACKUPS_PER_ROLE
+        ):
+            raise ProtocolViolationError(
+                f"a backup for dealer {message.dealer} exceeds the size or count limit"
+            )
+        self.context.store(self._get_key(message.dealer, sender), msgspec.msgpack.encode((*backups, message)))
 
     def _handle_request(self, sender: int, message: BackupRequest) -> None:
         dealer = message.dealer
@@ -138,7 +102,7 @@ class RoleBackups(Step):
             self._reply_counts[key] += 1
             dealing = self._records.load_dealing(dealer)
             header = None if dealing is None else dealing.header
-            self._send_to_holders([sender], BackupReply(dealer, header, self._load_backups(dealer, sender)))
+            self.context.send(sender, BackupReply(dealer, header, self._load_backups(dealer, sender)))
 
     def _handle_reply(self, sender: int, message: BackupReply) -> None:
         dealer = message.dealer

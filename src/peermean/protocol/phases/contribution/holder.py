@@ -106,9 +106,9 @@ class Holder(Step):
             self.records.store_role(sender, role)
         self._answered_dealing_senders.add(sender)
         if role.is_verified:
+            self._backups.send_backup(dealing, role)
             statement = compute_dealing_statement(context.instance_id, sender, dealing.digest, role.role)
-            send_receipt = partial(self._send_receipt, sender, DealingReceipt, statement)
-            self._backups.send_backup(dealing, role, partial(context.call_when_durable, send_receipt))
+            context.call_when_durable(partial(self._send_receipt, sender, DealingReceipt, statement))
         if sender in self._early_requests:
             self._handle_entry_request(sender, self._early_requests.pop(sender))
 

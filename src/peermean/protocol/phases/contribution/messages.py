@@ -76,13 +76,6 @@ class RoleBackup(Message, frozen=True, tag=27):
     encrypted_role: bytes
 
 
-class BackupReceipt(Message, frozen=True, tag=116):
-    """The sender has stored the receiver's `RoleBackup`."""
-
-    dealer: int
-    dealing_digest: bytes
-
-
 class BackupRequest(Message, frozen=True, tag=28):
     dealer: int
 
@@ -127,7 +120,6 @@ MESSAGE_TYPES: tuple[type[Message], ...] = (
     EntryCertified,
     Abstention,
     RoleBackup,
-    BackupReceipt,
     BackupRequest,
     BackupReply,
     HolderQuery,
