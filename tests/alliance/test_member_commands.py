@@ -9,7 +9,9 @@ from peermean.alliance.diagnosis import diagnose_member
 from peermean.alliance.member_directory import MemberDirectory
 from peermean.api.config import load_config, save_config
 from peermean.cli.common import ExitCode
+from peermean.documents import save_document
 from peermean.membership.identity import Identity
+from peermean.membership.roster import load_roster
 from peermean.node.roster_watcher import RosterWatcher
 from tests.cli.support import run_command
 
@@ -171,5 +173,22 @@ def test_install_repairs_a_version_below_the_newest(tmp_path, is_missing):
     roster_file.write_bytes(content[:100])
     if is_missing:
         roster_file.unlink()
+    run_as("m3", "roster", "install", roster_file.name)
+    assert roster_file.read_bytes() == content
+
+
+@pytest.mark.parametrize("fault", ["signature", "copy"])
+def test_install_copes_with_a_damaged_signature_or_a_second_copy(tmp_path, fault):
+    for version in 2, 3:
+        run_as("m0", "roster", "amend", "--minimum-inputs", 4 + version)
+        adopt_draft(NAMES)
+        for name in NAMES:
+            run_as(name, "roster", "install", f"roster-{version:06d}.json")
+    roster_file = tmp_path / "m3" / "rosters" / "roster-000002.json"
+    content, document = roster_file.read_bytes(), load_roster(roster_file).document
+    if fault == "copy":
+        roster_file.with_name("roster-000002 (1).json").write_bytes(content)
+    else:
+        save_document(replace(document, approval_signature=document.seed_signature), roster_file)
     run_as("m3", "roster", "install", roster_file.name)
     assert roster_file.read_bytes() == content

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 from pathlib import Path
 
 import pytest
@@ -26,6 +27,7 @@ from tests.alliance.test_live_changes import (
     wait_for_version,
 )
 from tests.node.support import TIMEOUT_SECONDS, wait_until
+from tests.node.test_consent import has_warning
 
 BATCH_SIZE = 200
 
@@ -277,3 +279,26 @@ def test_fetched_result_locks_the_period_of_a_replaced_key(tmp_path):
             alliance.cluster.start([node.name for node in others])
             session_id = alliance.announce_session("van", indexes=[0], grace_seconds=1)
             assert_period_locked(owner, session_id, first_id)
+
+
+@pytest.mark.parametrize("is_key_replaced", [False, True])
+def test_standing_rule_of_a_replaced_key_undoes_no_withdrawal(tmp_path, is_key_replaced):
+    with run_alliance(tmp_path) as alliance:
+        *others, previous = alliance.nodes
+        first_id = alliance.announce_session("van")
+        wait_until(lambda: alliance.clients[9].withdraw_input(first_id) or True)
+        alliance.clients[0].cancel_session(first_id)
+        node, request = create_node(alliance, tmp_path, previous.name if is_key_replaced else "new")
+        config_file = Path(node.config_file)
+        rule = '\n[[standing_submissions]]\ntopic = "van"\nfile = "costs.csv"\n'
+        config_file.write_text(config_file.read_text().replace("standing_submissions = []", "") + rule)
+        config_file.with_name("costs.csv").write_bytes(create_file(2000))
+        os.utime(config_file.with_name("costs.csv"), (0, 0))
+        roster = alliance.assemble_amendment(**{"updated" if is_key_replaced else "added": [request]})
+        kill_nodes([previous])
+        with run_new_nodes(roster, [node], others), node.create_client() as client:
+            session_id = alliance.announce_session("van", indexes=[0])
+            client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+            wait_until(lambda: client.get_session(session_id).has_input or has_warning(client, "is paused"))
+            assert client.get_session(session_id).has_input != is_key_replaced
+            assert bool(client.get_node().state_loss) == is_key_replaced

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import signal
 from pathlib import Path
 
@@ -75,3 +76,24 @@ def test_old_modification_time_makes_no_session_late(tmp_path, moment):
             alliance.cluster.start([node.name])
         wait_for_version([node], 2)
         alliance.submit_cost(session_id, 5)
+
+
+@pytest.mark.parametrize("is_state_lost", [False, True])
+def test_result_that_was_fetched_without_its_roster_file_gives_way_to_the_own_record(tmp_path, is_state_lost):
+    with run_alliance(tmp_path, late_indexes=[9]) as alliance:
+        node, client = alliance.nodes[9], alliance.clients[9]
+        alliance.submit_costs(session_id := alliance.announce_session("van"))
+        result = alliance.finish_session(session_id, index=9)
+        alliance.install_version(alliance.assemble_amendment("share_earlier_results=true"))
+        stop_node(node, signal.SIGTERM)
+        if is_state_lost:
+            shutil.rmtree(node.state_directory)
+        path = get_roster_path(tmp_path / "late-rosters", 1)
+        moved_path = path.rename(tmp_path / "missing")
+        alliance.start_nodes()
+        assert client.fetch_earlier_results().fetched_count == 1
+        moved_path.rename(path)
+        wait_until(lambda: client.get_session(session_id).is_counted)
+        assert client.get_session(session_id).has_input != is_state_lost
+        assert client.get_result(session_id) == result
+        assert client.fetch_earlier_results().sessions == []

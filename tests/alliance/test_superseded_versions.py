@@ -217,3 +217,13 @@ def test_newest_version_exposes_a_disk_that_lacks_a_withdrawal_in_an_earlier_one
         get_roster_path(tmp_path / "late-rosters", 1).unlink()  # No witness of version 1 answers.
         alliance.start_nodes()
         assert client.get_node().state_loss.cause == "old-disk"
+
+
+def test_member_that_is_suspended_with_a_rotation_finishes_its_session(tmp_path):
+    with run_alliance(tmp_path) as alliance:
+        removed = alliance.nodes[9]
+        alliance.submit_costs(session_id := alliance.announce_session("van", grace_seconds=20))
+        request = open_directory(removed).rotate_key()
+        alliance.install_version(alliance.assemble_amendment(suspended=[removed.name], updated=[request]))
+        alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
+        assert removed.name in alliance.finish_session(session_id).counted

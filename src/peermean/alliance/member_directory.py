@@ -134,7 +134,9 @@ class MemberDirectory:
             self._check_founding_approved(roster.draft, roster.document.approvers)
         is_new = install_roster(self.config.roster_directory, roster)
         latest = self.load_latest_roster() or roster
-        if next_identity is not None and is_listed(latest, next_identity):
+        # A suspended member finishes its sessions with the key of its newest record.
+        latest_keys = {member.signing_key for member in latest.members + latest.draft.suspended}
+        if next_identity is not None and next_identity.signing_key in latest_keys:
             next_identity.save(self.config.key_file)
             self._next_key_file.unlink()
             self.identity = next_identity

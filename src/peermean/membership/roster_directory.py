@@ -3,6 +3,7 @@
 The lowest version is the trust anchor. Other files in the directory are ignored.
 """
 
+from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
@@ -22,7 +23,8 @@ def list_roster_paths(directory: Path) -> list[Path]:
 
 def load_roster_directory(directory: Path) -> list[Roster]:
     """Return the verified chain of versions, oldest first; empty if none is installed."""
-    rosters = sorted(map(load_roster, list_roster_paths(directory)), key=lambda roster: roster.version)
+    copies = {roster.document: roster for roster in map(load_roster, list_roster_paths(directory))}
+    rosters = sorted(copies.values(), key=lambda roster: roster.version)
     for previous, roster in pairwise(rosters):
         verify_succession(previous, roster)
     return rosters
@@ -58,8 +60,14 @@ def install_roster(directory: Path, roster: Roster) -> bool:
 def repair_roster(directory: Path, roster: Roster) -> bool:
     """Replace a missing or invalid file with `roster` if its successor is installed, and return whether."""
     previous, current, successor = (_find_roster(directory, roster.version + offset) for offset in (-1, 0, 1))
-    if current is not None or successor is None:
+    if successor is None:
         return False
+    if current is not None:
+        with suppress(InvalidInputError):  # Only a neighboring version shows a damaged signature or draft.
+            verify_succession(*((previous, current) if previous else (current, successor)))
+            return False
+        if current.document == roster.document:
+            return False
     verify_succession(roster, successor)
     if previous is not None:
         verify_succession(previous, roster)

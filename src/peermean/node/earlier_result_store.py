@@ -45,6 +45,10 @@ class EarlierResultStore:
         self._store.write(OUTCOME_PREFIX + session.info.id, outcome)
         self._store.write(SESSION_PREFIX + session.info.id, encode(session))
 
+    def remove_session(self, session_id: str) -> None:
+        for prefix in (SESSION_PREFIX, SPEC_PREFIX, OUTCOME_PREFIX):
+            self._store.delete_prefix(prefix + session_id)
+
     def find_session(self, session_id: str) -> EarlierSession | None:
         stored = self._store.read(SESSION_PREFIX + session_id)
         return msgspec.msgpack.decode(stored, type=EarlierSession) if stored else None

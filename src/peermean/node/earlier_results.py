@@ -64,6 +64,15 @@ class EarlierResultExchange:
         """Per neighbor, the duration of its failed downloads in the current fetch."""
         for request_type in (RosterRequest, ResultListRequest, ResultRequest):
             engines.peer_requests.handlers[request_type] = self._answer_request
+        engines.status_listeners.append(self._remove_own_copy)
+
+    async def remove_own_copies(self) -> None:
+        """Delete the results that were fetched while the roster file of a running version was missing."""
+        for version in list(self._engines.versions):
+            if self._results.find_roster(version.roster.version) is not None:
+                for row in self._sessions.find_rows(SessionFilter(roster_versions=(version.roster.version,))):
+                    self._remove_own_copy(row.id.hex())
+                    await asyncio.sleep(0)
 
     def get_roster(self, version: int) -> Roster:
         installed = (roster for roster in self._list_installed_rosters() if roster.version == version)
@@ -97,6 +106,15 @@ class EarlierResultExchange:
                     unavailable_count += outcomes.count(False)
             await self._sessions.wait_until_durable()
         return EarlierResults(self._results.list_sessions(), fetched_count, unavailable_count)
+
+    def _remove_own_copy(self, session_id: str) -> None:
+        """A fetched copy hides the member's own record. It stays until the engine can serve the outcome."""
+        if copy := self._results.find_session(session_id):
+            for version in self._engines.versions:
+                if version.roster.version == copy.info.roster_version:
+                    with suppress(PeermeanError):
+                        version.engine.owner.get_outcome(session_id)
+                        self._results.remove_session(session_id)
 
     async def _send_request(self, name: str, request: Request) -> bytes | None:
         if name not in self._unresponsive_names:

@@ -13,7 +13,7 @@ import msgspec
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.errors import UnavailableError
 from peermean.membership.roster import Roster, RosterDocument, compute_roster_id
-from peermean.node.engines import EngineGroup
+from peermean.node.engines import UNCHECKED_MEMBERSHIP_KEY, EngineGroup
 from peermean.node.peer_requests import RosterRequest
 from peermean.protocol.core.frames import encode
 
@@ -58,7 +58,8 @@ class EarlierVersions:
         return {version: set(self._filter_members(names)) for version, names in groups.items() if names}
 
     async def wait_for_first_attempt(self) -> None:
-        if not (self.is_complete or self._first_attempt_event.is_set()):
+        is_needed = self._engines.is_membership_unchecked or not self.is_complete
+        if is_needed and not self._first_attempt_event.is_set():
             with suppress(TimeoutError):
                 if self._can_fetch():
                     await asyncio.wait_for(self._first_attempt_event.wait(), 3 * REQUEST_TIMEOUT_SECONDS)
@@ -73,6 +74,7 @@ class EarlierVersions:
         while True:
             try:
                 await self._load_versions()
+                self._check_membership()
             finally:
                 self._first_attempt_event.set()
             await asyncio.sleep(delay_seconds)
@@ -80,6 +82,16 @@ class EarlierVersions:
 
     def _can_fetch(self) -> bool:
         return any(item.engine.owner.accepts_submissions for item in self._engines.versions)
+
+    def _check_membership(self) -> None:
+        """A replaced key comes with a new store, which lacks the withdrawals that the old one had."""
+        if self._store.read(UNCHECKED_MEMBERSHIP_KEY) is not None:
+            was_member = bool(self.list_neighbor_groups())
+            for listener in self._engines.loss_listeners if was_member else ():
+                listener("empty-disk")
+            if was_member or self.is_complete:
+                self._store.delete_prefix(UNCHECKED_MEMBERSHIP_KEY)
+        self._engines.is_membership_unchecked = False
 
     async def _load_versions(self) -> None:
         first_roster = self._engines.installed_rosters[0]

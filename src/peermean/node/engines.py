@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from peermean.decoding import ProtocolViolationError
+from peermean.errors import UnavailableError
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.network.rotating_transport import RotatingTransport
@@ -35,6 +36,9 @@ from peermean.storage.store import NEW_MEMBER_KEY, Store
 STARTED_KEY = "node/started"
 """Present in the namespace of each version that has run on this disk."""
 
+UNCHECKED_MEMBERSHIP_KEY = "node/unchecked-membership"
+"""Present on a new member's store until it knows whether an earlier version lists it with another key."""
+
 VIOLATION_FRAME_COUNT = 20
 """An invalid frame can cost a signature check, so it is charged to its sender like this many frames."""
 PEER_REQUEST_FRAME_COUNT = 200
@@ -54,6 +58,7 @@ class RosterEngine:
     is_first_run: bool = False
     """Whether this process has started the version with genesis records."""
     may_have_lost_state: bool = False
+    is_membership_unchecked: Callable[[], bool] = lambda: False
 
     @property
     def has_passed_check(self) -> bool:
@@ -68,6 +73,8 @@ class RosterEngine:
         self, session_id: str, is_standing: bool = False, submission: Submission | None = None
     ) -> None:
         """Raise ConflictError if a later version forbids new input. A resent `submission` is not new."""
+        if is_standing and self.is_membership_unchecked():
+            raise UnavailableError("this node is checking whether it had another key before; retry")
         if self.transition is not None:
             stored = self.engine.owner.get_submission(session_id) if submission else None
             is_resent = stored and submission and stored.to_bytes() == submission.to_bytes()
@@ -112,6 +119,8 @@ class EngineGroup:
         self._admission = Admission(identity, self.transport)
         self.is_loaded = False
         """Whether the versions that existed at the start are running. Until then, sessions are missing."""
+        self.is_membership_unchecked = store.read(UNCHECKED_MEMBERSHIP_KEY) is not None
+        """Whether `earlier_versions` has yet to try to resolve UNCHECKED_MEMBERSHIP_KEY in this run."""
         self._dropped_frame_senders: set[str] = set()
 
     @property
@@ -165,6 +174,9 @@ class EngineGroup:
                 self._update_members()
         if is_new_member and self.versions:
             self.store.delete_prefix(NEW_MEMBER_KEY)
+            if self.versions[0].roster.version > 1:
+                self.store.write(UNCHECKED_MEMBERSHIP_KEY, b"")
+                self.is_membership_unchecked = True
         self.is_loaded = True
 
     def list_running_sessions(self) -> list[SessionStatus]:
@@ -221,6 +233,7 @@ class EngineGroup:
         for listener in self.status_listeners:
             engine.owner.add_status_listener(listener)
         version = RosterEngine(roster, engine, is_first_run=needs_genesis)
+        version.is_membership_unchecked = lambda: self.is_membership_unchecked
         engine.owner.add_status_listener(partial(self._handle_status_change, version))
         engine.owner.add_loss_listener(partial(self._handle_loss, version))
         engine.owner.input_listeners.append(partial(self._handle_input_change, version))

@@ -67,6 +67,13 @@ def run_node(
         raise UnavailableError(f"cannot use state_directory {config.state_directory}: {error}") from error
 
 
+async def _remove_own_copies(node: Node) -> None:
+    while not node.engines.is_loaded:
+        await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+    await node.earlier_results.remove_own_copies()
+    await asyncio.Event().wait()
+
+
 async def _fetch_lost_results(node: Node) -> None:
     """No engine serves the results of roster versions without this member, so none repairs them."""
     while node.store.list_lost_keys(earlier_result_store.KEY_PREFIX):
@@ -188,6 +195,7 @@ class _Supervisor:
             "maintenance": node.run_maintenance,
             "archiver": node.run_archiver,
             "earlier roster versions": node.sessions.periods.earlier_versions.run,
+            "removal of fetched copies": partial(_remove_own_copies, node),
             "repair of earlier results": partial(_fetch_lost_results, node),
             **{f"webhook {index}": webhook.run for index, webhook in enumerate(node.webhooks)},
         }
