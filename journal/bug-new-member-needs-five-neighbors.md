@@ -3,7 +3,8 @@
 - **Found by** a model that retested the [lookup across versions](bug-period-lock-across-versions.md).
 - **Symptom.** A running node without version 1 took no input. Only a node that restarts during such an outage may do that.
 - **Cause.** It could not tell itself from a member with a replaced key, so each input needed five replies about the period.
-- **Fix.** A member that [no earlier version lists](bug-new-neighbors-hide-period.md) asks nobody. For the others, three or four replies suffice if none differs. As with five, hiding a session takes three that lie or lack it.
-- **Open.** With six neighbors down, a member with a replaced key still answers 503, as does a new one if `share_earlier_results` is false. Two empty replies are the same if two cheaters hide a session that counts it, so accepting could count it twice. A new member avoids this by installing the earlier rosters.
+- **Fix.** A member that [no earlier version lists](bug-new-neighbors-hide-period.md) asks nobody.
+- **Failed attempt.** Accepting three or four identical replies from the others. A model that retested it paused the founders, so that three newer members answered, and a member with a replaced key was counted twice.
+- **Open.** A member with a replaced key, or without the roster file of an own version, still answers 503 with four neighbors down. So does a new one if `share_earlier_results` is false, unless it installs the earlier rosters.
 - **Cost.** That of the fetch.
-- **Test.** The tests with neighbors down in `tests/alliance/test_periods_across_versions.py`; the open case is in `tests/open_bugs/test_nodes.py`.
+- **Test.** `test_new_member_takes_an_input_with_all_neighbors_down` in `tests/alliance/test_periods_across_versions.py`; the open case is in `tests/open_bugs/test_nodes.py`.

@@ -3,7 +3,8 @@
 - **Found by** a model that tested the operator's tools.
 - **Symptom.** Six of its neighbors had joined after the period. Its input was accepted, even after `fetch-earlier` had stored the first result.
 - **Cause.** The [lookup](bug-period-lock-across-versions.md) asked only the neighbors of running versions, and took their ignorance for a denial.
-- **Fix.** `node/earlier_versions.py` fetches the earlier rosters once, by their pinned IDs, and keeps the member's neighbors in each. The lookup asks those too, and reads the fetched results. A node sends a roster to a member that it lists, whatever `share_earlier_results` is.
-- **Open.** If under 3 neighbors of any one version are reachable and know the session, only `fetch-earlier` restores the lock. Two reports could both be lies.
-- **Cost.** One download per earlier version, for which the first submission can wait 15 s.
-- **Test.** The tests of replaced keys in `tests/alliance/test_periods_across_versions.py`.
+- **Fix.** `node/earlier_versions.py` fetches the earlier rosters once, by their pinned IDs, and keeps the member's neighbors in each. The lookup asks those too, and reads the fetched results. A node sends a roster to a member that it or an earlier version lists, whatever `share_earlier_results` is.
+- **Follow-up.** A model that retested it was counted twice after a suspension, whose version the member could not fetch, and while its earlier neighbors were paused. Five of each earlier version must now reply, or all if three or four remain.
+- **Open.** If under 3 neighbors of any one version are still members and know the session, only `fetch-earlier` restores the lock. Two reports could both be lies.
+- **Cost.** One download per earlier version, for which the first submission can wait 15 s. Such a member answers 503 while those earlier neighbors are down, until they return or are suspended.
+- **Test.** The tests of replaced keys in `tests/alliance/test_periods_across_versions.py`, and `tests/node/test_period_lookup.py`.

@@ -137,8 +137,7 @@ def remove_version(alliance, version):
     get_roster_path(alliance.cluster.directory / "late-rosters", version).unlink()
 
 
-@pytest.mark.parametrize("absent_count", [4, 5])
-def test_member_without_the_first_version_takes_an_input_with_neighbors_down(tmp_path, absent_count):
+def test_member_without_the_first_version_takes_an_input_with_three_neighbors_down(tmp_path):
     with run_alliance(tmp_path, node_count=9, late_indexes=[8]) as alliance:
         alliance.submit_costs(first_id := alliance.announce_session("van"))
         alliance.finish_session(first_id)
@@ -153,7 +152,7 @@ def test_member_without_the_first_version_takes_an_input_with_neighbors_down(tmp
         alliance.start_nodes()
         repeat_id = alliance.announce_session("van", grace_seconds=1)
         session_id = alliance.announce_session("van", "2027-02")
-        kill_nodes(alliance.nodes[8 - absent_count : 8])
+        kill_nodes(alliance.nodes[5:8])
         alliance.clients[8].submit_file(session_id, create_file(2000))
         with pytest.raises(ConflictError, match=f"already have a submission in session {first_id}"):
             alliance.clients[8].submit_file(repeat_id, create_file(2000))
@@ -302,3 +301,30 @@ def test_standing_rule_of_a_replaced_key_undoes_no_withdrawal(tmp_path, is_key_r
             wait_until(lambda: client.get_session(session_id).has_input or has_warning(client, "is paused"))
             assert client.get_session(session_id).has_input != is_key_replaced
             assert bool(client.get_node().state_loss) == is_key_replaced
+
+
+def test_backup_that_is_restored_without_the_newest_roster_is_not_counted_twice(tmp_path):
+    with run_alliance(tmp_path, late_indexes=[5]) as alliance:
+        earlier_id = alliance.announce_session("van", grace_seconds=1)
+        alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
+        alliance.submit_cost(alliance.announce_session("reefer"), 5)
+        back_up_database(Path(alliance.nodes[5].state_directory), tmp_path / "backup.db")
+        alliance.submit_costs(first_id := alliance.announce_session("van"), range(6))
+        alliance.finish_session(first_id)
+        remove_version(alliance, 2)
+        alliance.replace_state(5, tmp_path / "backup.db")
+        alliance.start_nodes()
+        assert_period_locked(alliance.nodes[5], earlier_id, first_id)
+
+
+def test_reinstated_member_with_a_replaced_key_finds_the_version_before_its_suspension(tmp_path):
+    with run_alliance(tmp_path) as alliance:
+        *others, previous = alliance.nodes
+        alliance.install_version(
+            alliance.assemble_amendment("share_earlier_results=false", suspended=[previous.name])
+        )
+        kill_nodes([previous])
+        node, request = create_node(alliance, tmp_path, previous.name)
+        roster = alliance.assemble_amendment(reinstated=[previous.name], updated=[request])
+        with run_new_nodes(roster, [node], others), node.create_client() as client:
+            wait_until(lambda: client.get_node().state_loss)  # Only version 1 shows its earlier key.

@@ -227,6 +227,14 @@ class EarlierResultExchange:
         )
         self._results.add_session(EarlierSession(info, roster.members[organizer].name), encoded_spec, outcome)
 
+    def _was_member(self, name: str, roster: Roster) -> bool:
+        """Return whether `roster` or an earlier version has a record of `name`."""
+        rosters = [
+            roster,
+            *(item for item in self._list_installed_rosters() if item.version < roster.version),
+        ]
+        return any(member.name == name for item in rosters for member in item.members + item.draft.suspended)
+
     def _answer_request(
         self, name: str, request: RosterRequest | ResultListRequest | ResultRequest
     ) -> bytes | None:
@@ -235,7 +243,7 @@ class EarlierResultExchange:
         try:
             if isinstance(request, RosterRequest):
                 roster = self.get_roster(request.version)
-                return encode(roster.document) if is_shared or roster.find_index(name) is not None else None
+                return encode(roster.document) if is_shared or self._was_member(name, roster) else None
             if not is_shared:
                 return None
             if isinstance(request, ResultRequest):

@@ -3,9 +3,9 @@
 A node can lack such sessions for long: after a lost disk it fetches each version on its own, from neighbors
 that may have left, and with a replaced key it runs no earlier version at all. Until it has them, it asks
 before it takes an input or announces. It asks its neighbors in every version that lists it, and believes
-F + 1 of one version, of whom one is honest. From those of the version in which it wants to act, it needs
-2F + 1 answers, or F + 1 without any that differs. Either way, only F + 1 that cheat or lack a session can
-hide it. A node that has lost state may also have lost the newest roster files, so it always asks about those.
+F + 1 of one version, of whom one is honest. It needs 2F + 1 answers from those of the version in which it
+wants to act, and of each version that it cannot run, as far as they are still members. A node that has lost
+state or a roster file may lack the newest versions, so it always asks about those.
 """
 
 import asyncio
@@ -22,7 +22,8 @@ from peermean.errors import ConflictError, PeermeanError, UnavailableError
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.node.earlier_result_store import EarlierResultStore
 from peermean.node.earlier_versions import EarlierVersions
-from peermean.node.engines import EngineGroup, RosterEngine
+from peermean.node.engines import STARTED_KEY, EngineGroup, RosterEngine
+from peermean.node.host import get_key_prefix
 from peermean.node.peer_requests import PeriodSessionsRequest
 from peermean.node.session_index import SessionIndex
 from peermean.node.state_loss import has_lost_state
@@ -54,6 +55,9 @@ class PeriodLookup:
     ) -> None:
         self.earlier_versions = EarlierVersions(engines)
         self._engines = engines
+        self._started_keys = {
+            key for key in engines.store.list_recent_keys("roster/") if key.endswith(STARTED_KEY)
+        }
         self._index = index
         self._earlier_results = earlier_results
         engines.peer_requests.handlers[PeriodSessionsRequest] = self._answer_request
@@ -110,20 +114,25 @@ class PeriodLookup:
         normalized_name = normalize_session_name(topic, period)
         await self.earlier_versions.wait_for_first_attempt()
         may_lack_sessions = self._may_lack_sessions(version, normalized_name)
-        if not (may_lack_sessions or has_lost_state(self._engines.store)):
+        if not (may_lack_sessions or self._may_lack_versions()):
             return []
-        groups = self.earlier_versions.list_neighbor_groups()
-        groups |= {item.roster.version: item.list_live_neighbors() for item in self._engines.versions}
-        replies = await self._collect_replies(PeriodSessionsRequest(normalized_name), groups.values())
-        for name, reply in replies.items():
-            replies[name] = [item for item in reply if item.roster_version != version.roster.version]
-        sessions: list[PeriodSession] = []
-        for group in groups.values():
-            sessions += list_attested_sessions([replies[name] for name in group & replies.keys()])
+        earlier_groups = self.earlier_versions.list_neighbor_groups()
+        groups = earlier_groups | {
+            item.roster.version: item.list_live_neighbors() for item in self._engines.versions
+        }
+        request = PeriodSessionsRequest(normalized_name)
+        replies = await self._collect_replies(request, version.roster.version, groups.values())
+        sessions = _merge_replies(replies, groups.values())
         if not may_lack_sessions:
             latest_version = self._engines.installed_rosters[-1].version
             return [item for item in sessions if item.roster_version > latest_version]
-        require_enough_replies([replies[name] for name in groups[version.roster.version] & replies.keys()])
+        required_counts = {version.roster.version: 2 * FAULT_BOUND + 1} | {
+            number: min(len(group), 2 * FAULT_BOUND + 1)
+            for number, group in earlier_groups.items()
+            if len(group) > FAULT_BOUND
+        }
+        for number, required_count in required_counts.items():
+            _require_replies(number, len(groups[number] & replies.keys()), required_count)
         return sessions + self._list_fetched_sessions(normalized_name)
 
     def _list_fetched_sessions(self, normalized_name: str) -> list[PeriodSession]:
@@ -135,6 +144,10 @@ class PeriodLookup:
             if row.roster_version not in running_versions
             and (item := self._describe_session(row, self._engines.own_name))
         ]
+
+    def _may_lack_versions(self) -> bool:
+        installed_keys = {get_key_prefix(roster) + STARTED_KEY for roster in self._engines.installed_rosters}
+        return not self._started_keys <= installed_keys or has_lost_state(self._engines.store)
 
     def _may_lack_sessions(self, version: RosterEngine, normalized_name: str) -> bool:
         if not self.earlier_versions.is_complete or self.earlier_versions.list_neighbor_groups():
@@ -151,15 +164,23 @@ class PeriodLookup:
         )
 
     async def _collect_replies(
-        self, request: PeriodSessionsRequest, groups: Collection[set[str]]
+        self, request: PeriodSessionsRequest, own_version: int, groups: Collection[set[str]]
     ) -> dict[str, list[PeriodSession]]:
-        """Wait for every neighbor, or until all but F of each group, and more than 2F, have answered."""
+        """Wait for every neighbor, or until all but F of each group, and more than 2F, have answered.
+
+        A session that too few of those report needs the other replies. Omit the sessions of `own_version`.
+        """
         replies: dict[str, list[PeriodSession]] = {}
 
         async def ask_neighbor(name: str) -> None:
             data = await self._engines.peer_requests.send_request(name, request, REQUEST_TIMEOUT_SECONDS)
             with suppress(ProtocolViolationError):
-                replies[name] = decode_peer_data(data or b"", _reply_decoder, "session list")
+                reply = decode_peer_data(data or b"", _reply_decoder, "session list")
+                replies[name] = [item for item in reply if item.roster_version != own_version]
+
+        def has_unattested_session() -> bool:
+            attested_ids = {item.session_id for item in _merge_replies(replies, groups)}
+            return any(item.session_id not in attested_ids for reply in replies.values() for item in reply)
 
         def is_complete(group: set[str]) -> bool:
             required_count = max(len(group) - FAULT_BOUND, 2 * FAULT_BOUND + 1)
@@ -167,7 +188,7 @@ class PeriodLookup:
 
         tasks = {asyncio.create_task(ask_neighbor(name)) for name in set[str]().union(*groups)}
         try:
-            while tasks and not all(map(is_complete, groups)):
+            while tasks and (not all(map(is_complete, groups)) or has_unattested_session()):
                 _, tasks = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         finally:
             for task in tasks:
@@ -223,13 +244,22 @@ def _require_announcement(version: RosterEngine, session: PeriodSession) -> None
         raise _create_lagging_error(session)
 
 
-def require_enough_replies(replies: list[list[PeriodSession]]) -> None:
-    is_unanimous = len(set(map(frozenset, replies))) == 1
-    if len(replies) <= (FAULT_BOUND if is_unanimous else 2 * FAULT_BOUND):
+def _require_replies(version: int, reply_count: int, required_count: int) -> None:
+    if reply_count < required_count:
         raise UnavailableError(
-            f"{len(replies)} neighbors have listed the period's sessions under other roster versions, and "
-            f"this node needs {2 * FAULT_BOUND + 1}, or {FAULT_BOUND + 1} that all agree; retry"
+            f"{reply_count} neighbors of roster version {version} have listed the period's sessions under "
+            f"other versions, and this node needs {required_count}; retry"
         )
+
+
+def _merge_replies(
+    replies: dict[str, list[PeriodSession]], groups: Iterable[set[str]]
+) -> list[PeriodSession]:
+    return [
+        item
+        for group in groups
+        for item in list_attested_sessions([replies[name] for name in group & replies.keys()])
+    ]
 
 
 def list_attested_sessions(replies: list[list[PeriodSession]]) -> list[PeriodSession]:
