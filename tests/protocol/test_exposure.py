@@ -343,3 +343,19 @@ def test_discarded_submission_of_a_counted_session_is_charged_to_the_topic_inste
     next_record = replace(member.create_record(), topic=record.topic, period="2028")
     assert member.submit_costs(COSTS, next_record).used_count == 2
     assert member.submit_costs(generate_costs(1)).used_count == 1
+
+
+@pytest.mark.parametrize("action", ["same costs", "other costs", "refund", "preview"])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_clock_that_is_briefly_a_year_fast_erases_no_charge(member, action, is_restarted):
+    assert member.count_accepted([COSTS] * 60) == 60
+    member.submit_costs(record=(record := member.create_record()), allow_repeat=True)
+    member.advance_days(400)
+    if is_restarted:
+        member.store = member.open_store()
+    if action == "refund":
+        member.store.withdraw_submission(record)
+    else:
+        member.submit_costs(generate_costs(int(action == "other costs")), is_dry_run=action == "preview")
+    member.advance_days(-400)
+    assert member.count_accepted([COSTS]) == 0

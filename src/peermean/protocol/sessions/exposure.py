@@ -89,6 +89,8 @@ class _CostSet(msgspec.Struct, array_like=True):
     """For an anchor, the row and ID of its set."""
     is_anchored: bool = False
     """Whether an anchor matches the records."""
+    expired_uses: list[_Use] = []
+    """They count again if the clock was wrong."""
 
     @property
     def records(self) -> Records:
@@ -117,6 +119,8 @@ class ExposureLedger:
         self._budget = budget
         self._revision = -1
         """All roster versions share the stored sets, so each reloads its index after another's change."""
+        self._index_day = 0
+        """The day on which the index was last used. It omits sets that had expired by then."""
 
     def assess_submission(self, topic: str, summary: bytes, replaced: Charge | None) -> Assessment:
         """`replaced` is the charge of the submission that this one corrects, which does not count."""
@@ -229,7 +233,8 @@ class ExposureLedger:
         priorities = self._priorities * (self._last_days > self._get_day() - WINDOW_DAYS)
         if kept_row is not None:
             priorities[kept_row] = priorities.max() + 1
-        row = int(priorities.argmin())
+        # An unused row goes before an expired set, whose expiry may be the clock's error.
+        row = int(np.where(priorities, priorities + self._last_days.max(), self._last_days).argmin())
         return row, priorities.item(row)
 
     def _update_anchors(
@@ -238,13 +243,14 @@ class ExposureLedger:
         """Renew the anchor that `use` matches, and keep the costs of `cost_set` recognizable if they move."""
         if anchor_row is not None and (anchor := self._read_set(anchor_row)).uses[-1:] != [use]:
             anchor.uses, anchor.priority, anchor.charged_revision = [use], cost_set.priority, self._revision
+            anchor.expired_uses = []
             self._write_set(anchor_row, anchor)
         if not is_moving:
             return
         needs_anchor = bool(cost_set.uses) and not cost_set.is_anchored
         if needs_anchor:
             anchor = msgspec.structs.replace(
-                cost_set, set_id=self._revision, uses=[use], parent=(row, cost_set.set_id)
+                cost_set, set_id=self._revision, uses=[use], expired_uses=[], parent=(row, cost_set.set_id)
             )
             self._write_set(self._select_evicted_row(row)[0], anchor)
         cost_set.is_anchored = needs_anchor or anchor_row is not None
@@ -270,7 +276,7 @@ class ExposureLedger:
 
     def _load_index(self) -> None:
         revision = int(self._host.read(_REVISION_KEY) or 0)
-        if revision != self._revision:
+        if revision != self._revision or self._get_day() < self._index_day:
             self._revision = -1  # A failed read must not leave a partial index.
             self._index = CostSetIndex(MAX_COST_SET_COUNT)
             self._priorities, self._last_days, self._charged_revisions = np.zeros(
@@ -279,12 +285,14 @@ class ExposureLedger:
             for row, cost_set in self._read_sets():
                 self._index_set(row, cost_set)
             self._revision = revision
+        self._index_day = self._get_day()
 
     def _index_set(self, row: int, cost_set: _CostSet) -> None:
         use_count = 0 if cost_set.parent else len(cost_set.uses)
         self._index.set_records(row, cost_set.encoded_records if cost_set.uses else b"", use_count)
         self._priorities[row], self._charged_revisions[row] = cost_set.priority, cost_set.charged_revision
-        self._last_days[row] = cost_set.uses[-1].day if cost_set.uses else 0
+        uses = cost_set.uses or cost_set.expired_uses
+        self._last_days[row] = uses[-1].day if uses else 0
 
     def _read_sets(self) -> Iterator[tuple[int, _CostSet]]:
         rows = sorted(int(key.removeprefix(_SET_PREFIX)) for key in self._host.list_keys(_SET_PREFIX))
@@ -294,11 +302,13 @@ class ExposureLedger:
         """Return the set without `refunded` and without expired contributions. A damaged one is empty."""
         stored = self._host.read(f"{_SET_PREFIX}{row}")
         cost_set = _cost_set_decoder.decode(stored) if stored else _CostSet(set_id=-1, priority=0)
+        uses = cost_set.expired_uses + cost_set.uses
         if refunded and (refunded.row, refunded.set_id) == (row, cost_set.set_id):
             with suppress(ValueError):
-                cost_set.uses.remove(refunded.use)
+                uses.remove(refunded.use)
         last_expired_day = self._get_day() - WINDOW_DAYS
-        cost_set.uses = [use for use in cost_set.uses if use.day > last_expired_day]
+        cost_set.uses = [use for use in uses if use.day > last_expired_day]
+        cost_set.expired_uses = [use for use in uses if use.day <= last_expired_day][-2 * self._budget :]
         return cost_set
 
     def _write_set(self, row: int, cost_set: _CostSet) -> None:
