@@ -1,6 +1,10 @@
 """Which inputs a manifest must count before a protected session opens its counts."""
 
+import pytest
+
 from peermean.membership import policy
+from peermean.protocol.sessions.migration import RELEASED_SESSIONS_KEY
+from peermean.testing.cheaters.trials import get_first_leader, get_roster
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
@@ -35,3 +39,31 @@ def test_default_policy_refuses_a_new_topic_below_a_quarter_of_the_members(monke
         session.close()
         simulation.wait_until_final(session.id, range(40))
         assert simulation.get_status(0, session.id) == expected_status
+
+
+def run_upgraded_session(upgraded_members):
+    """Run a new topic with 5 inputs, which `upgraded_members` have had under release 0.3.0."""
+    simulation = Simulation(48, seed=1)
+    session = FreightSession(simulation, submitters=range(5), mode="protected")
+    simulation.run_for(2)
+    for member in upgraded_members:
+        simulation.crash(member)
+        del simulation.nodes[member].disk[RELEASED_SESSIONS_KEY]
+        simulation.restart(member)
+    simulation.run_for(10)
+    session.close()
+    simulation.wait_until_final(session.id, range(48), timeout_seconds=600)
+    return {simulation.get_status(member, session.id) for member in range(48)}
+
+
+@pytest.mark.parametrize("has_first_coordinator", [True, False])
+def test_session_from_before_the_upgrade_keeps_its_minimum(has_first_coordinator):
+    coordinator = get_first_leader(get_roster(48), "manifest")
+    members = [member for member in range(48) if has_first_coordinator or member != coordinator]
+    assert run_upgraded_session(members) == {"done"}
+
+
+@pytest.mark.parametrize("upgraded_count", [6, 24])
+def test_session_that_too_few_members_had_before_the_upgrade_is_refused(upgraded_count):
+    coordinator = get_first_leader(get_roster(48), "manifest")
+    assert run_upgraded_session({coordinator, *range(upgraded_count)}) == {"refused"}

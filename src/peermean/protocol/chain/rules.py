@@ -26,6 +26,7 @@ from peermean.protocol.chain.grace import (
 )
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT, encode_sessions
 from peermean.protocol.core.frames import Close, encode
+from peermean.protocol.core.host import Host
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap
 from peermean.protocol.core.step import Context
 from peermean.protocol.core.timeouts import MAX_IN_SLOT_GRACE_SECONDS
@@ -34,6 +35,7 @@ from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.manifest.planning import RETRY_ABSENT_SHARE, TOLERATED_LOSS_SHARE, create_retry
 from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.sessions.announcement import verify_close
+from peermean.protocol.sessions.migration import is_released_session
 from peermean.protocol.sessions.registry import Registry
 
 CANCELLATION_REASON = "cancelled by its organizer"
@@ -55,6 +57,7 @@ class SlotRules:
     def __init__(
         self,
         context: Context,
+        host: Host,
         registry: Registry,
         eligibility: Eligibility,
         get_grace_period: Callable[[bytes], GracePeriod],
@@ -63,6 +66,7 @@ class SlotRules:
         self.is_resumed = is_resumed
         """Whether this member has restarted during the slot."""
         self._context = context
+        self._host = host
         self._registry = registry
         self._eligibility = eligibility
         self._get_grace_period = get_grace_period
@@ -124,6 +128,15 @@ class SlotRules:
             for session_id, wait_seconds in self._compute_shortfall_waits(manifest).items()
             if not self.grace_periods[session_id].allows_refusal(wait_seconds)
         ]
+        # Members can disagree on whether a session preceded the upgrade. That must not block the chain.
+        reasons = {*record.shortfalls, *record.refusals}
+        parts = self._parts if reasons and not manifest.is_retry else {}
+        stricter_ids = [
+            key
+            for index, (key, part) in enumerate(parts.items())
+            if self.grace_periods[key].allows_refusal(MIN_SHORTFALL_SECONDS)
+            and (key, manifest.describe_shortfall(index, self._get_strict_input_count(part))) in reasons
+        ]
         return (
             (manifest.is_retry or self._is_composition_allowed())
             and (
@@ -131,7 +144,7 @@ class SlotRules:
             )
             and self._are_cancellations_allowed(record.cancellations)
             and self._add_chain_record(
-                manifest, record.cancellations, record.deferred_ids, awaited_ids
+                manifest, record.cancellations, record.deferred_ids, awaited_ids, stricter_ids
             ).columns
             == manifest.columns
         )
@@ -178,6 +191,7 @@ class SlotRules:
         cancellations: Sequence[Close],
         deferred_ids: Collection[bytes],
         awaited_ids: Collection[bytes] = (),
+        stricter_ids: Collection[bytes] = (),
     ) -> Manifest:
         checkpoint, parts = self._eligibility.checkpoint, {} if manifest.is_retry else self._parts
         refusals = {
@@ -189,9 +203,11 @@ class SlotRules:
         for index, (session_id, part) in enumerate(parts.items()):
             if session_id in refusals:
                 continue
+            is_strict = session_id in stricter_ids
+            minimum = self._get_strict_input_count(part) if is_strict else self.get_min_input_count(part)
             if session_id in deferred_ids and part.plan.spec.grace_seconds > MAX_IN_SLOT_GRACE_SECONDS:
                 waiting_ids.append(session_id)
-            elif (input_count := manifest.count_inputs(index)) >= (minimum := self.get_min_input_count(part)):
+            elif (input_count := manifest.count_inputs(index)) >= minimum:
                 opened_ids.append(session_id)
             else:
                 shortfall_counts[session_id] = shortfall_counts.get(session_id, 0) + 1
@@ -233,6 +249,12 @@ class SlotRules:
         return Manifest(manifest.roster, columns)
 
     def get_min_input_count(self, part: SessionPart) -> int:
+        """A session without history that this member had before its upgrade keeps the minimum of 0.3.0."""
+        if not part.progress.history and is_released_session(self._host, part.progress.session_id):
+            return self._context.roster.policy.minimum_inputs
+        return self._get_strict_input_count(part)
+
+    def _get_strict_input_count(self, part: SessionPart) -> int:
         """The counts of an early close would reveal the lanes of its few members."""
         roster = self._context.roster
         history_count = roster.policy.session_policy.min_history_share * roster.member_count

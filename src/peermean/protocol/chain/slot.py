@@ -89,6 +89,7 @@ class Slot(Endpoint):
         self.exchange = self.exchange_class(self.context, choose_composition, self.update_state)
         self.rules = SlotRules(
             self.context,
+            environment.services.host,
             environment.registry,
             eligibility,
             environment.queue.get_grace_period,

@@ -10,7 +10,7 @@ import msgspec
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
-from peermean.protocol.core.frames import Close
+from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.host import Host
 from peermean.protocol.instance.context import SCRATCH_PREFIX, get_scratch_prefix
 from peermean.protocol.sessions.announcement import sign_close
@@ -18,6 +18,8 @@ from peermean.protocol.sessions.registry import Registry
 from peermean.protocol.sessions.version2_close import Version2Close, convert_cancellation
 
 _MIGRATED_KEY = "chain-started"
+RELEASED_SESSIONS_KEY = "released-sessions"
+"""The IDs of the sessions that were unfinished at the first start of release 0.4.0 or later."""
 _OBSOLETE_PREFIXES = (
     SCRATCH_PREFIX,
     "batch/",
@@ -51,6 +53,8 @@ class _Version2Manifest(msgspec.Struct, array_like=True):
 
 
 def migrate_sessions(roster: Roster, identity: Identity, host: Host, registry: Registry) -> None:
+    if not host.list_keys(RELEASED_SESSIONS_KEY) and not host.list_lost_keys(RELEASED_SESSIONS_KEY):
+        host.write(RELEASED_SESSIONS_KEY, encode(list(registry.unfinished)))
     if host.read(_MIGRATED_KEY) is not None:
         return
     locked_ids = _list_version2_locks(roster, host)
@@ -71,6 +75,11 @@ def migrate_sessions(roster: Roster, identity: Identity, host: Host, registry: R
     for prefix in _OBSOLETE_PREFIXES:
         host.delete_prefix(prefix)
     host.write(_MIGRATED_KEY, b"1")
+
+
+def is_released_session(host: Host, session_id: bytes) -> bool:
+    stored = host.read(RELEASED_SESSIONS_KEY)
+    return stored is not None and session_id in msgspec.msgpack.decode(stored, type=list[bytes])
 
 
 def _may_have_lock(host: Host, consensus_id: bytes) -> bool:
