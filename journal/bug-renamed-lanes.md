@@ -12,7 +12,7 @@
 - 80% of the smaller one's distinct costs, and at least 8, occur in both.
 - Both have as many lanes, and their sorted costs are all within 2%. Moving each cost by up to 2% keeps that true.
 
-**Failed attempts.** The second case alone connected unrelated files of 10 and 2,000 whole-dollar costs, and the third holds for most large files from one distribution. Both matches must therefore be improbable at the files' density of costs. Counting only costs that occur once missed a file with equal costs for both directions of a lane.
+**Failed attempts.** The second case alone connected unrelated files of 10 and 2,000 whole-dollar costs, and the third holds for most large files from one distribution. Both matches must therefore be improbable at the files' density of costs. Counting only costs that occur once missed a file with equal costs for both directions of a lane. Taking the costs' common divisor as their resolution connected unrelated prices that all end in 49 or 99, which a model found in a retest. The resolution now comes from their differences and recurring endings. The figures below predate that.
 
 Of 36 million pairs of unrelated files with 2 to 2,000 lanes, from four distributions, 113,811 had close sorted costs and none matched. A common factor is always recognized from 5 lanes on in the tests. With independent changes of log-normal costs, this share of 200 pairs matched:
 

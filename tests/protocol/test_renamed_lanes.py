@@ -64,3 +64,11 @@ def test_unrelated_dense_costs_on_other_lanes_keep_their_own_budgets(minimum, ma
     for index, lane_count in enumerate([2, 10, 200, 2000] * 30):
         costs = dict(enumerate(random.uniform(minimum, maximum, lane_count)))
         assert member.submit_costs(rename_lanes(costs, index, step)).used_count == 1
+
+
+@pytest.mark.parametrize("endings", [(49, 99), (95, 99), (24.99, 49.5, 99.95)])
+def test_unrelated_prices_with_few_endings_keep_their_own_budgets(endings):
+    member, random = Member(), np.random.default_rng(1)
+    for index, lane_count in enumerate([10, 50, 200] * 30):
+        costs = 100 * random.integers(8, 30, lane_count) + random.choice(endings, lane_count)
+        assert member.submit_costs(rename_lanes(dict(enumerate(costs)), index)).used_count == 1

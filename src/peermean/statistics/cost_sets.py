@@ -154,7 +154,7 @@ def _pair_equal_costs(
     smaller, larger = sorted(distinct_costs, key=len)
     shared, _, positions = np.intersect1d(smaller, larger, assume_unique=True, return_indices=True)
     if len(shared) >= max(MIN_RENAMED_SHARE * len(smaller), MIN_CLOSE_LANE_COUNT):
-        densities = _find_resolution(shared) / np.gradient(larger)[positions]
+        densities = max(_find_resolution(shared), _find_resolution(larger)) / np.gradient(larger)[positions]
         log_chance = np.log(densities.clip(max=1)).sum() + math.log(math.comb(len(smaller), len(shared)))
         if log_chance < math.log(MAX_RENAMED_CHANCE):
             indexes, order = np.flatnonzero(np.isin(costs, shared)), earlier.argsort()
@@ -189,9 +189,17 @@ def _estimate_sorted_chance(earlier: NDArray[np.float32], costs: NDArray[np.floa
 
 
 def _find_resolution(costs: NDArray[np.float32]) -> float:
-    """Return the largest step that divides all `costs`, to 6 significant digits. Not all may be 0."""
+    """Return the mean step between the values that `costs` can take. Not all may be 0.
+
+    That is the common divisor of their differences to 6 digits, or more if few endings such as 99 recur.
+    """
     unit = 10.0 ** (math.floor(math.log10(np.abs(costs).max())) - 5)
-    return unit * int(np.gcd.reduce(np.rint(costs.astype(np.float64) / unit).astype(np.int64)))
+    values = np.unique(np.rint(costs.astype(np.float64) / unit).astype(np.int64))
+    step = float(max(np.gcd.reduce(np.diff(values)), np.gcd.reduce(values)))
+    for period in 10 ** np.arange(1, 6):
+        if 2 * (ending_count := len(np.unique(values % period))) <= len(values):
+            step = max(step, period / ending_count)
+    return unit * step
 
 
 def _find_majorities(
