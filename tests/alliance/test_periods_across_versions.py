@@ -17,7 +17,7 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster_directory import get_roster_path
 from peermean.storage.backup import back_up_database
 from peermean.storage.store import initialize_state_directory
-from tests.alliance.support import create_document, create_file, run_alliance
+from tests.alliance.support import STANDING_TOPIC, create_document, create_file, run_alliance
 from tests.alliance.test_live_changes import (
     adopt_changes,
     install_roster,
@@ -328,3 +328,18 @@ def test_reinstated_member_with_a_replaced_key_finds_the_version_before_its_susp
         roster = alliance.assemble_amendment(reinstated=[previous.name], updated=[request])
         with run_new_nodes(roster, [node], others), node.create_client() as client:
             wait_until(lambda: client.get_node().state_loss)  # Only version 1 shows its earlier key.
+
+
+def test_discarded_input_keeps_its_period_from_standing_submissions(tmp_path):
+    with run_alliance(tmp_path, standing_indexes=[5]) as alliance:
+        client, first_id = alliance.clients[5], alliance.announce_session(STANDING_TOPIC)
+        wait_until(lambda: client.get_session(first_id).has_input)
+        back_up_database(Path(alliance.nodes[5].state_directory), tmp_path / "backup.db")
+        wait_until(lambda: client.withdraw_input(first_id) or True)
+        alliance.replace_state(5, tmp_path / "backup.db")
+        alliance.start_nodes()
+        alliance.submit_cost(alliance.announce_session(STANDING_TOPIC, "2027-02"), 5, base_cost=3000)
+        second_id = alliance.announce_session(STANDING_TOPIC, grace_seconds=1)
+        wait_until(lambda: client.get_session(second_id).has_input or has_warning(client, second_id))
+        assert not client.get_session(second_id).has_input
+        alliance.submit_cost(second_id, 5)

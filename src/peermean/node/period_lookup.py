@@ -62,7 +62,7 @@ class PeriodLookup:
         self._earlier_results = earlier_results
         engines.peer_requests.handlers[PeriodSessionsRequest] = self._answer_request
 
-    async def restore_locks(self, version: RosterEngine, session_id: str) -> None:
+    async def restore_locks(self, version: RosterEngine, session_id: str, is_standing: bool = False) -> None:
         """Lock the session's period for each session of another version that counts this member.
 
         The locks of discarded inputs go first, because the lookup may find that one of them is counted.
@@ -72,7 +72,7 @@ class PeriodLookup:
         if record is None or version.engine.chain.is_session_closed(record):
             return
         for other_version in self._engines.versions:
-            other_version.engine.owner.release_discarded_locks(record.topic)
+            other_version.engine.owner.release_discarded_locks(record.compute_period_digest(), is_standing)
         sessions = await self._fetch_sessions(version, record.topic, record.period)
         counting_ids = {item.session_id for item in sessions if item.state == "counted"}
         for counting_id in counting_ids:

@@ -207,19 +207,24 @@ class OwnerApi:
         records = filter(self._is_input_mutable, self._registry.unfinished.values())
         return [record.session_id.hex() for record in records if self._submissions.is_discarded(record)]
 
-    def release_discarded_locks(self, topic: str) -> None:
-        """Release the locks of the discarded inputs of `topic` whose sessions are still open.
+    def release_discarded_locks(self, period_digest: bytes, is_standing: bool) -> None:
+        """Release the locks of the period's discarded inputs whose sessions are still open.
 
         If a lost guest entry counts one after all, its decision locks the period again, as on an empty disk.
+        Raise ConflictError for a standing submission, because the disk may lack a withdrawal of that input.
         """
-        name = normalize_name(topic)
         for record in self._registry.unfinished.values() if self.is_ready else ():
             if (
-                normalize_name(record.topic) == name
+                record.compute_period_digest() == period_digest
                 and self._is_input_mutable(record)
                 and self._submissions.is_discarded(record)
                 and not self._chain.may_count_lost_input(record)
             ):
+                if is_standing:
+                    raise ConflictError(
+                        f"the input to session {record.session_id.hex()}, which has the same topic and "
+                        "period, was discarded and may have been withdrawn; submit yourself to be counted"
+                    )
                 self._submissions.release_lock(record)
 
     def preview_limits(self, session_id: str, submission: Submission) -> tuple[list[Limit], int]:
