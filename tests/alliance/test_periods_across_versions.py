@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import time
 from pathlib import Path
 
 import pytest
@@ -339,7 +340,9 @@ def test_discarded_input_keeps_its_period_from_standing_submissions(tmp_path):
         alliance.replace_state(5, tmp_path / "backup.db")
         alliance.start_nodes()
         alliance.submit_cost(alliance.announce_session(STANDING_TOPIC, "2027-02"), 5, base_cost=3000)
-        second_id = alliance.announce_session(STANDING_TOPIC, grace_seconds=1)
-        wait_until(lambda: client.get_session(second_id).has_input or has_warning(client, second_id))
+        second_id = alliance.announce_session(STANDING_TOPIC, closes_at=time.time() + 3600)
+        wait_until(
+            lambda: client.get_session(second_id).has_input or has_warning(client, "have been withdrawn")
+        )
         assert not client.get_session(second_id).has_input
         alliance.submit_cost(second_id, 5)
