@@ -163,3 +163,30 @@ def test_three_fast_clocks_do_not_close_the_session_on_a_member_with_absent_neig
         set_clock_skews(simulation, neighbors[3:6], skew_seconds)
         simulation.run_for(5)
     assert list_closed_members(session) == []
+
+
+@pytest.mark.parametrize("absent_members", [[0, 1, 2], [6, 7, 8]])
+def test_quorum_with_two_slow_clocks_closes_on_time(absent_members):
+    simulation = create_simulation(9)
+    set_clock_skews(simulation, [3, 4], -3600)
+    session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + 20)
+    for member in absent_members:
+        simulation.crash(member)
+    assert sorted(wait_for_exclusions(session, 5)) == absent_members
+    assert simulation.now_seconds < 26
+
+
+def test_scheduled_session_without_a_quorum_is_delayed_and_names_the_absent_neighbors():
+    simulation = create_simulation(9)
+    session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + 10)
+    for member in range(4, 9):
+        simulation.crash(member)
+    simulation.run_for(20)
+    status = get_status(session)
+    assert status.status == "delayed"
+    assert status.reason.startswith("no quorum")
+    assert simulation.roster.members[8].name in status.reason
+    assert status.age_seconds >= 10
+    for member in range(4, 9):
+        simulation.restart(member)
+    assert wait_for_exclusions(session) == {}

@@ -34,24 +34,27 @@ def describe_session(
     elif record.is_half_opened:
         status, reason, phase = "delayed", _HALF_OPENED_REASON, "queued"
     elif chain.is_session_closed(record):
+        closed_seconds = chain.queue.get_closed_seconds(record.session_id)
         if cause := chain.failure_reasons.get(record.session_id):
             reason = f"an attempt opened nothing, and the next starts by itself: {cause}"
+        elif slot is None and record.is_open and record.closes_at and not chain.eligibility.is_closed(record):
+            closed_seconds = max(services.host.get_unix_seconds() - record.closes_at, 0.0)
+            reason = _describe_missing_clocks(services) if closed_seconds >= MAX_LAG_SECONDS else None
         elif slot is not None or chain.is_head_active:
-            reason = _describe_delay(
-                services, slot or chain.head, chain.queue.get_closed_seconds(record.session_id)
-            )
+            reason = _describe_delay(services, slot or chain.head, closed_seconds)
         if slot is not None and slot.decided is not None:
             chain.delay_reasons.pop(record.session_id, None)
         elif reason := reason or chain.delay_reasons.get(record.session_id):
             chain.delay_reasons[record.session_id] = reason  # Only a decision shows that the delay has ended.
         if reason and record.signed_cancellation is not None:
             reason += "; the organizer's cancellation takes effect when a quorum agrees before any opening"
-        age_seconds = int(chain.queue.get_closed_seconds(record.session_id))
+        age_seconds = int(closed_seconds)
         awaited_names = _list_awaited_names(services, slot or chain.head)
         status = "delayed" if reason else "running"
         phase = slot.instance.phase.value if slot and slot.instance else "queued"
     else:
         status, phase = "open", "submission"
+        chain.delay_reasons.pop(record.session_id, None)  # The own clock may have been corrected.
     return SessionStatus(
         record.session_id.hex(),
         record.topic,
@@ -78,6 +81,13 @@ def _list_awaited_names(services: Services, slot: Slot) -> list[str]:
         members += [get_member(services.roster, member) for member in endpoint.list_missing_members()]
     members = [member for member in dict.fromkeys(members) if member != services.own_index]
     return [services.roster.members[member].name for member in members[:MAX_AWAITED_MEMBER_COUNT]]
+
+
+def _describe_missing_clocks(services: Services) -> str:
+    reason = "no quorum of clocks: closes_at has passed on this node, but on too few of its neighbors"
+    if absent := services.failure_detector.list_down_neighbors():
+        reason += f"; unreachable neighbors: {format_member_names(services.roster, absent)}"
+    return reason
 
 
 def _describe_delay(services: Services, slot: Slot, closed_seconds: float) -> str | None:

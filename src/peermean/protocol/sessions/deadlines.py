@@ -3,7 +3,7 @@
 | This member                   | Needs these clocks past `closes_at`                              |
 |-------------------------------|------------------------------------------------------------------|
 | Rejects inputs                | Its own                                                          |
-| Proposes, or signs the close  | A majority of its own and all its neighbors', present or not     |
+| Proposes, or signs the close  | A majority of its neighborhood; see `_get_majority_count`        |
 | Deals on a proposed session   | F + 2, or its own and all live neighbors', or most live ones     |
 
 Only a signed close, a dealing and a decision are irreversible. Each follows the majority of a neighborhood,
@@ -14,6 +14,7 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 
 from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.frames import Inventory
 from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.registry import Registry, SessionRecord
@@ -26,7 +27,6 @@ class Deadlines:
         self._services = services
         self._host = services.host
         self._registry = registry
-        self._majority_count = (len(services.neighbors) + 1) // 2 + 1
         self._live_count = 0
         self._due_counts: Counter[bytes] = Counter()
         self._set_back_counts: Counter[bytes] = Counter()
@@ -71,7 +71,7 @@ class Deadlines:
         )
 
     def is_due(self, record: SessionRecord) -> bool:
-        return self._due_counts[record.session_id] + self._is_past(record) >= self._majority_count
+        return self._due_counts[record.session_id] + self._is_past(record) >= self._get_majority_count()
 
     def may_deal(self, record: SessionRecord) -> bool:
         """The proposer has had a majority, so fewer clocks suffice where neighbors are absent or slow."""
@@ -89,8 +89,14 @@ class Deadlines:
         return (
             self._is_past(record)
             and due_count > FAULT_BOUND
-            and due_count + self._set_back_counts[record.session_id] >= self._majority_count
+            and due_count + self._set_back_counts[record.session_id] >= self._get_majority_count()
         )
+
+    def _get_majority_count(self) -> int:
+        """Absent neighbors do not count, unless so many are absent that this member may be cut off."""
+        is_connected = self._live_count >= RECEIPT_THRESHOLD
+        neighbor_count = self._live_count if is_connected else len(self._services.neighbors)
+        return (neighbor_count + 1) // 2 + 1
 
     def _is_past(self, record: SessionRecord) -> bool:
         return record.is_past_deadline(self._host.get_unix_seconds())
