@@ -14,4 +14,4 @@
   A larger roster could tell, with a certificate of most members' clocks. That needs a collector with its own failover, and was not built.
 - **Cost.** A scheduled close takes one further commit and hop. If most clocks near the organizer and the proposers were slow from the start, the session closes when they reach `closes_at`, or on the organizer's `close`.
   With the organizer and 25 to 30% of 12, 40 and 100 simulated members absent, 18 closes took as long as before, except for one with 0.4 s more and one with 0.4 s less.
-- **Test.** `tests/protocol/test_clock_skew.py`, and two in `tests/open_bugs/test_live_members.py` that are expected to fail.
+- **Test.** `tests/protocol/test_clock_skew.py`, and three in `tests/open_bugs/test_live_members.py` that are expected to fail.

@@ -66,3 +66,15 @@ def test_lost_frames_cause_no_observation_of_an_honest_coordinator(monkeypatch, 
     wait_for_exclusions(session, neighbor)
     simulation.run_for(2)
     assert get_status(session, neighbor).observations == []
+
+
+@parametrize_trigger("absent_count", 1, 2, "4 fast clocks are the majority of 7 live ones")
+def test_four_fast_clocks_beside_absent_members_close_no_session(absent_count):
+    simulation = create_simulation(9)
+    session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + 90)
+    for member in range(9 - absent_count, 9):
+        simulation.crash(member)
+    for member in range(4):
+        simulation.nodes[member].clock_skew_seconds = 3600
+    simulation.run_for(10)
+    assert get_status(session, 4).status == "open"
