@@ -13,6 +13,7 @@ from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.agreement.messages import CertificateSet
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
+from peermean.protocol.phases.agreement.reporter import Reporter
 from peermean.protocol.sessions.outcome import decode_outcome, describe_omissions, verify_outcome
 from peermean.protocol.status import Observation
 from peermean.testing.cheaters.trials import get_first_leader, get_roster
@@ -243,7 +244,16 @@ def test_forged_proof_proves_nothing_and_is_not_stored(omission):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_neighbors_observe_the_coordinator_that_omits_a_reported_entry(seed):
+def test_neighbors_observe_the_coordinator_that_omits_a_reported_entry(monkeypatch, seed):
+    """A report does not await the last neighbor's entry, so not every neighbor attests the omitted one."""
+    attesters, build_report = set(), Reporter.build_report
+
+    def record_attester(reporter):
+        if any(entry.member == victim for entry in reporter.attested_entries):
+            attesters.add(reporter.context.own_index)
+        return build_report(reporter)
+
+    monkeypatch.setattr(Reporter, "build_report", record_attester)
     roster = get_roster(MEMBER_COUNT)
     leader = get_first_leader(roster, "manifest")
     victim = next(
@@ -265,7 +275,8 @@ def test_neighbors_observe_the_coordinator_that_omits_a_reported_entry(seed):
         if (status := node.engine.owner.get_status(session.id)).observations
     }
     description = f"omitted the certified entry of {name}, which this node had reported"
-    assert len(observers) >= RECEIPT_THRESHOLD
+    assert attesters
+    assert set(observers) == attesters
     assert set(observers) <= set(roster.neighbors[victim])
     assert set(map(tuple, observers.values())) == {(Observation(roster.members[leader].name, description),)}
 
