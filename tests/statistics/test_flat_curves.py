@@ -50,11 +50,7 @@ def compute_price_errors(lows, highs, slopes=0):
     [
         (np.where(HAS_FLOOR, COSTS, 400), np.where(HAS_FLOOR, 6000, COSTS)),
         (COSTS, np.where(HAS_FLOOR, np.minimum(2.4 * COSTS, 5900), COSTS)),
-        pytest.param(
-            COSTS,
-            np.minimum(2 * COSTS, 5900),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one corner is sent"),
-        ),
+        (COSTS, np.minimum(2 * COSTS, 5900)),
         (0.9 * COSTS, 1.1 * COSTS),
     ],
     ids=["floors and ceilings", "half with a wide bottom", "wide bottom", "narrow bottom"],
@@ -71,9 +67,6 @@ def test_one_liar_barely_moves_the_price_of_floors_and_ceilings():
         assert np.median(compute_errors(prices, honest)) <= 3.5
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a corner far from a curve's own minimizer is not sent"
-)
 def test_price_of_floors_and_of_ceilings_that_rise_slightly():
     lows, highs = np.where(HAS_FLOOR, COSTS, 400), np.where(HAS_FLOOR, 6000, COSTS)
     assert max(compute_price_errors(lows, highs, np.where(HAS_FLOOR, 0, 0.01))) <= 10

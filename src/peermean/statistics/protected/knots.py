@@ -11,6 +11,7 @@ from functools import cached_property
 
 import numpy as np
 
+from peermean.statistics.channels import compute_counter_multipliers
 from peermean.statistics.protected.bands import (
     MIN_MAGNITUDE,
     Bands,
@@ -56,6 +57,8 @@ _GRID_SIZES, _LEGACY_GRID_SIZES = (18, 24, 36, 54, 72, 84, 108, 132, 180), (18, 
 _MAX_GRID_SEGMENTS, _LEGACY_MAX_GRID_SEGMENTS, _MIN_LIMITED_GRID_SIZE = 1_440_000, 84_000, 54
 # The caps of one kind of weight on all lanes with curves together. This keeps every dealing within a frame.
 _MAX_SHAPE_TIERS = 150_000
+# So does this limit on the elements of their grids. A lane has three levels, and about this many other bits.
+_MAX_SHAPE_ELEMENTS, _SHAPE_BIT_COUNT = 3_300_000, 110
 
 
 @dataclass(frozen=True)
@@ -90,8 +93,11 @@ class LaneFormat:
         return 7 if self.core else 3
 
     def count_products(self, name: WeightName) -> int:
-        """A weight multiplies a grid's two waves, or the core's segments. Legacy slopes include theirs."""
-        return len(self.core) * (name == "volume" or self.has_shapes) if self.core else 2
+        """A weight multiplies a grid's two waves, or the core's segments, for a shape those of both corners.
+
+        Legacy slopes include theirs.
+        """
+        return len(self.core) * (1 if name == "volume" else 2 * self.has_shapes) if self.core else 2
 
 
 @dataclass(frozen=True)
@@ -148,6 +154,9 @@ class LaneClass:
         """Return the share of each segment that lies below `levels`."""
         return np.clip((levels - np.cumsum(self.steps, axis=0)) / self.steps + 1, 0, 1)
 
+    def compute_costs(self, levels: IntegerArray) -> FloatArray:
+        return self.integrate_shares(self.compute_shares(levels))
+
     def integrate_shares(self, shares: FloatArray) -> FloatArray:
         """Return the mean of the costs whose mean shares are `shares`."""
         if shares.shape != (len(self.steps), len(self.lanes)):
@@ -189,7 +198,11 @@ def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands, is_legacy
                     lane_format, lanes, prices, bounds.take(lanes, 1), band_magnitudes[lanes], width_factor
                 )
             )
-    for lanes, even_size in _list_grid_sizes(bounds, np.flatnonzero(~bands.has_band), is_legacy):
+    size_limit = _GRID_SIZES[-1]
+    if spec.needs_curves and not is_legacy:
+        bit_count = _MAX_SHAPE_ELEMENTS * len(compute_counter_multipliers(member_count)) // spec.lane_count
+        size_limit = max((bit_count - _SHAPE_BIT_COUNT) // 3, _GRID_SIZES[0])
+    for lanes, even_size in _list_grid_sizes(bounds, np.flatnonzero(~bands.has_band), size_limit, is_legacy):
         lane_bounds = bounds.take(lanes, 1)
         # Ranks need the exact segments. With both signs or on a finer grid, honest members would cancel.
         has_both_signs = _find_signed_ranges(lane_bounds) if is_legacy else _find_mirrored_ranges(lane_bounds)
@@ -265,7 +278,7 @@ def _compute_mirrored_spans(bounds: FloatArray, offsets: FloatArray | float) -> 
 
 
 def _list_grid_sizes(
-    bounds: FloatArray, lanes: IntegerArray, is_legacy: bool
+    bounds: FloatArray, lanes: IntegerArray, size_limit: int, is_legacy: bool
 ) -> Iterator[tuple[IntegerArray, int]]:
     """Yield at most two classes, because each takes its own rows of the proof."""
     if not len(lanes):
@@ -282,7 +295,7 @@ def _list_grid_sizes(
         yield lanes[indexes == 0], sizes[0]
     if wide_count := int(np.count_nonzero(indexes)):
         max_segments = _LEGACY_MAX_GRID_SEGMENTS if is_legacy else _MAX_GRID_SEGMENTS
-        max_size = max(max_segments // wide_count, _MIN_LIMITED_GRID_SIZE)
+        max_size = min(max(max_segments // wide_count, _MIN_LIMITED_GRID_SIZE), size_limit)
         yield lanes[indexes > 0], max(size for size in sizes[: indexes.max() + 1] if size <= max_size)
 
 

@@ -52,10 +52,12 @@ class TierEstimate:
     ) -> Self:
         """`tier_sums` has, for each tier from 1, the summed weights and their products with the two waves."""
         waves = compute_waves(len(segments))
-        rows = (lane_class.prices[1:-1] <= means).sum(axis=0)
-        is_aliased = np.abs(np.arange(len(segments) + 1)[:, np.newaxis] - rows - 0.5) > len(_COSINES) / 2
+        rows = _find_rows(lane_class, means)
+        periods = np.abs(np.arange(len(segments) + 1)[:, np.newaxis] - rows - 0.5) / len(_COSINES)
         histograms = -np.diff(segments, axis=0, prepend=[counts], append=0)
-        histograms[is_aliased] *= _ALIASED_WEIGHT
+        # One member can move the mean of a split lane so far that a whole group becomes aliased.
+        distant_shares = np.maximum(add_rows(histograms * (periods > 1 / 4)) - 1, 0) / counts
+        histograms[periods > 1 / 2] *= _ALIASED_WEIGHT
         unweighted = [
             WAVE_AMPLITUDE * counts + add_rows((wave - WAVE_AMPLITUDE)[:, np.newaxis] * histograms)
             for wave in waves
@@ -71,10 +73,26 @@ class TierEstimate:
         )
         lengths = np.maximum(np.sqrt(np.square(cosines) + np.square(sines)), _MIN_WAVE_LENGTH)
         angles = (cosines * weighted_sines - sines * weighted_cosines) / lengths
-        steps = np.diff(lane_class.prices, axis=0)[rows, np.arange(len(rows))]
-        costs_per_radian = steps * (len(_COSINES) / (2 * math.pi))
+        costs_per_radian = _compute_costs_per_radian(lane_class, means)
         lowest, highest = (
             lane_class.integrate_shares(rule(segments / counts)) for rule in (np.floor, np.ceil)
         )
         shifts = np.clip(angles * costs_per_radian, lowest - means, highest - means)
-        return cls(tiers, selected[0] / counts, shifts, costs_per_radian / selected[0])
+        influences = costs_per_radian / selected[0]
+        if not lane_class.format.is_legacy:
+            quartiles = (lane_class.estimate_quantiles(segments / counts, share) for share in (0.25, 0.75))
+            scales = np.maximum(*(_compute_costs_per_radian(lane_class, costs) for costs in quartiles))
+            influences += 2 * (1 - _ALIASED_WEIGHT) * distant_shares * scales
+        return cls(tiers, selected[0] / counts, shifts, influences)
+
+
+def _find_rows(lane_class: LaneClass, costs: FloatArray) -> IntegerArray:
+    rows: IntegerArray = (lane_class.prices[1:-1] <= costs).sum(axis=0)
+    return rows
+
+
+def _compute_costs_per_radian(lane_class: LaneClass, costs: FloatArray) -> FloatArray:
+    steps: FloatArray = np.diff(lane_class.prices, axis=0)[
+        _find_rows(lane_class, costs), np.arange(len(costs))
+    ]
+    return steps * (len(_COSINES) / (2 * math.pi))
