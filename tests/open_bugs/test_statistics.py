@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from peermean.statistics.spec import Constraint, Objective
 from peermean.testing.topic import Topic
@@ -24,12 +23,11 @@ def create_inputs(lane_count, served_count=None, cost=180_000):
     return create_submissions(costs, np.ones_like(costs), present)
 
 
-@expect_failure("a further statistic discards every lane's band")
-def test_lanes_keep_their_history_if_a_session_adds_weighted_mean():
-    spec, topic = create_spec([RANGE] * 10, mode="protected"), Topic()
-    topic.run_session(spec, create_inputs(10))
-    weighted = replace(spec, statistics=("mean", "weighted_mean"), max_volume=100)
-    assert topic.create_plan(weighted).layout.bands.has_band.all()
+@expect_failure("a distant minority sends what liars send")
+def test_mean_of_widely_spread_costs_is_near_the_plain_mean():
+    spec, costs = create_spec([(0, 100_000)] * 50, mode="protected"), [10_000] * 7 + [2_000_000] * 2
+    means = Topic().run_session(spec, create_submissions(np.outer(costs, np.ones(50)))).get_column("mean")
+    assert np.median(np.abs(100 * means / np.mean(costs) - 1)) < 0.1
 
 
 @expect_failure("the limit against liars draws the price toward the median")

@@ -231,4 +231,4 @@ def test_dealing_of_the_largest_grid_fits_into_a_frame(member_count, lane_count)
     objective = Objective("curve", max_slope=50, grid_size=2)
     spec = create_spec([(-1e9, 1e9)] * lane_count, mode="protected", objective=objective)
     layout = Topic(member_count).create_plan(spec).layout
-    assert 4 * layout.length + layout.circuit.parameters.proof_size < 0.9 * MAX_FRAME_SIZE
+    assert 4 * layout.length + layout.circuit.parameters.proof_size < 0.75 * MAX_FRAME_SIZE

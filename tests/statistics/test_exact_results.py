@@ -26,7 +26,7 @@ def test_liars_in_an_exact_period_get_no_lane_of_the_next_withheld(maximum, liar
 def test_exact_center_that_ten_liars_cannot_displace_locates_a_band(statistic):
     ranges, topic = [(400, 6000)] * 3, Topic()
     topic.run_session(create_spec(ranges, statistics=(statistic,)), create_inputs(120, 3))
-    assert topic.create_plan(create_spec(ranges, mode="protected")).layout.bands.has_band.all()
+    assert topic.create_plan(create_spec(ranges, mode="protected")).layout.bands.has_core.all()
 
 
 @pytest.mark.parametrize(("format_version", "expected"), [(3, None), (4, UNSET)])

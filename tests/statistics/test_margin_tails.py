@@ -31,11 +31,14 @@ def test_margins_of_an_ordinary_market_do_not_follow_a_wide_range(lane_count):
         assert np.all(np.nanquantile(margins, (0.5, 0.99)) < (0.06, 0.3))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the highest knot hides an outlier's growth")
-def test_margin_covers_an_outlier_that_grew_since_the_grid():
-    spec, topic = create_spec([(0, 100_000)] * 50, mode="protected"), Topic()
-    for outlier in (50_000, 2_000_000):
-        costs = np.outer([10_000] * 8 + [outlier], np.ones(50))
+@pytest.mark.parametrize(
+    ("maximum", "last_outlier"), [(100_000, 2_000_000), (100_000, 150_000), (590, 59_000)]
+)
+@pytest.mark.parametrize(("lane_count", "first_outlier"), [(50, 50_000), (600, 25_000)])
+def test_margin_covers_an_outlier_that_grew_since_the_grid(lane_count, first_outlier, maximum, last_outlier):
+    spec, topic = create_spec([(0, maximum)] * lane_count, mode="protected"), Topic()
+    for outlier in (first_outlier, last_outlier):
+        costs = np.outer([10_000] * 8 + [outlier], np.ones(lane_count))
         session = topic.run_session(spec, create_submissions(costs))
     errors = np.abs(session.get_column("mean") - costs.mean(axis=0) / 100)
     assert np.mean(errors <= session.get_column("margin")) >= 0.9

@@ -103,6 +103,7 @@ def test_a_curve_for_the_largest_catalog_and_table_can_be_read_back_and_proved()
         (10_000, CURVES, ("weighted_mean", "quartiles")),
         (40_000, Objective("quadratic", 3, grid_size=2), ()),
         (50_000, Objective("quadratic"), ("weighted_mean", "quartiles")),
+        (37_000, Objective("quadratic"), ("weighted_mean", "quartiles")),
     ],
 )
 def test_the_longest_vectors_fit_into_a_frame_with_their_proof(
@@ -115,8 +116,9 @@ def test_the_longest_vectors_fit_into_a_frame_with_their_proof(
     )
     validate_spec(spec, 16_384)
     bands = Bands(1e6 * ones, band_count * ones, 255 * ones, {"volume": ones, "steepness": ones}, ones)
-    layout = ProtectedLayout(spec, 16_384, 5, bands, 0.04, FORMAT_VERSION)
-    assert 4 * layout.length + layout.circuit.parameters.proof_size <= 12 * 2**20
+    for item in (bands, bands.mark_provisional(ones > 0)):
+        layout = ProtectedLayout(spec, 16_384, 5, item, 0.04, FORMAT_VERSION)
+        assert 4 * layout.length + layout.circuit.parameters.proof_size <= 12 * 2**20
 
 
 def test_margin_covers_the_bias_of_noise_that_the_range_cuts():

@@ -1,4 +1,4 @@
-"""A withheld lane's substitute depends on neither an earlier range nor other constraints."""
+"""A withheld lane's substitute is its last published price, whatever the range and the constraints were."""
 
 from peermean.statistics.spec import Constraint, Coupling, Objective
 from peermean.testing.topic import Topic
@@ -18,11 +18,15 @@ def test_changed_range_keeps_the_substitute_price():
     assert "L1" in list_substitutes(topic.run_session(spec, create_inputs(2, served_count=1)))
 
 
-def test_constraint_of_an_earlier_session_does_not_set_a_substitute_price():
+def test_constraint_on_a_lane_bounds_a_substitute_that_an_earlier_constraint_forced():
     topic, forced = Topic(), Objective("quadratic", constraints=(Constraint({"L1": 1}, max=500),))
     topic.run_session(create_spec([RANGE] * 2, mode="protected", objective=forced), create_inputs(2))
     spec = create_spec([RANGE] * 2, mode="protected", objective=BUDGET)
-    assert list_substitutes(topic.run_session(spec, create_inputs(2, served_count=1))).get("L1", 1800) > 1000
+    inputs = create_inputs(2, served_count=1)
+    assert list_substitutes(topic.run_session(spec, inputs)) == {"L1": 500}
+    objective = Objective("quadratic", constraints=(*BUDGET.constraints, Constraint({"L1": 1}, min=1500)))
+    spec = create_spec([RANGE] * 2, mode="protected", objective=objective)
+    assert list_substitutes(topic.run_session(spec, inputs)) == {"L1": 1500}
 
 
 def test_cycle_among_other_couplings_leaves_no_feasible_constraint_unapplied():

@@ -12,6 +12,7 @@ from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.constraints import PriceConstraints
 from peermean.statistics.joint_problem import decode_solution
 from peermean.statistics.plan import PassTotals, Plan
+from peermean.statistics.protected.history import History
 from peermean.statistics.spec import Constraint, Coupling, Objective, SessionSpec, encode_spec
 from peermean.statistics.validation import validate_spec, verify_encoded_spec
 from peermean.statistics.version2.session import FinishedSession
@@ -233,9 +234,9 @@ def test_cycle_of_withheld_lanes_keeps_a_substitute_and_absorbs_no_constraint():
 
 @pytest.mark.parametrize(
     ("earlier_maximums", "expected"),
-    [([6500], 2500), ([6000, 500], 2500), ([6500, 500], 2500), ([2400], 2400)],
+    [([6500], 2500), ([6000, 500], 500), ([6500, 500], 500), ([500, 6500], 2500), ([2400], 2400)],
 )
-def test_changed_range_keeps_the_substitute_and_a_narrow_one_does_not_replace_it(earlier_maximums, expected):
+def test_substitute_is_the_last_published_price_under_any_range(earlier_maximums, expected):
     history, spec = b"", create_price_spec()
     for maximum in earlier_maximums:
         lanes = (*spec.lanes[:2], LaneSpec("L2", 400, maximum))
@@ -247,7 +248,30 @@ def test_changed_range_keeps_the_substitute_and_a_narrow_one_does_not_replace_it
 
 
 @pytest.mark.parametrize("constraints", [(Constraint({"L2": 1}, max=500),), create_budget(1500)])
-def test_other_constraints_of_an_earlier_session_do_not_set_a_substitute(constraints):
-    history = PriceSession(create_price_spec(constraints=constraints), ()).history
-    session = PriceSession(create_price_spec(constraints=create_budget(6000)), history=history)
-    assert session.protections.substitute_prices == pytest.approx({"L2": 2500})
+def test_substitute_is_the_last_published_price_under_any_constraints(constraints):
+    earlier = PriceSession(create_price_spec(constraints=constraints), ())
+    session = PriceSession(create_price_spec(constraints=create_budget(6000)), history=earlier.history)
+    assert earlier.prices[2] < 501
+    assert session.protections.substitute_prices == pytest.approx({"L2": earlier.prices[2]})
+
+
+@pytest.mark.parametrize(("withheld_count", "unlisted_count"), [(0, 14), (14, 1), (0, 270)])
+def test_last_published_price_outlives_the_band_of_its_lane(withheld_count, unlisted_count):
+    spec = create_price_spec([None, None, 1200], constraints=create_budget(9000))
+    history = PriceSession(spec, ()).history
+    for _ in range(withheld_count):
+        history = PriceSession(spec, history=history).history
+    plan_spec, ones = create_price_spec([None] * 2), np.ones(2, bool)
+    for _ in range(unlisted_count):
+        stored = History(plan_spec, history)
+        history = stored.encode_update(stored.read_bands(), ones)
+    assert not History(spec, history).read_bands().has_band[2]
+    assert PriceSession(spec, history=history).protections.substitute_prices == pytest.approx({"L2": 2500})
+
+
+def test_ranges_that_keep_changing_leave_no_growing_history():
+    spec, histories = create_price_spec(), [b""]
+    for maximum in range(6000, 6020):
+        lanes = (*spec.lanes[:2], LaneSpec("L2", 400, maximum))
+        histories.append(PriceSession(msgspec.structs.replace(spec, lanes=lanes), (), histories[-1]).history)
+    assert len(histories[-1]) == len(histories[-5])

@@ -187,14 +187,8 @@ class Layout(ABC):
         solution = decode_solution(self._constraints, prices) if prices else None
         return self._read_cost(total, opened_groups).compute_columns(solution, byzantine_bound)
 
-    def _update_prices(self, cost: SummedCost, prices: bytes) -> tuple[FloatArray, FloatArray]:
-        """Return each lane's last published price, and its minimizer if this session publishes a price."""
-        published = cost.compute_prices(decode_solution(self._constraints, prices) if prices else None)
-        previous_prices = np.nan if self.previous_prices is None else self.previous_prices
-        return (
-            np.where(np.isnan(published), previous_prices, published),
-            np.where(np.isnan(published), np.nan, cost.compute_unconstrained_prices()),
-        )
+    def _compute_prices(self, cost: SummedCost, prices: bytes) -> FloatArray:
+        return cost.compute_prices(decode_solution(self._constraints, prices) if prices else None)
 
 
 class ExactLayout(Layout):
@@ -284,10 +278,18 @@ class ExactLayout(Layout):
         columns = self._compute_columns(totals, byzantine_bound, prices)
         return build_lane_results(self.spec.lane_names, self.read_counts(total), totals.is_published, columns)
 
-    def read_next_prices(
-        self, total: FieldVector, opened_groups: BooleanArray, prices: bytes
-    ) -> tuple[FloatArray, FloatArray]:
-        return self._update_prices(self._read_cost(total, opened_groups), prices)
+    def read_prices(self, total: FieldVector, opened_groups: BooleanArray, prices: bytes) -> FloatArray:
+        """Return the published prices in fixed-point units, and NaN on the other lanes."""
+        return self._compute_prices(self._read_cost(total, opened_groups), prices)
+
+    def read_weighted_centers(self, total: FieldVector, opened_groups: BooleanArray) -> FloatArray:
+        """Return each lane's weighted mean, or else the minimizer of its summed cost, or NaN."""
+        totals = self._read_totals(total, opened_groups)
+        if (average := self._read_averages(totals).get("weighted_mean")) is not None:
+            return np.where(totals.is_published, average.compute_values(), np.nan)
+        return np.where(
+            totals.is_published, self._read_cost(total, opened_groups).estimate_minimizers(), np.nan
+        )
 
     def read_centers(self, total: FieldVector, opened_groups: BooleanArray) -> FloatArray:
         """Return each lane's most robust typical cost, or NaN. A liar steers weighted figures too far."""

@@ -116,17 +116,24 @@ class Plan:
         self, layout: ExactLayout, totals: PassTotals, prices: bytes, turnout: float
     ) -> tuple[Bands, BooleanArray]:
         """Return the next bands, and the lanes that the session confirms."""
-        bands, counts = self._history.read_bands(), layout.read_counts(totals.total)
-        centers = layout.read_centers(totals.total, totals.opened_groups)
-        is_published = ~np.isnan(centers)
+        total, opened_groups = totals.total, totals.opened_groups
+        bands, counts = self._history.read_bands(), layout.read_counts(total)
+        centers = layout.read_centers(total, opened_groups)
         if self.spec.objective is not None:
-            next_prices, minimizers = layout.read_next_prices(totals.total, totals.opened_groups, prices)
-            bands = replace(bands, prices=next_prices, unconstrained_prices=minimizers)
+            bands = replace(bands, published_prices=layout.read_prices(total, opened_groups, prices))
+        is_published = is_moved = ~np.isnan(centers)
+        is_unreliable = layout.find_unreliable_centers(total, opened_groups)
+        if self.format_version == FORMAT_VERSION and not (
+            self.spec.needs_buckets or "mean" in self.spec.statistics
+        ):
+            centers = layout.read_weighted_centers(total, opened_groups)
+            is_published = is_unreliable = ~np.isnan(centers)
+            is_moved = is_published & ~bands.has_core
         bands = replace(
             bands,
-            centers=np.where(is_published, np.rint(centers), bands.centers),
+            centers=np.where(is_moved, np.rint(centers), bands.centers),
             counts=np.where(is_published, counts, bands.counts),
             peak_counts=counts / turnout,
+            is_provisional=np.where(is_moved, is_unreliable, bands.is_provisional),
         )
-        is_unreliable = layout.find_unreliable_centers(totals.total, totals.opened_groups)
-        return bands.remove_lanes(is_unreliable), is_published
+        return bands, is_published

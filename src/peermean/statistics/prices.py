@@ -63,13 +63,10 @@ class SummedCost(ABC):
     def compute_prices(self, solution: Solution | None) -> FloatArray:
         """Return NaN on the withheld lanes, and without a `solution` on the linked ones."""
         prices = np.clip(
-            self._estimate_minimizers(), self._constraints.min_prices, self._constraints.max_prices
+            self.estimate_minimizers(), self._constraints.min_prices, self._constraints.max_prices
         )
         prices[self._linked] = np.nan if solution is None else solution.prices
         return np.where(self._totals.is_published, prices, np.nan)
-
-    def compute_unconstrained_prices(self) -> FloatArray:
-        return np.fmin(np.fmax(self._estimate_minimizers(), self._spec.minimums), self._spec.maximums)
 
     def compute_columns(self, solution: Solution | None, byzantine_bound: int) -> Columns:
         """Return the `price` columns. Without a `solution`, they are NaN on the linked lanes."""
@@ -104,7 +101,7 @@ class SummedCost(ABC):
         """Return prices across each lane's range, and the slopes there; slopes are linear in between."""
 
     @abstractmethod
-    def _estimate_minimizers(self) -> FloatArray:
+    def estimate_minimizers(self) -> FloatArray:
         """Return each lane's minimizer without constraints."""
 
     @abstractmethod
@@ -129,7 +126,7 @@ class QuadraticCost(SummedCost):
         knots = np.stack([self._spec.minimums, self._spec.maximums]).astype(np.float64)
         return knots, self._average.weights * knots - self._average.sums
 
-    def _estimate_minimizers(self) -> FloatArray:
+    def estimate_minimizers(self) -> FloatArray:
         return self._average.compute_values()
 
     def _bound_minimizers(self, liar_counts: IntegerArray) -> Interval:
@@ -170,7 +167,7 @@ class TabulatedCost(SummedCost):
         slopes = table.interpolate_slopes(cells[:, np.newaxis], fractions)
         return np.vstack([knots, table.prices[-1]]), np.vstack([slopes, table.slopes[-1]])
 
-    def _estimate_minimizers(self) -> FloatArray:
+    def estimate_minimizers(self) -> FloatArray:
         return np.clip(self._table.estimate_minimizers(), *self._root_bounds)
 
     def _bound_minimizers(self, liar_counts: IntegerArray) -> Interval:
@@ -224,7 +221,7 @@ class BoundedSlopeCost(TabulatedCost):
         )
         return lower.estimate_minimizers(), upper.estimate_minimizers()
 
-    def _estimate_minimizers(self) -> FloatArray:
+    def estimate_minimizers(self) -> FloatArray:
         return self._table.estimate_minimizers()
 
     @cached_property

@@ -9,8 +9,8 @@ from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
 
 # What weighs a member on a lane: its volume, or the steepness of its cost curve.
 WeightName = Literal["volume", "steepness"]
-# What a history stores for each lane: the cap of a weight, or a ratio that the lane's last grid showed.
-CapName = Literal["volume", "steepness", "magnitude", "tail"]
+# What a history stores for each lane: the cap of a weight, or the ratio that the lane's last grid showed.
+CapName = Literal["volume", "steepness", "magnitude"]
 
 # A band's upper half-width relative to its center. A thin lane's center is uncertain, and a busy lane can
 # afford a wider band.
@@ -32,8 +32,7 @@ class Bands:
 
     `centers` and the last published `prices` (or NaN) are in fixed-point units. `peak_counts` estimate the
     contributors if every member takes part. `caps` limit each kind of weight, and are 0 if unknown.
-    They also have two ratios from the lane's last grid: `magnitude` scales the range's minimum magnitude, and
-    `tail` is 1 plus the relative distance from the mean to the highest cost.
+    They also have `magnitude`, a ratio from the lane's last grid that scales the range's minimum magnitude.
     """
 
     centers: FloatArray
@@ -41,12 +40,18 @@ class Bands:
     peak_counts: FloatArray
     caps: dict[CapName, FloatArray]
     prices: FloatArray
-    unconstrained_prices: FloatArray | None = None
-    """After a price session: the minimizer of each lane whose price it published, and NaN elsewhere."""
+    published_prices: FloatArray | None = None
+    """After a price session: the prices that it published, and NaN elsewhere."""
+    is_provisional: BooleanArray | bool = False
+    """Liars may have displaced such a band, or a cap is unknown. It is a finer part of the lane's grid."""
 
     @property
     def has_band(self) -> BooleanArray:
         return self.counts > 0
+
+    @property
+    def has_core(self) -> BooleanArray:
+        return self.has_band & np.logical_not(self.is_provisional)
 
     def get_caps(self, name: CapName) -> FloatArray:
         return self.caps.get(name, np.zeros_like(self.centers))
@@ -57,6 +62,9 @@ class Bands:
 
     def remove_lanes(self, is_removed: BooleanArray) -> "Bands":
         return replace(self, counts=np.where(is_removed, 0, self.counts))
+
+    def mark_provisional(self, is_marked: BooleanArray) -> "Bands":
+        return replace(self, is_provisional=is_marked | self.is_provisional)
 
 
 def compute_half_widths(counts: FloatArray) -> FloatArray:

@@ -72,7 +72,7 @@ class _WinsorizedCost(BoundedSlopeCost):
 
     _table: _WinsorizedTable
 
-    def _estimate_minimizers(self) -> FloatArray:
+    def estimate_minimizers(self) -> FloatArray:
         return self._table.classes.merge_columns(lambda item: item.minimizers[0])
 
     def _bound_minimizers(self, liar_counts: IntegerArray) -> Interval:

@@ -51,22 +51,23 @@ class ClassEncoding:
         self.spec, self.lane_class = spec, lane_class
         self.has_band = bool(lane_class.format.core)
         lanes = lane_class.lanes
-        self.centers = bands.centers[lanes] * self.has_band
-        self.tail_ratios = bands.get_caps("tail")[lanes]
+        # Without `has_band`, these lanes have provisional bands.
+        self.has_history = bool(bands.has_band[lanes].all())
+        self.centers = bands.centers[lanes] * self.has_history
         self.weight_ranges = list_weight_ranges(spec, lane_class.format.is_legacy)
         self.caps = {
             name: np.clip(bands.get_caps(name)[lanes], *ends) for name, ends in self.weight_ranges.items()
         }
         self._has_steepness_caps = bands.get_caps("steepness")[lanes] > 0
         grid_count = _LEGACY_GRID_COUNT if lane_class.format.is_legacy else 1.0
-        self._counts = bands.counts[lanes] if self.has_band else np.full(len(lanes), grid_count)
+        self._counts = bands.counts[lanes] if self.has_history else np.full(len(lanes), grid_count)
         self._variances = np.minimum(_LANE_VARIANCE / self._counts, _MAX_MEMBER_VARIANCE)
         self.contributor_threshold = contributor_threshold
 
     @property
     def distant_omission_factor(self) -> int:
         lane_format = self.lane_class.format
-        is_unfolded = self.has_band and not (lane_format.is_folded or lane_format.is_legacy)
+        is_unfolded = self.has_history and not (lane_format.is_folded or lane_format.is_legacy)
         return _UNFOLDED_OMISSION_FACTOR if is_unfolded else 1
 
     @property
@@ -135,7 +136,11 @@ class ClassEncoding:
             for name, values in weights.items()
         }
         is_counted = inputs.present[lanes] & ~is_omitted
-        return Levels(is_counted, cost_levels, weight_levels, slopes, corners, tilts, growths)
+        tails = np.zeros(len(lanes), np.int64)
+        if lane_class.format.tail_count:  # A cost beyond the knots has had no fresh factor yet.
+            factors = 1 + self.max_noise_amplitudes * randomness.draw_offsets("tail")[lanes]
+            tails = ((costs + shifts) * factors > lane_class.compute_tail_knots()).sum(axis=0)
+        return Levels(is_counted, cost_levels, weight_levels, slopes, corners, tilts, growths, tails)
 
     def create_levels(self, costs: FloatArray, weight_share: float) -> Levels:
         """Return the levels of a liar that claims `costs` without noise, with the steepest curve."""
@@ -157,6 +162,7 @@ class ClassEncoding:
             corners,
             0 * corners,
             0 * corners[:1],
+            (costs > lane_class.compute_tail_knots()).sum(axis=0),
         )
 
     def describe_slopes(self, levels: Levels, costs: FloatArray) -> FloatArray:
@@ -234,7 +240,7 @@ class ClassEncoding:
     def _compute_omission_rates(self, costs: FloatArray) -> FloatArray | float:
         if self.spec.lane_count == 1:
             return 0.0  # The list of the counted members shows who serves the lane.
-        if not self.has_band:
+        if not self.has_history:
             return _GRID_OMISSION_RATE
         spare_counts = self._counts - self.contributor_threshold
         spare_counts += np.minimum(spare_counts, 1)

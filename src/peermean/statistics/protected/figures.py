@@ -34,10 +34,6 @@ _OUTERMOST_EXCESS = 0.15
 _DOUBLING_SPREAD = 0.33
 # In that spread, a cost at the lowest knot counts as this logarithmic distance below it.
 _LOWEST_EXCESS = 0.5
-# A lane's highest cost may have grown by this factor relative to the mean since its last grid.
-_TAIL_GROWTH = 1.25
-# Stands in for the ratio `tail` of a band that an exact session or outcome format 3 located.
-_USUAL_TAIL_RATIO = 1.5
 _BISECTION_STEP_COUNT = 32
 
 
@@ -151,9 +147,7 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
         changes += (
             _OUTERMOST_EXCESS * (sums.segments[-1] * highest - (counts - sums.segments[0]) * lowest) / counts
         )
-        tail_lengths = _estimate_tail_lengths(sums)
-        if not lane_class.format.is_legacy:
-            tail_lengths = np.maximum(tail_lengths, _bound_tail_lengths(encoding, sums))
+        tail_lengths = (_estimate_tail_lengths if lane_class.format.is_legacy else _bound_tail_lengths)(sums)
         tail_excesses = np.maximum(tail_lengths - _OUTERMOST_EXCESS * highest, 0)
         changes = np.maximum(-changes, changes + tail_excesses * upper[-1] / counts)
         # If most costs are beyond an outermost knot, their mean can be anywhere up to the end of the range.
@@ -188,7 +182,7 @@ def _remove_noise_bias(encoding: ClassEncoding, means: FloatArray) -> FloatArray
 
 
 def _estimate_tail_lengths(sums: ClassSums) -> FloatArray:
-    """Return how far the costs at a band's highest knot may lie beyond it on average.
+    """Return how far the costs at a band's highest knot may lie beyond it on average, in outcome format 3.
 
     This follows from the other members' mean logarithmic distance to their median, so liars at that knot do
     not lengthen the tail of a lane with close costs.
@@ -209,19 +203,12 @@ def _estimate_tail_lengths(sums: ClassSums) -> FloatArray:
     return lengths
 
 
-def _bound_tail_lengths(encoding: ClassEncoding, sums: ClassSums) -> FloatArray:
-    """Return the distance from a band's highest knot to the highest cost that the lane's last grid showed.
-
-    If that cost is too low to be rounded to the knot, a member there can be anywhere in the range.
-    """
-    lane_class, ratios = (
-        sums.lane_class,
-        np.where(encoding.tail_ratios > 0, encoding.tail_ratios, _USUAL_TAIL_RATIO),
-    )
-    magnitudes, maximums = lane_class.compute_magnitudes(sums.means), lane_class.bounds[1]
-    highest = np.minimum(sums.means + (_TAIL_GROWTH * ratios - 1) * magnitudes, maximums)
-    lengths: FloatArray = np.where(highest > lane_class.knots[-2], highest, maximums) - lane_class.knots[-1]
-    return lengths
+def _bound_tail_lengths(sums: ClassSums) -> FloatArray:
+    """Like `_estimate_tail_lengths`, with each cost at the next tail knot, or else at the range's maximum."""
+    lane_class, counts = sums.lane_class, np.maximum(sums.segment_bounds[1][-1], 1)
+    maximums = lane_class.bounds[1:]
+    ends = np.vstack([lane_class.knots[-1], np.minimum(lane_class.compute_tail_knots(), maximums), maximums])
+    return add_rows(np.diff(ends, axis=0) * np.minimum([counts, *sums.tail_counts], counts) / counts)
 
 
 def _bound_true_means(

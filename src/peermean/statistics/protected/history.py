@@ -14,22 +14,18 @@ from numpy.typing import NDArray
 
 from peermean.crypto.batch_hashing import hash_names
 from peermean.statistics.protected.bands import Bands, CapName
-from peermean.statistics.protected.price_origins import (
-    create_origins,
-    decode_origins,
-    find_price_indexes,
-    remove_foreign_shifts,
-)
+from peermean.statistics.protected.price_origins import decode_origins, find_price_indexes
 from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
 from peermean.statistics.version2 import history as version2_history
 
-# An entry that this many sessions have not confirmed is forgotten.
+# An entry that this many sessions have not confirmed is forgotten, except for its lane's last price.
 MAX_AGE = 12
 _MAX_RETIRED_LANE_COUNT = 50_000
 _KEY_SIZE = 8
 _MAX_PEAK_COUNT = 255
 _MAX_COUNT = float(np.finfo(np.float16).max)
-# `center` is in units of cost, so an entry outlives a change of `decimals`.
+# `center` is in units of cost, so an entry outlives a change of `decimals`. A provisional band has a
+# negative `count`.
 ENTRY_TYPE = np.dtype(
     [("key", "<u8"), ("center", "<f4"), ("count", "<f2"), ("peak_count", "u1"), ("age", "u1")]
 )
@@ -64,7 +60,8 @@ class History:
         self._spec = spec
         self._is_legacy = is_legacy
         stored = _decoder.decode(encoded) if encoded else EncodedHistory(_VERSION, b"", b"", {})
-        self._keys = _compute_keys(spec)
+        self._name_keys = hash_names(spec.lane_names)
+        self._keys = _hash_ranges(spec) ^ self._name_keys
         if stored.version != _VERSION:
             stored = _decoder.decode(_convert_history(spec, encoded))
         # A blank entry at index -1 stands for the unknown lanes.
@@ -81,17 +78,17 @@ class History:
             indexes = order.take(np.searchsorted(stored_keys[order], self._keys[moved]), mode="clip")
             self._indexes[moved] = np.where(stored_keys[indexes] == self._keys[moved], indexes, -1)
         self._origins = decode_origins(stored.price_origins, len(self._entries), added_age=1)
-        self._price_indexes = find_price_indexes(spec, self._prices, self._origins, self._indexes)
+        self._price_indexes = find_price_indexes(self._name_keys, self._prices, self._origins, self._indexes)
 
     def read_bands(self) -> Bands:
         spec, entries = self._spec, self._entries.take(self._indexes)
-        prices, origins = self._prices[self._price_indexes], self._origins[self._price_indexes]
         return Bands(
             np.clip(np.rint(entries["center"].astype(np.float64) * spec.scale), spec.minimums, spec.maximums),
-            entries["count"].astype(np.float64),
+            np.abs(entries["count"].astype(np.float64)),
             entries["peak_count"].astype(np.float64),
             {name: caps[self._indexes].astype(np.float64) for name, caps in self._caps.items()},
-            remove_foreign_shifts(spec, prices, origins) * spec.scale,
+            self._prices[self._price_indexes] * spec.scale,
+            is_provisional=entries["count"] < 0,
         )
 
     def encode_update(self, bands: Bands, is_confirmed: BooleanArray) -> bytes:
@@ -101,12 +98,18 @@ class History:
         entries["key"], entries["age"] = self._keys, ages
         entries["center"] = bands.centers / self._spec.scale
         entries["count"] = np.minimum(bands.counts, _MAX_COUNT) * (ages < MAX_AGE)
+        entries["count"][(entries["count"] > 0) & bands.is_provisional] *= -1
         entries["peak_count"] = np.minimum(np.rint(bands.peak_counts), _MAX_PEAK_COUNT)
         is_retired = self._entries["age"] + 1 < MAX_AGE
+        if not self._is_legacy:
+            has_last_price = ~np.isnan(self._prices)
+            has_last_price[np.isin(self._origins["name_key"], self._name_keys)] = False
+            is_retired |= has_last_price
         is_retired[self._indexes] = is_retired[-1] = False
         retired_indexes = np.flatnonzero(is_retired)[:_MAX_RETIRED_LANE_COUNT]
         retired = self._entries[retired_indexes]
-        retired["age"] += 1
+        retired["age"] = np.minimum(retired["age"] + 1, MAX_AGE)
+        retired["count"][retired["age"] == MAX_AGE] = 0
         caps: dict[CapName, bytes] = {}
         for name in sorted(bands.caps):
             stored_caps = self._caps.get(name, np.zeros(len(self._entries)))
@@ -121,12 +124,13 @@ class History:
         """Return the fields `prices` and `price_origins`."""
         indexes = np.append(self._price_indexes, retired_indexes)
         prices, origins = self._prices[indexes], self._origins[indexes]
-        if bands.unconstrained_prices is not None:
-            lanes = np.flatnonzero(~np.isnan(bands.unconstrained_prices) | self._is_legacy)
-            prices[lanes] = bands.prices[lanes] / self._spec.scale
-            origins[lanes] = create_origins(self._spec, bands.prices, bands.unconstrained_prices)[lanes]
-        elif self._is_legacy:  # Release 0.3.0 rescaled every price, which can change its last bit.
-            prices[: self._spec.lane_count] = bands.prices / self._spec.scale
+        lane_count = self._spec.lane_count
+        origins["name_key"][:lane_count] = self._name_keys
+        if self._is_legacy:  # Release 0.3.0 rescaled every price, which can change its last bit.
+            prices[:lane_count] = bands.prices / self._spec.scale
+        if bands.published_prices is not None:
+            lanes = np.flatnonzero(~np.isnan(bands.published_prices))
+            prices[lanes], origins["age"][lanes] = bands.published_prices[lanes] / self._spec.scale, 0
         # The bits of a computed NaN differ between machines.
         if (is_unknown := np.isnan(prices)).all():
             return b"", b""
@@ -134,11 +138,9 @@ class History:
         return encoded_prices, b"" if self._is_legacy else origins.tobytes()
 
 
-def _compute_keys(spec: SessionSpec) -> NDArray[np.uint64]:
+def _hash_ranges(spec: SessionSpec) -> NDArray[np.uint64]:
     ranges = np.ascontiguousarray((spec.bounds / spec.scale).T, "<f8").tobytes()
-    range_hashes = np.frombuffer(_RANGE_CIPHER.encryptor().update(ranges), "<u8")[::2]
-    keys: NDArray[np.uint64] = range_hashes ^ hash_names(spec.lane_names)
-    return keys
+    return np.frombuffer(_RANGE_CIPHER.encryptor().update(ranges), "<u8")[::2]
 
 
 def _convert_history(spec: SessionSpec, encoded: bytes) -> bytes:

@@ -1,13 +1,13 @@
 """Divides each lane's costs into segments, and the lanes into classes with one vector format each.
 
 A lane with a band has a *core* of finely divided segments around its center, and coarse outer segments. A
-lane without one has a grid over its whole range. A member contributes one *level*: the number of steps
-below its cost, counted through all segments.
+lane without one has a grid over its whole range, and a *provisional* band is a finer part of that. A member
+contributes one *level*: the number of steps below its cost, counted through all segments.
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass
-from functools import cached_property
+from dataclasses import dataclass, replace
+from functools import cached_property, partial
 
 import numpy as np
 
@@ -46,6 +46,12 @@ _PENALTY_WIDTH_FACTOR = 0.88
 # A quartile is the mean cost of this share of the members around it, so that it moves continuously.
 _QUARTILE_WINDOW = 0.3
 
+# A band shows how many costs exceed its highest knot by each of these ratios, unless the range ends before
+# `_MIN_TAIL_RATIO`. Only the margin uses that.
+TAIL_RATIOS, _MIN_TAIL_RATIO = (1.4, 3, 9), 2.5
+
+# A provisional band divides this many segments of the grid into this many parts each.
+_FINE_SEGMENT_COUNT, _FINE_STEP_COUNT = 5, 3
 # The ratio of adjacent grid knots.
 _GRID_RATIO = 1.18
 # The waves of `tiers` need a period that is wider than a lane's costs.
@@ -55,10 +61,12 @@ _MIN_MIRRORED_GRID_RATIO = 1.001
 _GRID_SIZES, _LEGACY_GRID_SIZES = (18, 24, 36, 54, 72, 84, 108, 132, 180), (18, 24, 36, 54, 84, 162)
 # The segments of all wide lanes together, unless the minimum size gives more.
 _MAX_GRID_SEGMENTS, _LEGACY_MAX_GRID_SEGMENTS, _MIN_LIMITED_GRID_SIZE = 1_440_000, 84_000, 54
+# A catalog whose lanes would have more segments together keeps the plain grid for its provisional bands.
+_MAX_FINE_SEGMENTS = 2_400_000
 # The caps of one kind of weight on all lanes with curves together. This keeps every dealing within a frame.
 _MAX_SHAPE_TIERS = 150_000
-# So does this limit on the elements of their grids. A lane has three levels, and about this many other bits.
-_MAX_SHAPE_ELEMENTS, _SHAPE_BIT_COUNT = 3_300_000, 110
+# So does this limit on their other elements. A lane has three levels, and this many other bits.
+_MAX_SHAPE_ELEMENTS, _SHAPE_BIT_COUNT = 1_850_000, 56
 
 
 @dataclass(frozen=True)
@@ -77,6 +85,17 @@ class LaneFormat:
     is_folded: bool
     is_legacy: bool = False
     """Whether the session has outcome format 3."""
+    fine_rows: range = range(0)
+    """The segments of a grid that a provisional band has divided into thirds."""
+    tail_count: int = 0
+    """How many of `TAIL_RATIOS` a band compares a cost with."""
+
+    @property
+    def grid_positions(self) -> FloatArray:
+        """The position of each knot of a grid, in undivided segments."""
+        thirds = [1 if row in self.fine_rows else _FINE_STEP_COUNT for row in range(len(self.steps))]
+        positions: FloatArray = np.cumsum([0.0, *thirds]) / _FINE_STEP_COUNT
+        return positions
 
     @property
     def has_shapes(self) -> bool:
@@ -144,6 +163,12 @@ class LaneClass:
     def compute_magnitudes(self, costs: FloatArray) -> FloatArray:
         return np.maximum(np.abs(costs), self.min_magnitudes)
 
+    def compute_tail_knots(self) -> FloatArray:
+        """Return the prices beyond the highest knot with which a band compares a cost."""
+        ratios = np.array(TAIL_RATIOS[: self.format.tail_count], np.float64)[:, np.newaxis]
+        knots: FloatArray = self.prices[-1] + (ratios - 1) * self.compute_magnitudes(self.prices[-1])
+        return knots
+
     def locate_costs(self, costs: FloatArray) -> FloatArray:
         """Return the fractional level of each cost."""
         return compute_fractional_levels(
@@ -188,42 +213,93 @@ def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands, is_legacy
     width_factor = _PENALTY_WIDTH_FACTOR if has_penalty else 1
     half_widths = width_factor * compute_half_widths(bands.counts)
     band_magnitudes = min_magnitudes if is_legacy else bands.scale_min_magnitudes(min_magnitudes)
-    is_signed, classes = _find_symmetric_bands(bounds, bands.centers, band_magnitudes, is_legacy), []
+    is_signed = _find_symmetric_bands(bounds, bands.centers, band_magnitudes, is_legacy)
+    size_limit = _compute_size_limit(spec, member_count, is_legacy)
+    classes: list[LaneClass] = []
     for is_selected, ratios, lane_format in _list_band_formats(spec, member_count, bands, is_legacy):
-        if len(lanes := np.flatnonzero(is_selected & bands.has_band)):
+        if len(lanes := np.flatnonzero(is_selected & bands.has_core)):
             columns = bands.centers[lanes], band_magnitudes[lanes], half_widths[lanes], is_signed[lanes]
             prices = compute_band_prices(*columns, np.array([1.0, *ratios]), len(lane_format.core))
-            classes.append(
-                LaneClass(
-                    lane_format, lanes, prices, bounds.take(lanes, 1), band_magnitudes[lanes], width_factor
-                )
+            band = LaneClass(
+                lane_format, lanes, prices, bounds.take(lanes, 1), band_magnitudes[lanes], width_factor
             )
-    size_limit = _GRID_SIZES[-1]
-    if spec.needs_curves and not is_legacy:
-        bit_count = _MAX_SHAPE_ELEMENTS * len(compute_counter_multipliers(member_count)) // spec.lane_count
-        size_limit = max((bit_count - _SHAPE_BIT_COUNT) // 3, _GRID_SIZES[0])
-    for lanes, even_size in _list_grid_sizes(bounds, np.flatnonzero(~bands.has_band), size_limit, is_legacy):
-        lane_bounds = bounds.take(lanes, 1)
-        # Ranks need the exact segments. With both signs or on a finer grid, honest members would cancel.
-        has_both_signs = _find_signed_ranges(lane_bounds) if is_legacy else _find_mirrored_ranges(lane_bounds)
-        needs_exact_sums = spec.needs_buckets or has_both_signs.any()
-        is_folded = spec.lane_count > _SMALL_LANE_COUNT and not needs_exact_sums
-        size, ranges = even_size - is_folded, list_weight_ranges(spec, is_legacy)
-        min_ratio = _GRID_RATIO if is_folded else _MIN_WEIGHTED_GRID_RATIO if ranges else 1
-        max_count = _MAX_SHAPE_TIERS // spec.lane_count if spec.needs_curves and not is_legacy else size
-        cap_counts = tuple(
-            (name, min(count_tiers(ends, is_folded), max_count)) for name, ends in ranges.items()
-        )
-        lane_format = LaneFormat(
-            (1,) * size, range(0), member_count, cap_counts, spec.needs_curves, is_folded, is_legacy
-        )
-        prices = _compute_grid(lane_bounds, size, min_ratio)
-        if not is_legacy and has_both_signs.any():
-            prices = np.where(has_both_signs, _compute_mirrored_grid(lane_bounds, size, min_ratio), prices)
-        classes.append(
-            LaneClass(lane_format, lanes, prices, lane_bounds, min_magnitudes[lanes], width_factor)
-        )
+            classes += [band] if is_legacy or size_limit == _GRID_SIZES[0] else _split_by_tail(band)
+    for all_lanes, size in _list_grid_sizes(bounds, np.flatnonzero(~bands.has_core), size_limit, is_legacy):
+        for has_history in (False, True):
+            if not len(lanes := all_lanes[bands.has_band[all_lanes] == has_history]):
+                continue
+            create_grid = partial(_create_grid, spec, member_count, lanes, size, width_factor, is_legacy)
+            grid = _divide_grid(create_grid(can_fold=False), bands.centers[lanes]) if has_history else None
+            if grid is None or len(grid.format.steps) > min(
+                size_limit, _MAX_FINE_SEGMENTS // spec.lane_count
+            ):
+                grid = create_grid(can_fold=spec.lane_count > _SMALL_LANE_COUNT)
+            classes.append(grid)
     return classes
+
+
+def _split_by_tail(band: LaneClass) -> Iterator[LaneClass]:
+    reaches = band.prices[-1] + (_MIN_TAIL_RATIO - 1) * band.compute_magnitudes(band.prices[-1])
+    has_tail = band.bounds[1] > reaches
+    for tail_count, is_selected in ((0, ~has_tail), (len(TAIL_RATIOS), has_tail)):
+        if len(indexes := np.flatnonzero(is_selected)):
+            columns = (item.take(indexes, -1) for item in (band.prices, band.bounds, band.min_magnitudes))
+            prices, bounds, min_magnitudes = columns
+            lane_format = replace(band.format, tail_count=tail_count)
+            yield LaneClass(
+                lane_format, band.lanes[indexes], prices, bounds, min_magnitudes, band.width_factor
+            )
+
+
+def _compute_size_limit(spec: SessionSpec, member_count: int, is_legacy: bool) -> int:
+    if not spec.needs_curves or is_legacy:
+        return _MAX_FINE_SEGMENTS
+    bit_count = _MAX_SHAPE_ELEMENTS * len(compute_counter_multipliers(member_count)) // spec.lane_count
+    return max((bit_count - _SHAPE_BIT_COUNT) // 3, _GRID_SIZES[0])
+
+
+def _create_grid(
+    spec: SessionSpec,
+    member_count: int,
+    lanes: IntegerArray,
+    even_size: int,
+    width_factor: float,
+    is_legacy: bool,
+    can_fold: bool,
+) -> LaneClass:
+    bounds = spec.bounds.astype(np.float64).take(lanes, 1)
+    # Ranks need the exact segments. With both signs or on a finer grid, honest members would cancel.
+    has_both_signs = _find_signed_ranges(bounds) if is_legacy else _find_mirrored_ranges(bounds)
+    is_folded = can_fold and not (spec.needs_buckets or has_both_signs.any())
+    size, ranges = even_size - is_folded, list_weight_ranges(spec, is_legacy)
+    min_ratio = _GRID_RATIO if is_folded else _MIN_WEIGHTED_GRID_RATIO if ranges else 1
+    max_count = _MAX_SHAPE_TIERS // spec.lane_count if spec.needs_curves and not is_legacy else size
+    cap_counts = tuple((name, min(count_tiers(ends, is_folded), max_count)) for name, ends in ranges.items())
+    lane_format = LaneFormat(
+        (1,) * size, range(0), member_count, cap_counts, spec.needs_curves, is_folded, is_legacy
+    )
+    prices = _compute_grid(bounds, size, min_ratio)
+    if not is_legacy and has_both_signs.any():
+        prices = np.where(has_both_signs, _compute_mirrored_grid(bounds, size, min_ratio), prices)
+    return LaneClass(lane_format, lanes, prices, bounds, compute_min_magnitudes(spec)[lanes], width_factor)
+
+
+def _divide_grid(grid: LaneClass, centers: FloatArray) -> LaneClass:
+    """Divide the segments around `centers`. Empty segments beyond the range give them the same rows."""
+    size = len(grid.format.steps)
+    starts = (grid.prices[1:-1] <= centers).sum(axis=0) - _FINE_SEGMENT_COUNT // 2
+    starts = np.clip(starts, 1, size - 1 - _FINE_SEGMENT_COUNT)
+    start, added_count = int(starts.max()), _FINE_SEGMENT_COUNT * (_FINE_STEP_COUNT - 1)
+    lane_format = replace(
+        grid.format,
+        steps=(1,) * (size + start - int(starts.min()) + added_count),
+        fine_rows=range(start, start + _FINE_SEGMENT_COUNT + added_count),
+    )
+    whole_positions, fractions = np.divmod(lane_format.grid_positions[:, np.newaxis], 1)
+    rows = whole_positions.astype(np.int64) - (start - starts)
+    lower, upper = (np.take_along_axis(grid.prices, np.clip(item, 0, size), 0) for item in (rows, rows + 1))
+    prices = lower + fractions * (upper - lower) + (rows - np.clip(rows, 0, size))
+    return replace(grid, format=lane_format, prices=prices)
 
 
 def _list_band_formats(

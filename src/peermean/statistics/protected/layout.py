@@ -53,11 +53,12 @@ class ProtectedLayout(Layout):
     ) -> None:
         self._is_legacy = format_version == LEGACY_FORMAT_VERSION
         self._weight_ranges = list_weight_ranges(spec, self._is_legacy)
-        for name in self._weight_ranges:
-            bands = bands.remove_lanes(bands.get_caps(name) == 0)
+        for name in self._weight_ranges:  # Only a grid finds a cap.
+            is_unknown = bands.get_caps(name) == 0
+            bands = bands.remove_lanes(is_unknown) if self._is_legacy else bands.mark_provisional(is_unknown)
         if not self._is_legacy:  # Only a grid shows how wide a band near 0 must be.
             is_near_zero = np.maximum(np.abs(bands.centers), MIN_MAGNITUDE) < compute_min_magnitudes(spec)
-            bands = bands.remove_lanes(is_near_zero & (bands.get_caps("magnitude") == 0))
+            bands = bands.mark_provisional(is_near_zero & (bands.get_caps("magnitude") == 0))
         self.bands, self.persistent_noise = bands, persistent_noise
         self._member_count = member_count
         self._contributor_threshold = max(contributor_threshold, 1)
@@ -142,15 +143,18 @@ class ProtectedLayout(Layout):
         for lane_class in (encoding.lane_class for encoding in self.encodings if encoding.has_band):
             prices = lane_class.prices[[lane_class.format.core.start, lane_class.format.core.stop]]
             ends[:, lane_class.lanes] = np.clip(prices, *lane_class.bounds)
+        for encoding in (item for item in self.encodings if item.has_history and not item.has_band):
+            lanes = encoding.lane_class.lanes
+            ends[:, lanes] = encoding.lane_class.compute_band_ends(encoding.centers, self.bands.counts[lanes])
         for item in (item for item in classes if not item.encoding.has_band):
             applied_ends = item.sums.lane_class.compute_band_ends(item.sums.means, item.sums.counts)
             ends[:, item.lanes[item.is_published]] = applied_ends[:, item.is_published]
         return ends
 
     def get_caps(self, name: WeightName) -> FloatArray:
-        """Return NaN on a lane without a band."""
+        """Return NaN on a lane without a band, or with a provisional one."""
         caps = np.clip(self.bands.get_caps(name), *self._weight_ranges[name])
-        return np.where(self.bands.has_band, caps, np.nan)
+        return np.where(self.bands.has_core, caps, np.nan)
 
     def list_limits(self, submission: Submission, classes: Sequence[OpenedClass] = ()) -> list[Limit]:
         """A cost beyond the band counts for more than this if many other costs are there too."""
@@ -246,8 +250,7 @@ class ProtectedLayout(Layout):
         if self.spec.objective is None:
             return bands
         cost = self._build_cost(total, opened_groups, classes, has_bounds=False)
-        next_prices, unconstrained_prices = self._update_prices(cost, prices)
-        return replace(bands, prices=next_prices, unconstrained_prices=unconstrained_prices)
+        return replace(bands, published_prices=self._compute_prices(cost, prices))
 
     def _compute_levels(
         self, submission: Submission, random_seed: bytes, member_secret: bytes

@@ -123,14 +123,9 @@ class OpenedClass:
         caps: FloatArray = self.encoding.caps[name] * changes
         return caps
 
-    def compute_grid_ratios(self) -> FloatArray:
-        """Return the ratios `magnitude` and `tail` of `Bands`, or 0 where this session does not show them."""
-        sums, lane_class = self.sums, self.sums.lane_class
-        distances = lane_class.integrate_shares(np.sign(sums.segments)) - sums.means
-        ratios = (
-            lane_class.min_magnitudes / sums.encoded_class.min_magnitudes,
-            1 + distances / lane_class.compute_magnitudes(sums.means),
-        )
+    def compute_magnitude_ratios(self) -> FloatArray:
+        """Return the ratio `magnitude` of `Bands`, or 0 where this session does not show it."""
+        ratios = self.sums.lane_class.min_magnitudes / self.sums.encoded_class.min_magnitudes
         return np.where(self.has_center & (not self.encoding.has_band), ratios, 0.0)
 
     def _compute_cap_changes(self, name: WeightName) -> FloatArray:
@@ -178,9 +173,8 @@ def compute_next_bands(bands: Bands, classes: Sequence[OpenedClass], turnout: fl
         for name in classes[0].sums.weights
     }
     if not classes[0].sums.lane_class.format.is_legacy:
-        names: tuple[CapName, ...] = "magnitude", "tail"
-        for name, ratios in zip(names, merge_columns(classes, OpenedClass.compute_grid_ratios), strict=True):
-            caps[name] = np.where(ratios > 0, ratios, bands.get_caps(name))
+        ratios = merge_columns(classes, OpenedClass.compute_magnitude_ratios)
+        caps["magnitude"] = np.where(ratios > 0, ratios, bands.get_caps("magnitude"))
     is_lost = merge_columns(classes, OpenedClass.find_lost_bands)
     return Bands(
         np.where(has_center, np.rint(merge_columns(classes, lambda item: item.sums.means)), bands.centers),
@@ -188,4 +182,5 @@ def compute_next_bands(bands: Bands, classes: Sequence[OpenedClass], turnout: fl
         np.maximum(counts / turnout, np.floor(_PEAK_DECAY * bands.peak_counts)),
         bands.caps | caps,
         bands.prices,
+        is_provisional=~has_center & bands.is_provisional,
     ).remove_lanes(is_lost)

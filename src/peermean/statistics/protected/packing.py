@@ -53,7 +53,7 @@ FieldName = tuple[str, int]
 class Levels:
     """One member's integers on a class. A weight has a row per cap, and `slopes` one per offset or knot.
 
-    Only a shape has rows in the later fields: lower and upper corner, falling and rising tilt, and growth.
+    Only a shape has rows in `corners` (lower, upper), `tilts` (falling, rising) and `growths` (one).
     """
 
     is_counted: BooleanArray
@@ -63,6 +63,8 @@ class Levels:
     corners: IntegerArray
     tilts: IntegerArray
     growths: IntegerArray
+    tails: IntegerArray
+    """How many of the tail knots the cost exceeds. It counts only at the highest level."""
 
 
 @dataclass(frozen=True)
@@ -88,6 +90,8 @@ class _Statement:
         if not lane_format.has_public_count:
             # The first segment follows from this counter and the last segment.
             self.counter, fields[0] = segments[0] - segments[-1], (("count", 0), counted, 1)
+        tail = self._add_unary(lane_format.tail_count, segments[-1])
+        fields += [(("tail", index), digit, 1) for index, digit in enumerate(tail)]
         corners = []
         for kind in CORNER_KINDS if lane_format.has_shapes else ():
             corner, corner_fields = self._add_level(lane_format, counted, kind)
@@ -182,7 +186,7 @@ def _list_factors(
         ]
     return [
         (sum(map(mul, levels[0], np.diff(wave)), counted * wave[0]), 2 * WAVE_AMPLITUDE)
-        for wave in compute_waves(len(lane_format.steps))
+        for wave in compute_waves(lane_format)
     ]
 
 
@@ -225,7 +229,8 @@ class ClassVector:
 
     def build_witness_blocks(self, levels: Levels) -> list[FieldMatrix]:
         rows = [np.ones((1, len(self._lanes)), np.uint32)]
-        rows += [self._statement.level_digits.take(row, 1) for row in (levels.costs, *levels.corners)]
+        digits = [self._statement.level_digits.take(row, 1) for row in (levels.costs, *levels.corners)]
+        rows += [digits[0], _split_unary(levels.tails, self._format.tail_count) * digits[0][-1], *digits[1:]]
         for name, _ in self._format.cap_counts:
             # The prover computes the products.
             products = np.zeros((self._format.count_products(name), len(self._lanes)), np.uint32)

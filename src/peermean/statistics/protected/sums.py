@@ -70,6 +70,8 @@ class ClassSums:
     is_lowest: bool = False
     corners: tuple["ClassSums", ...] = ()
     growth_counts: FloatArray | None = None
+    tail_counts: tuple[FloatArray, ...] = ()
+    """The members beyond each tail knot."""
 
     @classmethod
     def from_fields(
@@ -104,7 +106,7 @@ class ClassSums:
                 lane_class, counts, segments, ambiguous_counts, {}, slopes, {}, lane_class
             ).fit_magnitudes()
 
-        sums = read_level("segment")
+        sums = replace(read_level("segment"), tail_counts=tuple(read_rows("tail")))
         corners = tuple(map(read_level, CORNER_KINDS if lane_format.has_shapes else ()))
         for name, _ in lane_format.cap_counts:
             rows = read_rows(name) / lane_format.weight_steps

@@ -13,7 +13,7 @@ from typing import Self
 import numpy as np
 
 from peermean.statistics.protected.bands import compute_target_fills
-from peermean.statistics.protected.knots import LaneClass, add_rows
+from peermean.statistics.protected.knots import LaneClass, LaneFormat, add_rows
 from peermean.statistics.spec import FloatArray, IntegerArray
 
 WAVE_AMPLITUDE = 7
@@ -25,9 +25,9 @@ _MIN_WAVE_LENGTH = 0.6
 _ALIASED_WEIGHT = 0.6
 
 
-def compute_waves(segment_count: int) -> IntegerArray:
+def compute_waves(lane_format: LaneFormat) -> IntegerArray:
     """Return the cosine and the sine of each level, as integers from 0 to twice `WAVE_AMPLITUDE`."""
-    levels = np.arange(segment_count + 1)
+    levels = np.rint(lane_format.grid_positions).astype(np.int64)
     waves: IntegerArray = WAVE_AMPLITUDE + _COSINES.take([levels, levels - len(_COSINES) // 4], mode="wrap")
     return waves
 
@@ -51,9 +51,10 @@ class TierEstimate:
         tier_sums: FloatArray,
     ) -> Self:
         """`tier_sums` has, for each tier from 1, the summed weights and their products with the two waves."""
-        waves = compute_waves(len(segments))
-        rows = _find_rows(lane_class, means)
-        periods = np.abs(np.arange(len(segments) + 1)[:, np.newaxis] - rows - 0.5) / len(_COSINES)
+        waves = compute_waves(lane_class.format)
+        positions = lane_class.format.grid_positions
+        middles = np.floor(positions[_find_rows(lane_class, means)]) + 0.5
+        periods = np.abs(positions[:, np.newaxis] - middles) / len(_COSINES)
         histograms = -np.diff(segments, axis=0, prepend=[counts], append=0)
         # One member can move the mean of a split lane so far that a whole group becomes aliased.
         distant_shares = np.maximum(add_rows(histograms * (periods > 1 / 4)) - 1, 0) / counts
@@ -92,7 +93,7 @@ def _find_rows(lane_class: LaneClass, costs: FloatArray) -> IntegerArray:
 
 
 def _compute_costs_per_radian(lane_class: LaneClass, costs: FloatArray) -> FloatArray:
-    steps: FloatArray = np.diff(lane_class.prices, axis=0)[
-        _find_rows(lane_class, costs), np.arange(len(costs))
-    ]
+    rows = _find_rows(lane_class, costs)
+    steps: FloatArray = np.diff(lane_class.prices, axis=0)[rows, np.arange(len(costs))]
+    steps /= np.diff(lane_class.format.grid_positions)[rows]
     return steps * (len(_COSINES) / (2 * math.pi))

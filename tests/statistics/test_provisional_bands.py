@@ -1,0 +1,101 @@
+"""A lane keeps its history after an exact session or with a new weight, and liars gain nothing from that."""
+
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pytest
+
+from peermean.statistics.spec import Objective
+from peermean.testing.contributions import check_contributions, split_contributions
+from peermean.testing.topic import Topic
+from tests.statistics.liars import Liar, claim_maximum
+from tests.statistics.markets import SESSIONS, compute_errors, generate_table
+from tests.statistics.support import create_spec, create_submissions
+
+
+@pytest.mark.parametrize("has_earlier_band", [False, True])
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"statistics": ("mean",)},
+        {"statistics": ("median",)},
+        {"statistics": ("weighted_mean",), "max_volume": 9},
+        {"statistics": (), "objective": Objective("quadratic", 3)},
+    ],
+)
+@pytest.mark.parametrize("bounds", [(400, 6000), (0, 100_000), (-50_000, 50_000), (1500, 2300)])
+def test_every_lane_that_an_exact_session_opened_has_a_band(bounds, fields, has_earlier_band):
+    costs = np.linspace([185_000] * 40, 190_000, 12).round()
+    submissions, topic = create_submissions(costs, np.ones(costs.shape, int)), Topic()
+    spec = create_spec([bounds] * 40, mode="protected")
+    if has_earlier_band:
+        topic.run_session(spec, submissions)
+    topic.run_session(create_spec([bounds] * 40, **fields), submissions)
+    assert topic.create_plan(spec).count_lanes_without_band(submissions[0]) == 0
+    session = topic.run_session(spec, submissions)
+    assert session.get_column("mean") == pytest.approx(1875, rel=0.08)
+    assert topic.create_plan(spec).layout.bands.has_core.all()
+
+
+def test_provisional_band_is_more_accurate_than_a_grid():
+    table, topic = generate_table(), Topic()
+    spec, expected = table.create_spec(), table.compute_statistic()
+    submissions = table.create_submissions(spec)
+    topic.run_session(table.create_spec(mode="exact"), submissions)
+    band, grid = (item.run_session(spec, submissions) for item in (topic, Topic()))
+    errors = [np.median(compute_errors(item.get_column("mean"), expected)) for item in (band, grid)]
+    assert errors[0] < min(1.4, 0.85 * errors[1])
+    is_covered = np.abs(band.get_column("mean") - expected) <= band.get_column("margin")
+    assert np.mean(is_covered[~np.isnan(band.get_column("mean"))]) >= 0.93
+
+
+@pytest.mark.parametrize(("liar_count", "max_shift"), [(1, 2.5), (2, 5)])
+@pytest.mark.parametrize("maximum", [None, 100_000])
+def test_liars_that_displace_a_provisional_band_shift_its_mean_no_further(maximum, liar_count, max_shift):
+    table = generate_table().replace_ranges(0, maximum) if maximum else generate_table()
+    spec, topic, references = table.create_spec(), Topic(), 100 * table.compute_statistic()
+    submissions = table.create_submissions(spec)
+    topic.run_session(table.create_spec(mode="exact"), submissions, [claim_maximum] * liar_count)
+    honest = replace(topic).run_session(spec, submissions).get_column("mean")
+    assert np.median(compute_errors(honest, table.compute_statistic())) < 2
+    centers = topic.create_plan(spec).layout.bands.centers
+    for liar in (Liar(1.3, references=centers), Liar(1.5, references=references), Liar(-1), claim_maximum):
+        means = replace(topic).run_session(spec, submissions, [liar] * liar_count).get_column("mean")
+        assert np.median(compute_errors(means, honest)) <= max_shift
+
+
+@pytest.mark.parametrize("kind", ["weighted mean", "weighted price", "penalty price", "curve price"])
+def test_lanes_keep_their_history_if_a_session_adds_a_weight(kind):
+    table, topic = generate_table(lane_count=200), Topic()
+    first = topic.run_session(table.create_spec(), table.create_submissions(table.create_spec()))
+    spec, name = table.create_spec(kind), SESSIONS[kind][0]
+    submissions, is_published = table.create_submissions(spec), ~np.isnan(first.get_column("mean"))
+    assert topic.create_plan(spec).layout.bands.has_band[is_published].mean() > 0.99
+    session, grid = (item.run_session(spec, submissions) for item in (topic, Topic()))
+    by_lane = split_contributions(session.plan.layout, session.totals, session.list_contributions())
+    assert list(check_contributions(spec, msgspec.to_builtins(session.lanes), by_lane)) == []
+    expected = Topic().run_session(
+        table.create_spec(kind, "exact"), table.create_submissions(table.create_spec(kind, "exact"))
+    )
+    errors = [
+        np.median(compute_errors(item.get_column(name), expected.get_column(name)))
+        for item in (session, grid)
+    ]
+    assert errors[0] <= 1.1 * errors[1]
+    assert topic.create_plan(spec).layout.bands.has_core[is_published].mean() > 0.99
+
+
+def test_provisional_band_has_the_fresh_noise_and_the_omissions_of_a_band():
+    costs, topic = np.geomspace(900, 4000, 60), Topic(persistent_noise=0)
+    topic.run_session(create_spec([(400, 6000)] * 60), create_submissions(np.full((16, 60), 190_000)))
+    layout = topic.create_plan(create_spec([(400, 6000)] * 60, mode="protected")).layout
+    (submission,) = create_submissions([100 * costs])
+    samples = [layout.compute_contribution(submission, seed.to_bytes(32), b"secret") for seed in range(1500)]
+    values, rates = (
+        np.array([item.costs for item in samples]),
+        1 - np.mean([item.counts for item in samples], axis=0),
+    )
+    assert np.min(np.std(values, axis=0) / submission.costs) >= 0.82 * 0.03
+    assert np.mean(values, axis=0) == pytest.approx(submission.costs, rel=0.01)
+    assert rates == pytest.approx(np.where(np.abs(costs / 1900 - 1) < 0.1, 0.2, 0.05), abs=0.035)
