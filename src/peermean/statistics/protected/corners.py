@@ -59,6 +59,8 @@ def _list_corners(
     else:
         min_slope = own_slope if math.isnan(opposite_slope) else opposite_slope
         thresholds = [min_slope * ratio for ratio in _TILT_RATIOS if min_slope > 0]
+    if not thresholds or not math.isfinite(find_price(direction * thresholds[-1])):
+        return
     for corner in filter(math.isfinite, (find_price(direction * threshold) for threshold in thresholds)):
         tilt, inner, near, far = (compute_outward_slope(corner, offset) for offset in SHAPE_OFFSETS.flat)
         if near < _MIN_JUMP * inner:

@@ -139,7 +139,7 @@ class ClassEncoding:
         tails = np.zeros(len(lanes), np.int64)
         if lane_class.format.tail_count:  # A cost beyond the knots has had no fresh factor yet.
             factors = 1 + self.max_noise_amplitudes * randomness.draw_offsets("tail")[lanes]
-            tails = ((costs + shifts) * factors > lane_class.compute_tail_knots()).sum(axis=0)
+            tails = lane_class.count_exceeded_tails((costs + shifts) * factors)
         return Levels(is_counted, cost_levels, weight_levels, slopes, corners, tilts, growths, tails)
 
     def create_levels(self, costs: FloatArray, weight_share: float) -> Levels:
@@ -162,7 +162,7 @@ class ClassEncoding:
             corners,
             0 * corners,
             0 * corners[:1],
-            (costs > lane_class.compute_tail_knots()).sum(axis=0),
+            lane_class.count_exceeded_tails(costs),
         )
 
     def describe_slopes(self, levels: Levels, costs: FloatArray) -> FloatArray:

@@ -147,9 +147,13 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
         changes += (
             _OUTERMOST_EXCESS * (sums.segments[-1] * highest - (counts - sums.segments[0]) * lowest) / counts
         )
-        tail_lengths = (_estimate_tail_lengths if lane_class.format.is_legacy else _bound_tail_lengths)(sums)
-        tail_excesses = np.maximum(tail_lengths - _OUTERMOST_EXCESS * highest, 0)
-        changes = np.maximum(-changes, changes + tail_excesses * upper[-1] / counts)
+        if lane_class.format.is_legacy:
+            tail_excesses = np.maximum(_estimate_tail_lengths(sums) - _OUTERMOST_EXCESS * highest, 0)
+            changes = np.maximum(-changes, changes + tail_excesses * upper[-1] / counts)
+        else:
+            guesses = _OUTERMOST_EXCESS * np.stack([lowest, highest]) * sums.outermost_counts
+            below, above = np.maximum(_bound_tail_sums(sums) - guesses, 0) / counts
+            changes = np.maximum(below - changes, above + changes)
         # If most costs are beyond an outermost knot, their mean can be anywhere up to the end of the range.
         has_majority = sums.outermost_counts > MAX_OUTERMOST_SHARE * counts
         changes += add_rows(np.abs(lane_class.bounds - means) * has_majority)
@@ -203,12 +207,18 @@ def _estimate_tail_lengths(sums: ClassSums) -> FloatArray:
     return lengths
 
 
-def _bound_tail_lengths(sums: ClassSums) -> FloatArray:
-    """Like `_estimate_tail_lengths`, with each cost at the next tail knot, or else at the range's maximum."""
-    lane_class, counts = sums.lane_class, np.maximum(sums.segment_bounds[1][-1], 1)
-    maximums = lane_class.bounds[1:]
-    ends = np.vstack([lane_class.knots[-1], np.minimum(lane_class.compute_tail_knots(), maximums), maximums])
-    return add_rows(np.diff(ends, axis=0) * np.minimum([counts, *sums.tail_counts], counts) / counts)
+def _bound_tail_sums(sums: ClassSums) -> FloatArray:
+    """Return the largest summed distance of the costs below a band's lowest knot, and above its highest."""
+    lane_class, counts = sums.lane_class, sums.outermost_counts
+    reaches = np.abs(lane_class.bounds - lane_class.knots[[0, -1]])
+    ends = [
+        0 * reaches,
+        *(np.minimum(item, reaches) for item in lane_class.compute_tail_distances()),
+        reaches,
+    ]
+    return add_rows(
+        np.diff(ends, axis=0) * [counts, *(np.minimum(item, counts) for item in sums.tail_counts)]
+    )
 
 
 def _bound_true_means(

@@ -46,9 +46,9 @@ _PENALTY_WIDTH_FACTOR = 0.88
 # A quartile is the mean cost of this share of the members around it, so that it moves continuously.
 _QUARTILE_WINDOW = 0.3
 
-# A band shows how many costs exceed its highest knot by each of these ratios, unless the range ends before
-# `_MIN_TAIL_RATIO`. Only the margin uses that.
-TAIL_RATIOS, _MIN_TAIL_RATIO = (1.4, 3, 9), 2.5
+# A band shows how many costs are beyond its outermost knots by each of these multiples of their magnitude,
+# unless the range ends within `_MIN_TAIL_RATIO` of them. Only the margin uses that.
+TAIL_RATIOS, _MIN_TAIL_RATIO = (0.4, 2, 8), 1.5
 
 # A provisional band divides this many segments of the grid into this many parts each.
 _FINE_SEGMENT_COUNT, _FINE_STEP_COUNT = 5, 3
@@ -145,6 +145,10 @@ class LaneClass:
         return np.array(self.format.steps, np.float64)[:, np.newaxis]
 
     @property
+    def outermost_magnitudes(self) -> FloatArray:
+        return self.compute_magnitudes(np.maximum(-self.prices[0], self.prices[-1]))
+
+    @property
     def core_rows(self) -> slice:
         return slice(self.format.core.start, self.format.core.stop)
 
@@ -163,11 +167,15 @@ class LaneClass:
     def compute_magnitudes(self, costs: FloatArray) -> FloatArray:
         return np.maximum(np.abs(costs), self.min_magnitudes)
 
-    def compute_tail_knots(self) -> FloatArray:
-        """Return the prices beyond the highest knot with which a band compares a cost."""
+    def compute_tail_distances(self) -> FloatArray:
         ratios = np.array(TAIL_RATIOS[: self.format.tail_count], np.float64)[:, np.newaxis]
-        knots: FloatArray = self.prices[-1] + (ratios - 1) * self.compute_magnitudes(self.prices[-1])
-        return knots
+        distances: FloatArray = ratios * self.outermost_magnitudes
+        return distances
+
+    def count_exceeded_tails(self, costs: FloatArray) -> IntegerArray:
+        distances = np.maximum(self.prices[0] - costs, costs - self.prices[-1])
+        counts: IntegerArray = (distances > self.compute_tail_distances()).sum(axis=0)
+        return counts
 
     def locate_costs(self, costs: FloatArray) -> FloatArray:
         """Return the fractional level of each cost."""
@@ -239,8 +247,8 @@ def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands, is_legacy
 
 
 def _split_by_tail(band: LaneClass) -> Iterator[LaneClass]:
-    reaches = band.prices[-1] + (_MIN_TAIL_RATIO - 1) * band.compute_magnitudes(band.prices[-1])
-    has_tail = band.bounds[1] > reaches
+    reaches = np.maximum(band.prices[0] - band.bounds[0], band.bounds[1] - band.prices[-1])
+    has_tail = reaches > _MIN_TAIL_RATIO * band.outermost_magnitudes
     for tail_count, is_selected in ((0, ~has_tail), (len(TAIL_RATIOS), has_tail)):
         if len(indexes := np.flatnonzero(is_selected)):
             columns = (item.take(indexes, -1) for item in (band.prices, band.bounds, band.min_magnitudes))

@@ -64,7 +64,7 @@ class Levels:
     tilts: IntegerArray
     growths: IntegerArray
     tails: IntegerArray
-    """How many of the tail knots the cost exceeds. It counts only at the highest level."""
+    """How many of the tail distances the cost exceeds. It counts only at the lowest and the highest level."""
 
 
 @dataclass(frozen=True)
@@ -90,7 +90,7 @@ class _Statement:
         if not lane_format.has_public_count:
             # The first segment follows from this counter and the last segment.
             self.counter, fields[0] = segments[0] - segments[-1], (("count", 0), counted, 1)
-        tail = self._add_unary(lane_format.tail_count, segments[-1])
+        tail = self._add_unary(lane_format.tail_count, counted - segments[0] + segments[-1])
         fields += [(("tail", index), digit, 1) for index, digit in enumerate(tail)]
         corners = []
         for kind in CORNER_KINDS if lane_format.has_shapes else ():
@@ -230,7 +230,8 @@ class ClassVector:
     def build_witness_blocks(self, levels: Levels) -> list[FieldMatrix]:
         rows = [np.ones((1, len(self._lanes)), np.uint32)]
         digits = [self._statement.level_digits.take(row, 1) for row in (levels.costs, *levels.corners)]
-        rows += [digits[0], _split_unary(levels.tails, self._format.tail_count) * digits[0][-1], *digits[1:]]
+        is_outermost = 1 - digits[0][0] + digits[0][-1]
+        rows += [digits[0], _split_unary(levels.tails, self._format.tail_count) * is_outermost, *digits[1:]]
         for name, _ in self._format.cap_counts:
             # The prover computes the products.
             products = np.zeros((self._format.count_products(name), len(self._lanes)), np.uint32)

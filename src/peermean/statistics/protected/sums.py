@@ -71,7 +71,7 @@ class ClassSums:
     corners: tuple["ClassSums", ...] = ()
     growth_counts: FloatArray | None = None
     tail_counts: tuple[FloatArray, ...] = ()
-    """The members beyond each tail knot."""
+    """The members beyond each tail distance, on either side."""
 
     @classmethod
     def from_fields(
