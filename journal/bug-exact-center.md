@@ -1,13 +1,15 @@
 # One liar in an exact period got the next period withheld
 
-**Found by** a model that tested the statistics.
+**Found by** a model that tested the statistics. A model that compared the documents with the promises found that the first fix discarded bands.
 
-**Symptom.** After an exact session with one `max-input` liar, a protected session of the topic withheld all 600 lanes.
+**Symptom.** After an exact session with one `max-input` liar, a protected session of the topic withheld all 600 lanes. After the first fix, every exact session with under about 80 carriers cost its lanes their history. So did adding `weighted_mean` or a curve.
 
-**Cause.** The exact mean, which a liar moves without limit, centered the next band. All honest costs were then below its lowest knot. More liars did the same to a trimmed mean or a median.
+**Cause.** The exact mean, which a liar moves without limit, centered the next band. All honest costs were then below its lowest knot. And a band had no way to find a missing cap.
 
-**Fix.** In outcome format 4, an exact figure locates a band only if its proven interval for ten liars is within a factor of 1.5. Other lanes get a grid.
+**Fix.** In outcome format 4, such a lane gets a *provisional* band: its grid, with the five segments around the center divided into thirds. It spans the range, is winsorized everywhere and tries several caps, so a displaced center does no harm. An exact figure locates an ordinary band only if its proven interval for ten liars is within a factor of 1.5. An exact session with only a weighted mean or a price now leaves history too.
 
-**Cost.** After an exact session, most lanes have the longer vector and the accuracy of a first period.
+**Failed attempts.** With the omissions of an ordinary band, the error was 1.2%, but subtraction reached 0.78 of guessing. Half the central rate at a distance gave 0.80, and the full rate gives 0.87. Keeping the earlier center was not built: it does not follow the market, and a first session has none.
 
-**Tests.** `tests/statistics/test_exact_results.py`.
+**Cost.** For one period, a mean of 2,000 lanes takes 19,537 elements, where a grid takes 6,706. Its error is 1.6%, against 1.7% on a grid and 1.2% on a band, and `count` is about 3 too low. A catalog that would exceed 2,400,000 segments keeps undivided ones.
+
+**Tests.** `tests/statistics/test_provisional_bands.py`, `tests/statistics/test_exact_results.py`.

@@ -1,15 +1,17 @@
-# `margin` missed costs far beyond the highest knot
+# `margin` missed costs far beyond a band
 
-**Found by** a model that ran `benchmarks.price_panels`.
+**Found by** a model that ran `benchmarks.price_panels`, and for low costs by a model that tested the clients.
 
-**Symptom.** On freight charges with a spread of 156%, the mean was 78% off and the margin covered 40% of the cases.
+**Symptom.** On freight charges with a spread of 156%, the mean was 78% off and the margin covered 40% of the cases. If a fifth of the carriers had a cost of 0, it covered 82%.
 
-**Cause.** A band shows only how many costs reach its highest knot. The margin guessed their distance from the spread of the others.
+**Cause.** A band showed only how many costs reach an outermost knot. The margin guessed their distance.
 
-**Fix.** A grid shows the highest cost, and the history now keeps its ratio to the mean. The margin takes members at the highest knot to be at 1.25 times that cost. If it is too low to explain them, they can be at the range's maximum. The panel's coverage is 100%, and on ordinary markets under 0.1% of the margins exceed half the mean.
+**Fix.** The margin takes those costs to be as far away as they can be. On a wide range, a band also counts the costs beyond three further distances, which narrows that bound. The comparison has its own fresh noise.
 
-**Open.** The mean itself stays near the median, because a distant minority sends the same vectors as liars. A cost that was already near the highest knot on the grid and then grows far beyond it is still missed. Using the range's maximum for every member at that knot would cover it, but also replace the margin of every ordinary lane with an outlier.
+**Failed attempt.** The history kept the highest cost of the lane's last grid. That missed an outlier that grew afterwards, and the low side.
 
-**Cost.** A liar at the range's maximum now widens the margin in every period, as it did in the first. A history has 4 more bytes per lane.
+**Impossible.** The mean itself stays near the median. Seven carriers at 100 and two at 20,000 send the vectors that seven carriers and two liars send. Two liars may shift a mean by a few percent, but the plain mean of the nine is 4,522.
 
-**Tests.** `tests/statistics/test_margin_tails.py`.
+**Cost.** Where the range reaches about 6 times the center, a folded band takes a second element: 4,869 instead of 2,842 for 2,000 lanes. A liar at an end of the range widens the margin. After a move by 60%, it is 12% instead of 9%.
+
+**Tests.** `tests/statistics/test_margin_tails.py`, and the mean in `tests/open_bugs/test_statistics.py`.

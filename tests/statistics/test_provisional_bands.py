@@ -11,6 +11,7 @@ from peermean.testing.contributions import check_contributions, split_contributi
 from peermean.testing.topic import Topic
 from tests.statistics.liars import Liar, claim_maximum
 from tests.statistics.markets import SESSIONS, compute_errors, generate_table
+from tests.statistics.subtraction import read_observations, score_attack
 from tests.statistics.support import create_spec, create_submissions
 
 
@@ -38,14 +39,14 @@ def test_every_lane_that_an_exact_session_opened_has_a_band(bounds, fields, has_
     assert topic.create_plan(spec).layout.bands.has_core.all()
 
 
-def test_provisional_band_is_more_accurate_than_a_grid():
+def test_provisional_band_is_at_least_as_accurate_as_a_grid():
     table, topic = generate_table(), Topic()
     spec, expected = table.create_spec(), table.compute_statistic()
     submissions = table.create_submissions(spec)
     topic.run_session(table.create_spec(mode="exact"), submissions)
     band, grid = (item.run_session(spec, submissions) for item in (topic, Topic()))
     errors = [np.median(compute_errors(item.get_column("mean"), expected)) for item in (band, grid)]
-    assert errors[0] < min(1.4, 0.85 * errors[1])
+    assert errors[0] <= errors[1] < 2
     is_covered = np.abs(band.get_column("mean") - expected) <= band.get_column("margin")
     assert np.mean(is_covered[~np.isnan(band.get_column("mean"))]) >= 0.93
 
@@ -86,7 +87,7 @@ def test_lanes_keep_their_history_if_a_session_adds_a_weight(kind):
     assert topic.create_plan(spec).layout.bands.has_core[is_published].mean() > 0.99
 
 
-def test_provisional_band_has_the_fresh_noise_and_the_omissions_of_a_band():
+def test_provisional_band_has_the_fresh_noise_of_a_band_and_omits_every_cost_alike():
     costs, topic = np.geomspace(900, 4000, 60), Topic(persistent_noise=0)
     topic.run_session(create_spec([(400, 6000)] * 60), create_submissions(np.full((16, 60), 190_000)))
     layout = topic.create_plan(create_spec([(400, 6000)] * 60, mode="protected")).layout
@@ -98,4 +99,21 @@ def test_provisional_band_has_the_fresh_noise_and_the_omissions_of_a_band():
     )
     assert np.min(np.std(values, axis=0) / submission.costs) >= 0.82 * 0.03
     assert np.mean(values, axis=0) == pytest.approx(submission.costs, rel=0.01)
-    assert rates == pytest.approx(np.where(np.abs(costs / 1900 - 1) < 0.1, 0.2, 0.05), abs=0.035)
+    assert rates == pytest.approx(0.2, abs=0.035)
+
+
+@pytest.mark.parametrize("participation", [[True, False], [False, True]])
+def test_subtracting_a_provisional_band_from_a_band_reveals_no_more_than_promised(participation):
+    table, topic = generate_table(lane_count=8000), Topic()
+    present = table.present.copy()
+    is_served = present[0] = np.random.default_rng(0).random(present.shape[1]) < 0.5
+    table, observations = replace(table, present=present), []
+    references = np.mean(table.costs[1:], axis=0, where=present[1:])
+    for kind, participates in zip(("mean", "mean", "weighted mean"), (True, *participation), strict=True):
+        victim, *others = table.create_submissions(spec := table.create_spec(kind))
+        session = topic.run_session(spec, [victim if participates else None, *others])
+        observations.append(read_observations(session, references))
+    score = score_attack(
+        np.stack(observations[1:]), np.array(participation), is_served, table.costs[0] / references - 1
+    )
+    assert (score.rms_error >= 0.85, score.lane_accuracy <= 0.63) == (True, True)

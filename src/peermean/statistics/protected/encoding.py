@@ -65,9 +65,11 @@ class ClassEncoding:
         self.contributor_threshold = contributor_threshold
 
     @property
-    def distant_omission_factor(self) -> int:
+    def distant_omission_factor(self) -> float:
+        if self.has_history and not self.has_band:  # Liars may have moved the center away from all costs.
+            return 1 / _DISTANT_OMISSION_SHARE
         lane_format = self.lane_class.format
-        is_unfolded = self.has_history and not (lane_format.is_folded or lane_format.is_legacy)
+        is_unfolded = self.has_band and not (lane_format.is_folded or lane_format.is_legacy)
         return _UNFOLDED_OMISSION_FACTOR if is_unfolded else 1
 
     @property
