@@ -68,7 +68,7 @@ def test_liars_that_displace_a_provisional_band_shift_its_mean_no_further(maximu
 
 @pytest.mark.parametrize("kind", ["weighted mean", "weighted price", "penalty price", "curve price"])
 def test_lanes_keep_their_history_if_a_session_adds_a_weight(kind):
-    table, topic = generate_table(lane_count=200), Topic()
+    table, topic = generate_table(lane_count=2000), Topic()
     first = topic.run_session(table.create_spec(), table.create_submissions(table.create_spec()))
     spec, name = table.create_spec(kind), SESSIONS[kind][0]
     submissions, is_published = table.create_submissions(spec), ~np.isnan(first.get_column("mean"))
