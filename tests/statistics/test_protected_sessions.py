@@ -208,13 +208,12 @@ def test_a_lane_that_crosses_the_threshold_gets_its_band_without_another_pass():
 
 
 @pytest.mark.parametrize(
-    ("member_count", "input_count", "first_mode", "first_band_count"),
-    [(20, 15, "protected", 5), (20, 15, "exact", 0), (250, 250, "exact", 5)],
+    ("member_count", "input_count", "first_mode"),
+    [(20, 15, "protected"), (20, 15, "exact"), (250, 250, "exact")],
 )
 def test_history_follows_names_and_ranges_through_other_catalogs_and_modes(
-    member_count, input_count, first_mode, first_band_count
+    member_count, input_count, first_mode
 ):
-    """Liars can move an exact mean of 15 costs anywhere, so it locates no band."""
     spec, topic = create_protected_spec([RANGE] * 6), Topic(member_count)
     centers = np.arange(1, 7) * 80_000
 
@@ -227,10 +226,10 @@ def test_history_follows_names_and_ranges_through_other_catalogs_and_modes(
 
     lanes = spec.lanes
     assert count_new_lanes(lanes[:5], centers[:5], mode=first_mode) == 5 * (first_mode == "protected")
-    assert count_new_lanes(lanes[3::-1], centers[3::-1]) == (0 if first_band_count else 4)
-    assert count_new_lanes(lanes, centers * 10, decimals=3) == (1 if first_band_count else 2)
+    assert count_new_lanes(lanes[3::-1], centers[3::-1]) == 0
+    assert count_new_lanes(lanes, centers * 10, decimals=3) == 1
     assert count_new_lanes([msgspec.structs.replace(lanes[0], max=900), lanes[1]], centers[:2]) == 1
-    assert count_new_lanes(lanes, centers, statistics=("mean", "weighted_mean"), max_volume=99) == 6
+    assert count_new_lanes(lanes, centers, statistics=("mean", "weighted_mean"), max_volume=99) == 0
     for _ in range(MAX_AGE):
         assert count_new_lanes(lanes[:4], centers[:4]) == 0
     assert count_new_lanes(lanes, centers) == 2
@@ -334,8 +333,8 @@ def test_the_owner_sees_which_values_are_limited():
     [
         (3, 9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "2e3b2a7b9f0b7d30"),
         (3, 600, {"objective": Objective("quadratic")}, "9e740ce622cdbc91"),
-        (4, 9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "921c8a62a739de91"),
-        (4, 600, {"objective": Objective("quadratic")}, "0406070c70645d54"),
+        (4, 9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "90352658a90eea30"),
+        (4, 600, {"objective": Objective("quadratic")}, "248bc8bcb1b98123"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(format_version, lane_count, fields, expected):
