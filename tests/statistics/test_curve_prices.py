@@ -41,7 +41,7 @@ def test_one_liar_barely_moves_a_price_from_asymmetric_curves(shape, ratio, spre
     submissions = generate_market(shape, ratio, spread, LANE_COUNT).create_submissions()
     first, *_, twelfth = compute_worst_shifts(create_curve_spec(), [submissions] * 12)
     assert 1 < first <= 3.5
-    assert 1 < twelfth <= (3 if ratio == 1 else 4.5)
+    assert 1 < twelfth <= (3 if ratio == 1 else 3.5)
 
 
 @pytest.mark.parametrize("spread", [0.03, 0.15])

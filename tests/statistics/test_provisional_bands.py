@@ -87,7 +87,7 @@ def test_lanes_keep_their_history_if_a_session_adds_a_weight(kind):
     assert topic.create_plan(spec).layout.bands.has_core[is_published].mean() > 0.99
 
 
-def test_provisional_band_has_the_fresh_noise_of_a_band_and_omits_every_cost_alike():
+def test_provisional_band_has_the_fresh_noise_of_a_grid_and_omits_every_cost_alike():
     costs, topic = np.geomspace(900, 4000, 60), Topic(persistent_noise=0)
     topic.run_session(create_spec([(400, 6000)] * 60), create_submissions(np.full((16, 60), 190_000)))
     layout = topic.create_plan(create_spec([(400, 6000)] * 60, mode="protected")).layout
@@ -97,9 +97,9 @@ def test_provisional_band_has_the_fresh_noise_of_a_band_and_omits_every_cost_ali
         np.array([item.costs for item in samples]),
         1 - np.mean([item.counts for item in samples], axis=0),
     )
-    assert np.min(np.std(values, axis=0) / submission.costs) >= 0.82 * 0.03
+    assert np.min(np.std(values, axis=0) / submission.costs) >= 0.82 * 0.04
     assert np.mean(values, axis=0) == pytest.approx(submission.costs, rel=0.01)
-    assert rates == pytest.approx(0.2, abs=0.035)
+    assert rates == pytest.approx(0.089, abs=0.025)
 
 
 @pytest.mark.parametrize("participation", [[True, False], [False, True]])

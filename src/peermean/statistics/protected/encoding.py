@@ -36,6 +36,10 @@ _MIN_OMISSION_RATE, _MAX_OMISSION_RATE = 0.008, 0.22
 # The rate per contributor that the lane can lose and still open. The first counts twice.
 _SPARE_OMISSION_RATE = 0.027
 _GRID_OMISSION_RATE = 0.04
+# Liars may have inflated the count of a provisional band. It has at most the second number of spare
+# contributors, plus those that exceed the threshold by more than the first. Its fine histogram needs more
+# omissions on the busier lanes.
+_DOUBTFUL_COUNT, _MIN_SPARE_COUNT, _PROVISIONAL_OMITTED_COUNT = 13, 3.3, 5.5
 
 # A curve without a minimizer is sent without its corner if the cap would shrink it by over this factor, and
 # its tilt alone exceeds the cap over this factor.
@@ -61,7 +65,8 @@ class ClassEncoding:
         self._has_steepness_caps = bands.get_caps("steepness")[lanes] > 0
         grid_count = _LEGACY_GRID_COUNT if lane_class.format.is_legacy else 1.0
         self._counts = bands.counts[lanes] if self.has_history else np.full(len(lanes), grid_count)
-        self._variances = np.minimum(_LANE_VARIANCE / self._counts, _MAX_MEMBER_VARIANCE)
+        noise_counts = self._counts if self.has_band else np.full(len(lanes), grid_count)
+        self._variances = np.minimum(_LANE_VARIANCE / noise_counts, _MAX_MEMBER_VARIANCE)
         self.contributor_threshold = contributor_threshold
 
     @property
@@ -246,7 +251,12 @@ class ClassEncoding:
             return _GRID_OMISSION_RATE
         spare_counts = self._counts - self.contributor_threshold
         spare_counts += np.minimum(spare_counts, 1)
-        rates = np.minimum(_OMITTED_COUNT / self._counts, _SPARE_OMISSION_RATE * spare_counts)
+        omitted_count = _OMITTED_COUNT
+        if not self.has_band:
+            excess_counts = np.maximum(self._counts - _DOUBTFUL_COUNT - self.contributor_threshold, 0)
+            spare_counts = np.minimum(spare_counts, excess_counts + _MIN_SPARE_COUNT)
+            omitted_count = _PROVISIONAL_OMITTED_COUNT
+        rates = np.minimum(omitted_count / self._counts, _SPARE_OMISSION_RATE * spare_counts)
         distances = np.abs(costs - self.centers) / self.lane_class.compute_magnitudes(self.centers)
         shares = np.where(
             distances < _OMISSION_WINDOW, 1, self.distant_omission_factor * _DISTANT_OMISSION_SHARE
