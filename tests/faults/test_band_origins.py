@@ -14,13 +14,17 @@ from tests.protocol.test_low_turnout_history import LANES, LOW_TURNOUT, MEMBER_C
 
 
 @pytest.mark.parametrize(("is_restricted", "expected"), [(True, []), (False, ["protection"])])
-def test_band_of_a_lane_that_only_a_low_turnout_opened_is_reported(monkeypatch, is_restricted, expected):
+@pytest.mark.parametrize("mode", ["protected", "exact"])
+def test_band_of_a_lane_that_only_a_low_turnout_opened_is_reported(
+    monkeypatch, mode, is_restricted, expected
+):
     if not is_restricted:
         monkeypatch.setattr(outcome, "restrict_summary", lambda _spec, _history, summary: summary)
     simulation, results = Simulation(MEMBER_COUNT, seed=1), []
     periods = [(MEMBER_COUNT, LANES[:1]), (LOW_TURNOUT, LANES[1:]), (MEMBER_COUNT, LANES)]
     for period, (input_count, lanes) in enumerate(periods):
-        session_id = simulation.announce(SessionSpec("topic", str(period), lanes))
+        session_mode = mode if input_count == LOW_TURNOUT else "protected"
+        session_id = simulation.announce(SessionSpec("topic", str(period), lanes, mode=session_mode))
         for member in range(input_count):
             costs = np.full(len(lanes), 1000 * (100 + member % 3))
             simulation.submit(member, session_id, Submission(np.ones(len(lanes), bool), costs))

@@ -55,3 +55,9 @@ def test_session_is_found_if_the_three_neighbors_that_know_it_answer_last():
 def test_empty_replies_do_not_replace_those_of_absent_neighbors(names, earlier_names):
     with pytest.raises(UnavailableError):
         fetch_sessions(dict.fromkeys(names, ()), earlier_names)
+
+
+@pytest.mark.parametrize("honest_names", ["", "2", "23"])
+def test_two_liars_hide_no_session_from_fewer_than_five_replies(honest_names):
+    with pytest.raises(UnavailableError):
+        fetch_sessions(dict.fromkeys("01", ()) | dict.fromkeys(honest_names, (COUNTED,)))

@@ -244,8 +244,11 @@ def test_forged_proof_proves_nothing_and_is_not_stored(omission):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_neighbors_observe_the_coordinator_that_omits_a_reported_entry(monkeypatch, seed):
-    """A report does not await the last neighbor's entry, so not every neighbor attests the omitted one."""
+@pytest.mark.parametrize("awaits_all", [False, True])
+def test_neighbors_observe_the_coordinator_that_omits_a_reported_entry(monkeypatch, awaits_all, seed):
+    """A report does not await the last neighbor's entry. With `awaits_all` it does, so all 8 observe."""
+    if awaits_all:
+        monkeypatch.setattr(f"{Reporter.__module__}.UNAWAITED_NEIGHBOR_COUNT", 0)
     attesters, build_report = set(), Reporter.build_report
 
     def record_attester(reporter):
@@ -275,7 +278,7 @@ def test_neighbors_observe_the_coordinator_that_omits_a_reported_entry(monkeypat
         if (status := node.engine.owner.get_status(session.id)).observations
     }
     description = f"omitted the certified entry of {name}, which this node had reported"
-    assert attesters
+    assert len(observers) >= (len(roster.neighbors[victim]) if awaits_all else 1)
     assert set(observers) == attesters
     assert set(observers) <= set(roster.neighbors[victim])
     assert set(map(tuple, observers.values())) == {(Observation(roster.members[leader].name, description),)}
