@@ -32,6 +32,7 @@ def fetch_sessions(replies, earlier_names=()):
     """Ask the neighbors `0` to `7` of version 2, in that order. A name without a reply does not answer."""
     engines, version = MagicMock(), MagicMock()
     engines.versions, version.roster.version = [version], 2
+    engines.installed_rosters = [version.roster]
     version.list_live_neighbors.return_value = set("01234567")
 
     async def send_request(name, request, timeout_seconds):

@@ -9,8 +9,9 @@ from peermean.testing.simulator import Simulation
 from peermean.testing.topic import Topic
 from tests.faults.test_recovery import replace_disk
 from tests.open_bugs.test_statistics import RANGE, expect_failure
-from tests.protocol.test_exposure import COSTS, Member
+from tests.protocol.test_exposure import COSTS, Member, generate_costs
 from tests.protocol.test_renamed_lanes import rename_lanes
+from tests.statistics.subtraction import attack_lone_carriers
 from tests.statistics.support import create_spec, create_submissions
 
 
@@ -55,3 +56,15 @@ def test_one_varying_lane_in_changing_small_catalogs_gets_one_budget():
         dict(list(COSTS.items())[index // 40 :: 50]) | {"DAL-ATL": 1234 + index / 100} for index in range(80)
     ]
     assert Member().count_accepted(cost_sets) <= 60
+
+
+@expect_failure("renamed and changed costs are compared only with a catalog of the same size")
+def test_renamed_lanes_with_drifting_costs_in_shrinking_catalogs_share_one_exposure_budget():
+    costs = np.array(list(generate_costs(0, 200).values()))
+    cost_sets = [rename_lanes(dict(enumerate(costs[index:] * 1.0002**index)), index) for index in range(70)]
+    assert Member().count_accepted(cost_sets) <= 60
+
+
+@expect_failure("four colluders and one carrier look like five carriers")
+def test_four_colluders_cannot_read_the_cost_of_a_lone_carrier_to_ten_percent():
+    assert np.median(attack_lone_carriers(40, 40)) > 10

@@ -1,9 +1,11 @@
 """Only the coordinator's deadline excludes a live submitter."""
 
 from peermean.testing.engine_adapter import get_slot_leader
+from peermean.testing.resources import TIME_SLICE_SECONDS, CostModel, Resources
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
 from tests.open_bugs.support import (
+    MEMBER,
     create_simulation,
     get_status,
     parametrize_trigger,
@@ -78,3 +80,15 @@ def test_four_fast_clocks_beside_absent_members_close_no_session(absent_count):
         simulation.nodes[member].clock_skew_seconds = 3600
     simulation.run_for(10)
     assert get_status(session, 4).status == "open"
+
+
+@parametrize_trigger("process_count", 2, 40, "a member on a saturated host misses the coordinator's deadline")
+def test_member_on_a_saturated_host_is_counted(process_count):
+    """The member shares one core with `process_count` processes that are always runnable."""
+    simulation = create_simulation(resources=Resources(CostModel(measured_factor=0, step_seconds=0.001)))
+    session = FreightSession(simulation)
+    simulation.run_for(5)
+    for _ in range(process_count):
+        simulation.nodes[MEMBER].machine.wake_member(lambda: TIME_SLICE_SECONDS)
+    session.close()
+    assert MEMBER not in wait_for_exclusions(session)

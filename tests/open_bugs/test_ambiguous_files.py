@@ -1,0 +1,43 @@
+"""A file with two valid meanings is read in the one that its owner intends, or rejected."""
+
+from peermean.errors import InvalidInputError
+from tests.files.support import create_workbook, read_costs
+from tests.open_bugs.support import parametrize_trigger
+
+
+def read_accepted_costs(data, **options):
+    """Return None if the file is rejected."""
+    try:
+        return read_costs(data, **options)
+    except InvalidInputError:
+        return None
+
+
+@parametrize_trigger("header", "miles", "volume", "the cents are also a valid volume")
+def test_unquoted_decimal_comma_keeps_its_cents(header):
+    text = f"lane,cost,{header}\nSEA-PDX,1873,25\nDEN-SLC,1450,50\n"
+    assert read_accepted_costs(text) in (None, {"SEA-PDX": 1873.25, "DEN-SLC": 1450.5})
+
+
+@parametrize_trigger("label", "Fuel surcharge", "Floater", "an unknown surcharge looks like a second load")
+def test_surcharge_is_no_load(label):
+    text = f"lane,charge type,cost\nSEA-PDX,Haulage,1500\nSEA-PDX,{label},520\n"
+    assert read_accepted_costs(text, volume_source="rows") in (None, {"SEA-PDX": 2020})
+
+
+@parametrize_trigger("column_count", 4, 3, "without a load column, the stops look like loads at one rate")
+def test_cost_merged_over_the_stops_of_a_load_counts_once(column_count):
+    rows = [
+        ["Lane", "Cost", "Stop", "Load"],
+        ["SEA-PDX", 900, "A", 1001],
+        [None, None, "B", 1001],
+        ["SEA-PDX", 600, "A", 1002],
+    ]
+    data = create_workbook([row[:column_count] for row in rows], ["A2:A3", "B2:B3"])
+    assert read_accepted_costs(data, volume_source="rows") in (None, {"SEA-PDX": 750})
+
+
+@parametrize_trigger("headers", "lane 2,cost 2", "Previous lane,Total", "it looks like a row's details")
+def test_second_table_beside_the_first_is_not_dropped(headers):
+    text = f"lane,cost,{headers}\nSEA-PDX,700,DEN-SLC,880\n"
+    assert read_accepted_costs(text) in (None, {"SEA-PDX": 700, "DEN-SLC": 880})
