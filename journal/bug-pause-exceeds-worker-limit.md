@@ -3,7 +3,6 @@
 - **Found by** models that tested the clients and retested the solver.
 - **Symptom.** A node that was paused while it read a workbook or checked constraints answered 413, which no client retries.
 - **Cause.** The worker's limit counted elapsed time.
-- **Fix.** The limit is counted in 20 steps, of which a pause takes one.
-- **Open.** A solver process that is killed still gives 413, because one that exceeds its memory ends the same way.
+- **Fix.** The limit is counted in 20 steps, of which a pause takes one. A [killed solver](bug-killed-solver.md) has its own entry.
 - **Cost.** None.
 - **Test.** `tests/files/test_limits.py`.

@@ -7,4 +7,4 @@
   The wait depends on no row. `closes_at` thus selects an export, as the time of the announcement already did.
 - **Cost.** The member has no costs in a session that is closed early, or if its node is down for the last hour. `peermean node status` shows the wait.
   A session without `closes_at` can end at any time, so it still gets the first export.
-- **Tests.** `tests/node/test_standing_periods.py`.
+- **Tests.** `tests/node/test_standing_periods.py`. The session without `closes_at` is in `tests/open_bugs/test_standing_exports.py`.
