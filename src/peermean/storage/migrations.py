@@ -18,7 +18,7 @@ from peermean.storage.database import (
     quarantine_database,
     translate_os_errors,
 )
-from peermean.storage.restore_marks import is_version2_backup, mark_as_backup
+from peermean.storage.restore_marks import is_version1_backup, is_version2_backup, mark_as_backup
 from peermean.storage.store_format import (
     ARCHIVE_FILE_NAMES,
     COPY_COUNT,
@@ -52,7 +52,7 @@ def open_database(directory: Path, lost_keys: Sequence[str] = ()) -> Database:
             if _is_backup(descriptor):
                 _unpack_backup(directory)
             elif (header := read_headers(descriptor)[0]).copy_count < COPY_COUNT:
-                _replace_with_copy(directory)
+                _replace_with_copy(directory, is_backup=is_version1_backup(descriptor))
             elif _is_mostly_unused(descriptor, header):
                 with suppress(StorageError):  # The disk may have no space for the copy.
                     _replace_with_copy(directory)
@@ -125,8 +125,10 @@ def _unpack_backup(directory: Path) -> None:
     sync_directory(directory)
 
 
-def _replace_with_copy(directory: Path) -> None:
+def _replace_with_copy(directory: Path, is_backup: bool = False) -> None:
     copy_path = _create_work_directory(directory) / DATABASE_FILE_NAME
     back_up_database(directory, copy_path)
+    if is_backup:
+        mark_as_backup(copy_path.parent)
     copy_path.replace(directory / DATABASE_FILE_NAME)
     sync_directory(directory)
