@@ -4,6 +4,7 @@ import asyncio
 import json
 import random
 import signal
+import time
 from collections import Counter
 from functools import partial
 
@@ -46,7 +47,7 @@ def replace_solver(monkeypatch, choose_solver):
     call_when_solved = SimulatedHost.call_when_solved
 
     def call_replacement(host, solve, callback):
-        call_when_solved(host, choose_solver(host._node.index, solve), callback)
+        return call_when_solved(host, choose_solver(host._node.index, solve), callback)
 
     monkeypatch.setattr(SimulatedHost, "call_when_solved", call_replacement)
 
@@ -172,3 +173,38 @@ def test_killed_solve_is_retried_but_an_aborted_one_is_not(monkeypatch, number, 
         return await future
 
     assert asyncio.run(run_solver()) == expected
+
+
+def test_end_of_a_session_cancels_its_pending_solves(monkeypatch):
+    simulation, solve_times, started_members = Simulation(MEMBER_COUNT, seed=1), [], []
+    call_when_solved = SimulatedHost.call_when_solved
+
+    def start_solver(host, solve, callback):
+        """Only the first coordinator's solver is slow."""
+        host._node.solver_seconds = 0.1 if started_members else 100
+        started_members.append(host._node.index)
+        return call_when_solved(
+            host, solve, lambda prices: solve_times.append(simulation.now_seconds) or callback(prices)
+        )
+
+    monkeypatch.setattr(SimulatedHost, "call_when_solved", start_solver)
+    session = open_linked_session(simulation)
+    session.close()
+    assert list_withheld_lanes(session.wait_for_result(MEMBERS, timeout_seconds=60)) == []
+    simulation.run_for(100)
+    assert (len(started_members), len(solve_times)) == (2, 1)
+
+
+def test_cancelled_solves_do_not_delay_the_next_one():
+    async def run_solvers():
+        worker, solutions = solver_worker.SolverWorker(), asyncio.Queue()
+        cancellers = [
+            worker.call_when_solved(partial(time.sleep, 600), solutions.put_nowait) for _ in range(2)
+        ]
+        worker.call_when_solved(partial(bytes, b"prices"), solutions.put_nowait)
+        await asyncio.sleep(0.5)
+        for cancel_solve in cancellers:
+            cancel_solve()
+        return await asyncio.wait_for(solutions.get(), 60)
+
+    assert asyncio.run(run_solvers()) == b"prices"

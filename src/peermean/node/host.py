@@ -68,8 +68,12 @@ class NodeHost:
         else:  # Two iterations include a read of the sockets, and need no wakeup.
             loop.call_soon(loop.call_soon, run_callback, callback)
 
-    def call_when_solved(self, solve: Callable[[], bytes], callback: Callable[[bytes], None]) -> None:
-        self._solver.call_when_solved(solve, lambda prices: self._scheduler.run_callback(callback, prices))
+    def call_when_solved(
+        self, solve: Callable[[], bytes], callback: Callable[[bytes], None]
+    ) -> Callable[[], object]:
+        return self._solver.call_when_solved(
+            solve, lambda prices: self._scheduler.run_callback(callback, prices)
+        )
 
     def get_monotonic_seconds(self) -> float:
         # The scheduler's deliberate sleep must not look like a backlog or a starved process.

@@ -28,10 +28,13 @@ class SolverWorker:
         self._feasibility_lock = asyncio.Lock()
         self._tasks: set[asyncio.Task[None]] = set()
 
-    def call_when_solved(self, solve: Callable[[], bytes], callback: Callable[[bytes], None]) -> None:
+    def call_when_solved(
+        self, solve: Callable[[], bytes], callback: Callable[[bytes], None]
+    ) -> Callable[[], object]:
         task = asyncio.create_task(self._run_solver(solve, callback))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
+        return task.cancel
 
     async def check_feasibility(self, spec: SessionSpec) -> None:
         """Raise unless the solver finds prices that satisfy the constraints of the valid `spec`."""

@@ -117,8 +117,17 @@ class SimulatedHost:
     def call_later(self, delay_seconds: float, callback: Callback) -> None:
         self._simulation.call_later(delay_seconds, partial(self._node.execute, self, callback))
 
-    def call_when_solved(self, solve: Callable[[], bytes], callback: Callable[[bytes], None]) -> None:
-        self.call_later(self._node.solver_seconds, lambda: callback(pickle.loads(pickle.dumps(solve))()))
+    def call_when_solved(
+        self, solve: Callable[[], bytes], callback: Callable[[bytes], None]
+    ) -> Callable[[], object]:
+        pending_calls = [pickle.dumps(solve)]
+
+        def run_solver() -> None:
+            for call in pending_calls:
+                callback(pickle.loads(call)())
+
+        self.call_later(self._node.solver_seconds, run_solver)
+        return pending_calls.clear
 
     def get_monotonic_seconds(self) -> float:
         return self._simulation.now_seconds

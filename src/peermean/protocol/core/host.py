@@ -58,10 +58,13 @@ class Host(Protocol):
     def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None:
         """Call `callback` once, after at least `delay_seconds`."""
 
-    def call_when_solved(self, solve: Callable[[], bytes], callback: Callable[[bytes], None]) -> None:
+    def call_when_solved(
+        self, solve: Callable[[], bytes], callback: Callable[[bytes], None]
+    ) -> Callable[[], object]:
         """Run the picklable `solve` beside the engine, within limits on time and memory.
 
-        Call `callback`, never synchronously, with its result, or with `b""` if it fails.
+        Call `callback`, never synchronously, with its result, or with `b""` if it fails. Return a function
+        that cancels both.
         """
 
     def get_monotonic_seconds(self) -> float:

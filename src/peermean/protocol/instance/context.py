@@ -106,6 +106,7 @@ class InstanceContext:
         self._polling_collectors: set[int] = set()
         self._polled_members: set[int] = set()
         self._deferred_callbacks: dict[object, Callback] = {}
+        self._solve_cancellers: list[Callable[[], object]] = []
         self._has_ended = False
         self.ephemeral_keys = EphemeralKeys(self.generate_random_bytes, self._send_to_peer, self.outbox)
 
@@ -120,9 +121,11 @@ class InstanceContext:
         return self._services.rollback_detector.is_state_lost(self.slot_number)
 
     def end(self) -> None:
-        """Cancel every callback."""
+        """Cancel every callback and solve."""
         self._has_ended = True
         self._deferred_callbacks.clear()
+        while self._solve_cancellers:
+            self._solve_cancellers.pop()()
         self._services.uplink_estimator.end_instance(self.instance_id, self.get_monotonic_seconds())
 
     def send(self, peer: int, message: Message) -> None:
@@ -233,7 +236,11 @@ class InstanceContext:
         self._services.job_queue.add_job(self.priority, partial(self._run_job, callback))
 
     def call_when_solved(self, solve: Callable[[], bytes], callback: Callable[[bytes], None]) -> None:
-        self._services.host.call_when_solved(solve, lambda result: self.call_soon(partial(callback, result)))
+        self._solve_cancellers.append(
+            self._services.host.call_when_solved(
+                solve, lambda result: self.call_soon(partial(callback, result))
+            )
+        )
 
     def store(self, key: str, value: bytes) -> None:
         key = self._scratch_prefix + key
