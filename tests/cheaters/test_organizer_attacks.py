@@ -144,9 +144,11 @@ def test_policy_can_space_the_sessions_of_one_topic(monkeypatch):
         submit_file(simulation, PROTECTED | {"period": "2027-02"}, OTHER_COSTS, allow_repeat=True)
     submit_file(simulation, PROTECTED | {"topic": "renamed"})
     submit_file(simulation, PROTECTED | {"topic": "reefer"}, OTHER_COSTS)
-    simulation.run_for(37)
-    submit_file(simulation, PROTECTED | {"period": "2027-03"})
-    assert len(simulation.nodes[VICTIM].host.list_keys("lock/recent/")) == 3  # One per topic.
+    for period in "2027-03", "2027-04", "2027-05":
+        simulation.run_for(37)
+        submit_file(simulation, PROTECTED | {"period": period})
+        # One per topic, and this topic's latest expired one.
+        assert len(simulation.nodes[VICTIM].host.list_keys("lock/recent/")) == 4
 
 
 def test_policy_without_session_limits_has_the_encoding_of_the_first_release():

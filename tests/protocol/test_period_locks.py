@@ -83,3 +83,17 @@ def test_fresh_files_with_a_few_of_100_lanes_are_no_repeats():
             member.store.save_submission(record, spec, submission, allow_repeat=False)
             accepted_count += 1
     assert accepted_count == 264
+
+
+@pytest.mark.parametrize("is_dry_run", [True, False])
+def test_request_under_a_fast_clock_does_not_end_min_period_hours(is_dry_run):
+    member = Member()
+    member.store._policy = SessionPolicy(min_period_hours=24)
+    first, second, third = (replace(member.create_record(), topic="van", period=name) for name in "123")
+    member.submit_costs(record=first)
+    member.advance_days(365)
+    member.submit_costs(record=second, is_dry_run=is_dry_run)
+    member.advance_days(-365)
+    member.store.withdraw_submission(second)
+    with pytest.raises(ConflictError, match="min_period_hours"):
+        member.submit_costs(record=third)

@@ -253,19 +253,22 @@ class SubmissionStore:
         return {key: other for key, other in self._list_other_locks(record).items() if other.revision == 0}
 
     def _check_rate(self, record: SessionRecord, is_standing: bool) -> None:
-        hours = self._policy.min_period_hours
+        """The topic's latest expired submission stays stored, because the clock may be fast."""
+        hours, expired = self._policy.min_period_hours, []
         for key in self._host.list_keys(_get_recent_prefix(record)) if hours else ():
             recent = msgspec.msgpack.decode(self._host.read(key) or b"", type=_RecentSubmission)
             session_id = key.rpartition("/")[2]
             is_near = abs(record.announced_at - recent.announced_at) < 3600 * hours * (1 - _PERIOD_TOLERANCE)
             is_binding = is_standing or not recent.is_placeholder
             if self._host.get_unix_seconds() - recent.submitted_at >= 3600 * hours:
-                self._host.delete_prefix(key)
+                expired.append((recent.submitted_at, key))
             elif is_near and session_id != record.session_id.hex() and is_binding:
                 raise ConflictError(
                     f"this node has submitted the same topic to session {session_id}, and the roster's "
                     f"policy sets min_period_hours to {hours:g}"
                 )
+        for _, key in sorted(expired)[:-1]:
+            self._host.delete_prefix(key)
 
     def _check_data(self, record: SessionRecord, summary: bytes) -> None:
         if any(not key.startswith(HISTORY_PREFIX) for key in self._host.list_lost_keys(LOCK_PREFIX)):
