@@ -2,15 +2,16 @@
 
 import asyncio
 import signal
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
-from peermean.errors import ConflictError
+from peermean.errors import ConflictError, UnavailableError
 from peermean.membership.roster_directory import get_roster_path
 from peermean.network.probe import Prober, ProbeStatus
 from peermean.storage.backup import back_up_database
-from tests.alliance.support import STANDING_TOPIC, run_alliance
+from tests.alliance.support import STANDING_TOPIC, create_document, run_alliance
 from tests.alliance.test_live_changes import install_roster, kill_nodes, open_directory
 from tests.node.support import TIMEOUT_SECONDS, read_log_events, wait_until
 from tests.node.test_consent import has_warning
@@ -227,3 +228,21 @@ def test_member_that_is_suspended_with_a_rotation_finishes_its_session(tmp_path)
         alliance.install_version(alliance.assemble_amendment(suspended=[removed.name], updated=[request]))
         alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
         assert removed.name in alliance.finish_session(session_id).counted
+
+
+def test_endorsed_session_readmits_the_witnesses_of_a_withdrawal(tmp_path):
+    with run_alliance(tmp_path, node_count=13, late_indexes=[0]) as alliance:
+        removed_names = alliance.nodes[5].neighbors[-4:]
+        request = open_directory(alliance.nodes[0]).rotate_key()
+        roster = alliance.assemble_amendment(suspended=removed_names, updated=[request])
+        alliance.install_version(roster, alliance.early_nodes)
+        removed = next(node for node in alliance.nodes if node.name in removed_names)
+        member = roster.members[roster.get_index(alliance.nodes[5].name)]
+        wait_until(lambda: not is_admitted(open_directory(removed).identity, member))
+        with suppress(UnavailableError):  # The peers refuse the previous key, so it is only stored.
+            alliance.clients[0].create_session(create_document("van"))
+        alliance.install_version(roster)
+        session_id = alliance.announce_session("van", indexes=[5])
+        assert alliance.clients[5].get_session(session_id).roster_version == 1
+        alliance.submit_cost(session_id, 5)
+        wait_until(lambda: alliance.clients[5].withdraw_input(session_id) or True)

@@ -10,8 +10,8 @@ version, and runs every slot. It only withholds its own input, and disconnects r
 | Its organizer has another key, or lost its role | Unless it is late, and no organizer's key endorses it   |
 | Another member is out                           | If late, only from the owner, within the transition     |
 
-A removed member stays admitted while a session needs it, and until it has the outcome. No action of its own
-extends that beyond twice TRANSITION_SECONDS.
+A removed member stays admitted while a session needs it, and until it has the outcome. Only an unfinished
+session of a remaining organizer extends that beyond twice TRANSITION_SECONDS.
 """
 
 from collections.abc import Iterator
@@ -146,11 +146,9 @@ class RosterTransition:
     def _needs_all_members(self, record: SessionRecord) -> bool:
         if record.announced_at >= self._ends_at:
             return False
-        is_late = self._is_late(record)
-        if self._is_authorized(record.organizer) or not (
-            is_late or record.organizer in self._removed_indexes
-        ):
+        if record.organizer not in self._removed_indexes and not self._lacks_endorsement(record):
             return True
+        is_late = self._is_late(record)
         # A node that installed later may have given its input to a late session, which must then end.
         return not self.has_ended and (not is_late or self._engine.chain.is_session_closed(record))
 
