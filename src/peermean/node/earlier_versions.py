@@ -12,7 +12,7 @@ import msgspec
 
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.errors import UnavailableError
-from peermean.membership.roster import Roster, RosterDocument, compute_roster_id
+from peermean.membership.roster import FAULT_BOUND, Roster, RosterDocument, compute_roster_id
 from peermean.node.engines import UNCHECKED_MEMBERSHIP_KEY, EngineGroup
 from peermean.node.peer_requests import RosterRequest
 from peermean.protocol.core.frames import encode
@@ -43,6 +43,8 @@ class EarlierVersions:
         """Per version before the installed ones that has been fetched."""
         self._first_attempt_event = asyncio.Event()
         self._last_source_names: list[str] = []
+        self._declining_names: set[str] = set()
+        """The members that have answered a request without sending the roster."""
 
     @property
     def is_complete(self) -> bool:
@@ -77,8 +79,11 @@ class EarlierVersions:
                 self._check_membership()
             finally:
                 self._first_attempt_event.set()
-            await asyncio.sleep(delay_seconds)
-            delay_seconds = min(2 * delay_seconds, MAX_RETRY_SECONDS)
+            if self._engines.is_membership_unchecked:
+                await asyncio.sleep(REQUEST_TIMEOUT_SECONDS)
+            else:
+                await asyncio.sleep(delay_seconds)
+                delay_seconds = min(2 * delay_seconds, MAX_RETRY_SECONDS)
 
     def _can_fetch(self) -> bool:
         return any(item.engine.owner.accepts_submissions for item in self._engines.versions)
@@ -91,7 +96,14 @@ class EarlierVersions:
                 listener("empty-disk")
             if was_member or self.is_complete:
                 self._store.delete_prefix(UNCHECKED_MEMBERSHIP_KEY)
+            elif not (self._neighbor_names or self._is_predecessor_declined()):
+                return
         self._engines.is_membership_unchecked = False
+
+    def _is_predecessor_declined(self) -> bool:
+        """An honest member of the previous version withholds it only from a member that it does not list."""
+        names = self._filter_members(self._summarize_roster(self._engines.installed_rosters[0]).source_names)
+        return len(self._declining_names.intersection(names)) >= min(FAULT_BOUND + 1, len(names))
 
     async def _load_versions(self) -> None:
         first_roster = self._engines.installed_rosters[0]
@@ -111,9 +123,11 @@ class EarlierVersions:
         """Ask one member, and then all others at once."""
 
         async def ask_member(name: str) -> Roster | None:
-            request = RosterRequest(version)
-            reply = await self._engines.peer_requests.send_request(name, request, REQUEST_TIMEOUT_SECONDS)
-            with suppress(ProtocolViolationError):
+            with suppress(ProtocolViolationError, TimeoutError):
+                async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
+                    reply = await self._engines.peer_requests.send_request(name, RosterRequest(version), None)
+                if reply is None:
+                    self._declining_names.add(name)
                 document = decode_peer_data(reply or b"", _roster_decoder, "roster")
                 if compute_roster_id(document) == successor.previous_id:
                     self._last_source_names = [name]

@@ -120,7 +120,7 @@ class EngineGroup:
         self.is_loaded = False
         """Whether the versions that existed at the start are running. Until then, sessions are missing."""
         self.is_membership_unchecked = store.read(UNCHECKED_MEMBERSHIP_KEY) is not None
-        """Whether `earlier_versions` has yet to try to resolve UNCHECKED_MEMBERSHIP_KEY in this run."""
+        """Whether `earlier_versions` still awaits the answers that resolve UNCHECKED_MEMBERSHIP_KEY."""
         self._dropped_frame_senders: set[str] = set()
 
     @property
