@@ -346,3 +346,26 @@ def test_discarded_input_keeps_its_period_from_standing_submissions(tmp_path):
         )
         assert not client.get_session(second_id).has_input
         alliance.submit_cost(second_id, 5)
+
+
+@pytest.mark.parametrize("has_backup", [True, False])
+def test_lost_withdrawal_keeps_its_period_from_standing_submissions_after_a_cancellation(
+    tmp_path, has_backup
+):
+    with run_alliance(tmp_path, standing_indexes=[5]) as alliance:
+        client, first_id = alliance.clients[5], alliance.announce_session(STANDING_TOPIC)
+        wait_until(lambda: client.get_session(first_id).has_input)
+        back_up_database(Path(alliance.nodes[5].state_directory), tmp_path / "backup.db")
+        wait_until(lambda: client.withdraw_input(first_id))
+        alliance.replace_state(5, tmp_path / "backup.db" if has_backup else None)
+        alliance.start_nodes()
+        alliance.submit_cost(alliance.announce_session(STANDING_TOPIC, "2027-02"), 5, base_cost=3000)
+        wait_until(lambda: alliance.clients[0].cancel_session(first_id))
+        client.wait_until_final(first_id, TIMEOUT_SECONDS)
+        second_id = alliance.announce_session(STANDING_TOPIC)
+        wait_until(
+            lambda: client.get_session(second_id).has_input or has_warning(client, "have been withdrawn")
+        )
+        assert not client.get_session(second_id).has_input
+        next_id = alliance.announce_session(STANDING_TOPIC, "2027-03")
+        wait_until(lambda: client.get_session(next_id).has_input)

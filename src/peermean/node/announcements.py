@@ -1,5 +1,6 @@
 """Turns an organizer's session document, spreadsheet of lanes or earlier session into a specification."""
 
+import asyncio
 import codecs
 from functools import partial
 from typing import Any
@@ -22,7 +23,7 @@ async def read_announcement(data: bytes, query: AnnouncementQuery, sessions: Ses
     if not data.removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"{"):
         spec = await _assemble_spec(data, query, fields, sessions)
     elif query.copy_from is None:
-        spec = decode_spec(data, fields)
+        spec = await asyncio.to_thread(decode_spec, data, fields)
     else:
         raise InvalidInputError(
             "a copied session takes a spreadsheet of lanes or no file, but no JSON document"

@@ -84,6 +84,7 @@ class Node:
             for roster_version in self.engines.versions:
                 self.engines.session_log.log_slow_sessions(roster_version.engine.owner)
             self._reclaim_instances()
+            self.sessions.record_catch_ups()
             if (status := self.get_health().status) in ("ready", "starting"):
                 await self._automation.run_due_actions(can_announce=status == "ready")
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)

@@ -41,7 +41,7 @@ from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.protocol.sessions.outcome import compute_result, render_result
 from peermean.protocol.sessions.replication import REPLICA_COUNT
-from peermean.protocol.status import SessionStatus
+from peermean.protocol.status import LossCause, SessionStatus
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.differencing import summarize_submission
 from peermean.statistics.exposure_report import ExposureReport
@@ -80,7 +80,7 @@ class SessionService:
         self._store = store
         self._consent = ConsentStore(store, self._find_withdrawn_session)
         self._state_loss = StateLossTracker(store)
-        engines.loss_listeners.append(self._state_loss.handle_loss)
+        engines.loss_listeners.append(self._handle_loss)
         self.earlier_results = EarlierResultStore(store)
         self._index = SessionIndex(engines, store)
         self.periods = PeriodLookup(engines, self._index, self.earlier_results)
@@ -97,24 +97,25 @@ class SessionService:
     ) -> str:
         """Announce `spec` under the newest roster and return its ID. See `InputRequest.check_current`."""
         self._check_loaded()
-        if self._engines.current is not None:
-            owner = self._engines.current.engine.owner
-            _, spec = owner.check_announcement(spec)
-            if earlier_id := await self.periods.find_earlier_announcement(self._engines.current, spec):
-                await self._wait_until_replicated(earlier_id, "announcement")
-                return earlier_id
-            await self._solver.check_feasibility(spec)
-            deadline = time.monotonic() + PERIOD_CHECK_TIMEOUT_SECONDS
-            while not owner.check_own_period(spec) and time.monotonic() < deadline:
-                await asyncio.sleep(_PERIOD_POLL_SECONDS)
-        self._check_storage()
-        if self._engines.current is None:
+        if (version := self._engines.current) is None:
             raise ForbiddenError("the newest roster does not list this member")
-        self._check_close_time(spec, self._engines.current)
+        owner = version.engine.owner
+        encoded_spec, spec = await asyncio.to_thread(owner.check_announcement, spec)
+        if earlier_id := await self.periods.find_earlier_announcement(version, spec):
+            await self._wait_until_replicated(earlier_id, "announcement")
+            return earlier_id
+        await self._solver.check_feasibility(spec)
+        deadline = time.monotonic() + PERIOD_CHECK_TIMEOUT_SECONDS
+        while not owner.check_own_period(spec) and time.monotonic() < deadline:
+            await asyncio.sleep(_PERIOD_POLL_SECONDS)
+        self._check_storage()
+        if self._engines.current is not version:
+            return await self.announce_session(spec, check_current)
+        self._check_close_time(spec, version)
         check_current()
         future: asyncio.Future[str] = asyncio.Future()
         self._engines.scheduler.wake()
-        self._engines.current.engine.owner.announce_session(spec, future.set_result)
+        owner.announce_checked_session(encoded_spec, spec, future.set_result)
         session_id = await self._wait_for_acknowledgement(future)
         await self._wait_until_replicated(session_id, "announcement")
         return session_id
@@ -175,7 +176,7 @@ class SessionService:
         if self.get_session(session_id).has_input and not parsed.submission.present.any():
             return
         # With time 0, every request of the owner takes precedence.
-        request = InputRequest(0, partial(self._consent.check_not_withdrawn, spec))
+        request = InputRequest(0, partial(self._check_not_withdrawn, spec))
         await self._submit_parsed(session_id, parsed, False, request, standing, int((indexes < 0).sum()))
 
     async def preview_file(
@@ -205,6 +206,13 @@ class SessionService:
             self._consent.record_withdrawal(session_id, spec)
             self.standing_notices.delete_notice(spec.topic, session_id)
         await self._wait_until_witnessed(session_id)
+
+    def record_catch_ups(self) -> None:
+        """Fix which sessions may precede a loss of state, in each roster version that is ready."""
+        for version in self._engines.versions:
+            if version.engine.owner.is_ready:
+                counts = version.engine.lifecycle.registry.announcement_counts
+                self._state_loss.record_catch_up(version.roster.version, counts)
 
     def describe_state_loss(self, standing_topics: Iterable[str]) -> StateLoss | None:
         owners = (version.engine.owner for version in self._engines.versions)
@@ -379,6 +387,7 @@ class SessionService:
         )
         if standing is None:
             self._consent.approve_terms(session_id, spec)
+            self.record_catch_ups()
             self._state_loss.confirm_topic(spec.topic, self.list_unfinished_sessions)
             self.standing_notices.delete_notice(spec.topic, session_id)
         else:
@@ -481,6 +490,26 @@ class SessionService:
                 if self._find_version(session_id).engine.owner.is_withdrawn(session_id):
                     return session_id
         return None
+
+    def _check_not_withdrawn(self, spec: SessionSpec) -> None:
+        """Raise ConflictError if the owner has withdrawn from the period, or a lost disk may hide that."""
+        self._consent.check_not_withdrawn(spec)
+        name = normalize_session_name(spec.topic, spec.period)
+        for row in self.find_rows(SessionFilter(normalized_name=name)):
+            with contextlib.suppress(NotFoundError):
+                version = self._find_version(row.id.hex())
+                submissions = version.engine.lifecycle.submissions
+                record = version.engine.lifecycle.registry.read_required_record(row.id)
+                if self._state_loss.may_precede_loss(
+                    version.roster.version, record.organizer, record.sequence
+                ) and (submissions.is_discarded(record) or not submissions.has_owner_request(record)):
+                    raise ConflictError(
+                        f"it is paused because this node lost state, and the input to session {row.id.hex()} "
+                        "of this topic and period may have been withdrawn; submit yourself to be counted"
+                    )
+
+    def _handle_loss(self, cause: LossCause) -> None:
+        self._state_loss.handle_loss(cause, (roster.version for roster in self._engines.installed_rosters))
 
     def _handle_status_change(self, session_id: str) -> None:
         event = self._status_events.pop(session_id, None)

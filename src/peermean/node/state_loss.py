@@ -2,12 +2,13 @@
 
 Such a disk can lack a withdrawal, and its configuration and cost files may have been restored with it. A
 topic stays paused until the owner submits to one of its sessions. The sessions that were open at that time
-stay paused, because the owner may have withdrawn from them.
+stay paused, because the owner may have withdrawn from them. So does each period that had a session by the
+time that its roster version caught up, because a withdrawal covers the whole period.
 """
 
 import logging
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from datetime import UTC, datetime
 
 import msgspec
@@ -33,6 +34,8 @@ class _LossRecord(msgspec.Struct):
     cause: LossCause
     paused_sessions: dict[str, list[str]] = {}
     """For each normalized topic that the owner has confirmed, the sessions that were open at that time."""
+    announcement_counts: dict[int, dict[int, int] | None] = {}
+    """Per roster version that existed at the loss, each organizer's count once the version had caught up."""
 
 
 class StateLossTracker:
@@ -44,11 +47,20 @@ class StateLossTracker:
         if store.list_lost_keys(_KEY):
             self.handle_loss("unverified-disk")
 
-    def handle_loss(self, cause: LossCause) -> None:
+    def handle_loss(self, cause: LossCause, roster_versions: Iterable[int] = ()) -> None:
         logger.warning("node lost state; submit again to open sessions", extra={"cause": cause})
         self._is_detected_since_start = True
-        self._record = _LossRecord(time.time(), cause)
+        self._record = _LossRecord(time.time(), cause, announcement_counts=dict.fromkeys(roster_versions))
         self._store.write(_KEY, msgspec.json.encode(self._record))
+
+    def record_catch_up(self, roster_version: int, announcement_counts: Mapping[int, int]) -> None:
+        if self._record is not None and self._record.announcement_counts.get(roster_version, {}) is None:
+            self._record.announcement_counts[roster_version] = dict(announcement_counts)
+            self._store.write(_KEY, msgspec.json.encode(self._record))
+
+    def may_precede_loss(self, roster_version: int, organizer: int, sequence: int) -> bool:
+        counts = self._record.announcement_counts.get(roster_version, {}) if self._record else {}
+        return counts is None or sequence < counts.get(organizer, 0)
 
     def confirm_topic(self, topic: str, list_sessions: Callable[[], Iterable[SessionStatus]]) -> None:
         if self._record is not None and self._is_topic_paused(topic):

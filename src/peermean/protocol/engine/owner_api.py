@@ -103,14 +103,19 @@ class OwnerApi:
         )
 
     def check_announcement(self, spec: SessionSpec) -> tuple[bytes, SessionSpec]:
-        """Return what `prepare_spec` does, if this member may announce `spec`. It does not run the solver."""
+        """Return what `prepare_spec` does, if this member may announce `spec`. It is thread-safe."""
         if self._own_index not in self._roster.organizers:
             raise ForbiddenError(f"{self._services.identity.name} is not an organizer in the roster")
         return prepare_spec(self._roster, spec)
 
     def announce_session(self, spec: SessionSpec, on_done: Callable[[str], None]) -> None:
         """Announce `spec`, unless it already has a session that is not refused, and report the ID."""
-        encoded_spec, spec = self.check_announcement(spec)
+        self.announce_checked_session(*self.check_announcement(spec), on_done)
+
+    def announce_checked_session(
+        self, encoded_spec: bytes, spec: SessionSpec, on_done: Callable[[str], None]
+    ) -> None:
+        """Like `announce_session`, for the return value of `check_announcement`."""
         identity = self._services.identity
         if not self.check_own_period(spec):
             raise UnavailableError(_NOT_READY_MESSAGE)
