@@ -32,7 +32,7 @@ def test_timeouts_do_not_end_the_membership_check(monkeypatch, declining_count, 
         versions, losses = earlier_versions.EarlierVersions(engines), asyncio.Queue()
         engines.peer_requests.send_request, engines.loss_listeners = send_request, [losses.put_nowait]
         task = asyncio.create_task(versions.run())
-        await versions.wait_for_first_attempt()
+        await versions._first_attempt_event.wait()
         assert engines.is_membership_unchecked == is_unchecked
         replies[previous.members[5].name] = encode(previous.document)
         assert await asyncio.wait_for(losses.get(), 60) == "empty-disk"
