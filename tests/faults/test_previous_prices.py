@@ -29,11 +29,13 @@ EARLIER_RESULTS = [
     ("second", "prices", "first", 1200.0),
     ("concurrent", "prices", "first", 1300.0),
     ("withheld", "prices", "second", None),
+    ("unrelated", "prices", None, 1500.0),
+    ("first withheld", "prices", None, None),
     ("foreign", "other topic", None, 1400.0),
 ]
 
 
-def list_failed_checks(history_id, substitute):
+def list_failed_checks(history_id, substitute, concurrent_ids=()):
     """Check a result in which lane B is withheld, and lane A has the price that `substitute` implies."""
     history = History(ROSTER, {})
     for session_id, topic, earlier_id, price in EARLIER_RESULTS:
@@ -41,6 +43,8 @@ def list_failed_checks(history_id, substitute):
         earlier = {"id": session_id, "topic": topic, "history_session": earlier_id, "lanes": lanes}
         history.record_session(session_id, SPEC)
         history.record_result(0, session_id, json.dumps(earlier).encode())
+    history.record_session("last", SPEC)
+    history.sessions["last"].concurrent_ids = concurrent_ids
     protections = {"substitute_prices": {"B": substitute}} if substitute else {}
     result = {"id": "last", "topic": "prices", "history_session": history_id, "protections": protections}
     price = 3000 - substitute if substitute else 2800
@@ -49,9 +53,7 @@ def list_failed_checks(history_id, substitute):
     return [check for check, _ in published.check_exactness(ROWS)]
 
 
-@pytest.mark.parametrize(
-    ("history_id", "substitute"), [(None, None), ("first", 1100), ("withheld", 1200), ("second", 1300)]
-)
+@pytest.mark.parametrize(("history_id", "substitute"), [(None, None), ("first", 1100), ("withheld", 1200)])
 def test_last_published_price_is_accepted(history_id, substitute):
     assert list_failed_checks(history_id, substitute) == []
 
@@ -62,3 +64,22 @@ def test_last_published_price_is_accepted(history_id, substitute):
 )
 def test_other_substitute_is_reported(history_id, substitute):
     assert list_failed_checks(history_id, substitute) == ["exactness"]
+
+
+@pytest.mark.parametrize(
+    ("history_id", "substitute", "is_accepted"),
+    [
+        ("second", 1300, True),
+        ("second", 1200, True),
+        ("second", 1100, False),
+        ("second", 1500, False),
+        ("first", 1100, False),
+        ("first withheld", 1300, True),
+        ("first withheld", 1100, False),
+        ("first withheld", None, False),
+    ],
+)
+def test_only_the_last_prices_of_merged_histories_are_accepted(history_id, substitute, is_accepted):
+    assert list_failed_checks(history_id, substitute, ("concurrent",)) == (
+        [] if is_accepted else ["exactness"]
+    )

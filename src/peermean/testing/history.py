@@ -15,6 +15,7 @@ from blake3 import blake3
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
+from peermean.protocol.sessions.outcome import Outcome, decode_outcome
 from peermean.protocol.status import FINAL_STATUSES
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.spec import SessionSpec
@@ -67,6 +68,8 @@ class SessionHistory:
     locked_members: set[int] = field(default_factory=set)
     """The members that enforced this session's lock after they had reported a final status."""
     outcome: bytes | None = None
+    concurrent_ids: tuple[str, ...] = ()
+    """The sessions whose histories `outcome` merges into that of the result's `history_session`."""
     report_digests: defaultdict[int, set[str]] = field(default_factory=lambda: defaultdict(set))
     """Per member, the contributions that its owner has read."""
 
@@ -182,7 +185,10 @@ class History:
 
     def record_outcome(self, session_id: str, outcome: bytes) -> None:
         """`outcome` has been verified."""
-        self.sessions[session_id].outcome = outcome
+        session = self.sessions[session_id]
+        if session.outcome is None and isinstance(decoded := decode_outcome(outcome), Outcome):
+            session.concurrent_ids = tuple(map(bytes.hex, decoded.progress.concurrent_history_ids))
+        session.outcome = outcome
 
     def record_contribution(self, member: int, session_id: str, report_digest: str) -> None:
         self.sessions[session_id].report_digests[member].add(report_digest)

@@ -4,6 +4,7 @@ from typing import Any
 
 import numpy as np
 
+from peermean.statistics.constraints import PriceConstraints
 from peermean.statistics.spec import FloatArray, SessionSpec
 from peermean.testing.history import History
 
@@ -11,29 +12,42 @@ Result = dict[str, Any]
 
 
 def find_previous_prices(history: History, spec: SessionSpec, result: Result) -> FloatArray:
-    """Return each lane's last published price in fixed-point units, or NaN.
+    """Return each lane's last published price among the ancestors of `result` in fixed-point units, or NaN.
 
-    The `history_session` links skip a session that closed together with a linked one. The price of such a
-    session counts if `result` lists it as a substitute.
+    Concurrent sessions have no order. Of their prices, the one counts that `result` lists as a substitute.
     """
+    prices, constraints = np.full(spec.lane_count, np.nan), PriceConstraints(spec)
     results = {
         item["id"]: item
         for session in history.sessions.values()
         for item in session.list_results()
-        if item["topic"] == result["topic"] and item["id"] != result["id"]
+        if item["topic"] == result["topic"]
+    } | {result["id"]: result}
+    parent_ids = {
+        session_id: results.keys()
+        & {item.get("history_session"), *history.sessions[session_id].concurrent_ids}
+        for session_id, item in results.items()
     }
-    prices: dict[str, float] = {}
-    history_id = result.get("history_session")
-    while earlier := results.pop(history_id, None):
-        prices, history_id = _read_prices(earlier) | prices, earlier.get("history_session")
+    ancestors = sorted(_find_ancestor_ids(parent_ids, result["id"]))
+    published = {session_id: _read_prices(results[session_id]) for session_id in ancestors}
+    earlier_ids = {session_id: _find_ancestor_ids(parent_ids, session_id) for session_id in ancestors}
     substitutes = result.get("protections", {}).get("substitute_prices", {})
-    for item in results.values() if result.get("history_session") else ():
-        for name, price in _read_prices(item).items():
-            if name in substitutes:
-                minimum, maximum = spec.bounds[:, spec.lane_indexes[name]] / spec.scale
-                if np.isclose(np.clip(price, minimum, maximum), substitutes[name], rtol=1e-12, atol=0):
-                    prices[name] = price
-    return np.array([prices.get(name, np.nan) * spec.scale for name in spec.lane_names], np.float64)
+    for index in constraints.lanes.tolist():
+        name = spec.lane_names[index]
+        session_ids = [session_id for session_id in ancestors if name in published[session_id]]
+        outdated_ids = {item for session_id in session_ids for item in earlier_ids[session_id]}
+        if latest := [published[item][name] * spec.scale for item in session_ids if item not in outdated_ids]:
+            limited = np.clip(latest, constraints.min_prices[index], constraints.max_prices[index])
+            prices[index] = latest[np.abs(limited - substitutes.get(name, 0) * spec.scale).argmin()]
+    return prices
+
+
+def _find_ancestor_ids(parent_ids: dict[str, set[str]], session_id: str) -> set[str]:
+    ancestor_ids: set[str] = set()
+    pending_ids = {session_id}
+    while pending_ids := {item for child in pending_ids for item in parent_ids[child]} - ancestor_ids:
+        ancestor_ids |= pending_ids
+    return ancestor_ids
 
 
 def _read_prices(result: Result) -> dict[str, float]:
