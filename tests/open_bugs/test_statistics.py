@@ -5,6 +5,7 @@ import pytest
 
 from peermean.statistics.spec import Constraint, Objective
 from peermean.testing.topic import Topic
+from tests.statistics import test_distant_corners as corners
 from tests.statistics.curve_markets import generate_market
 from tests.statistics.support import create_spec, create_submissions
 
@@ -36,3 +37,29 @@ def test_price_of_curves_with_slopes_of_ten_to_one_is_near_the_optimum():
     spec = create_spec([RANGE] * 60, mode="protected", objective=Objective("curve", max_slope=50))
     prices = Topic().run_session(spec, market.create_submissions()).get_column("price")
     assert np.median(np.abs(100 * prices / market.compute_prices() - 1)) < 0.03
+
+
+@expect_failure("six steep curves send what six liars send")
+def test_price_follows_a_minority_of_far_steeper_curves():
+    market = corners.AMBIGUOUS_CURVE, corners.FLOOR, 7
+    prices = corners.run_sessions(corners.create_submissions(market))[-1].get_column("price")
+    assert not np.any(np.abs(prices / corners.find_nearest_optima(market, prices) - 1) > 0.2)
+
+
+@expect_failure("a substitute is the last published price, under whatever constraints")
+def test_constraint_of_an_earlier_session_does_not_set_a_substitute_price():
+    topic, forced = Topic(), Objective("quadratic", constraints=(Constraint({"L1": 1}, max=500),))
+    topic.run_session(create_spec([RANGE] * 2, mode="protected", objective=forced), create_inputs(2))
+    spec = create_spec([RANGE] * 2, mode="protected", objective=BUDGET)
+    session = topic.run_session(spec, create_inputs(2, served_count=1))
+    assert session.plan.describe_protections(session.totals).substitute_prices.get("L1", 1800) > 1000
+
+
+@expect_failure("the histograms of the shapes are opened")
+def test_sums_do_not_show_the_lanes_of_the_only_member_with_a_flat_side():
+    submissions = corners.create_submissions((corners.FLOOR, corners.SYMMETRIC, 1))[1:]
+    submissions[9].present[::2] = False
+    session = corners.run_sessions(submissions)[0]
+    (opened,) = session.plan.layout.open_classes(session.totals.total, session.totals.opened_groups)
+    has_flat_side = opened.sums.slopes[-1, 0] < opened.sums.counts
+    assert np.mean(has_flat_side == submissions[9].present) <= 0.7

@@ -7,12 +7,10 @@ import msgspec
 import numpy as np
 import pytest
 
-from peermean.errors import InvalidInputError
 from peermean.network.limits import MAX_FRAME_SIZE
 from peermean.statistics.curves import tabulate_curves
 from peermean.statistics.projection import project_submission
 from peermean.statistics.spec import Constraint, Objective
-from peermean.statistics.submission import Submission, validate_structure
 from peermean.testing.contributions import check_contributions, split_contributions
 from peermean.testing.topic import Topic
 from tests.statistics.curve_markets import list_liars
@@ -27,19 +25,15 @@ PRICES = np.arange(400, 6001, 5.0)
 SYMMETRIC, FLOOR = ([1], [-1, 1]), ([1], [-1, 0])
 # Two curves, and how many of 10 members have the first.
 MARKETS = {
-    "rising ceilings and floors": (([1], [0.1, 1.1]), FLOOR, 5),
-    "mostly rising ceilings": (([1], [0.01, 1.01]), FLOOR, 7),
-    "no minimizers": (([1], [0.02, 1]), ([1], [-1, -0.05]), 3),
-    "bottoms that meet": (([0.27, 1], [-1, 0, 1]), ([1, 2.6], [-1, 0, 1]), 5),
-    "rising bottoms and floors": (([0.3, 1], [-1, 0.01, 1]), FLOOR, 5),
     "mostly wide bottoms": (([1, 2.4], [-1, 0, 1]), SYMMETRIC, 7),
+    "nearly only wide bottoms": (([1, 3], [-1, 0, 1]), SYMMETRIC, 8),
     "falling and wide bottoms": (([0.5, 1], [-1, -0.05, 1]), SYMMETRIC, 5),
     "barriers": (([1, 2], [-1, 1, 100]), SYMMETRIC, 5),
     "only rising": (([1], [0.1, 1]), FLOOR, 10),
     "only falling": (([1], [-1, -0.1]), FLOOR, 10),
 }
-# The first curve is one with a barrier in another unit, so its member cannot tell that the corner decides.
-AMBIGUOUS_MARKET = ([0.3, 1], [-0.01, 0.01, 1]), FLOOR, 5
+# It is a curve with a barrier in another unit, so its member cannot tell that the corner decides.
+AMBIGUOUS_CURVE = [0.3, 1], [-0.01, 0.01, 1]
 
 
 def create_curve_spec(lane_count=LANE_COUNT, **fields):
@@ -85,17 +79,7 @@ def run_sessions(submissions, liars=()):
     return [topic.run_session(create_curve_spec(), submissions, liars) for _ in range(3)]
 
 
-@pytest.mark.parametrize(
-    "market",
-    [
-        *MARKETS.values(),
-        pytest.param(
-            AMBIGUOUS_MARKET,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for a barrier"),
-        ),
-    ],
-    ids=[*MARKETS, "ambiguous"],
-)
+@pytest.mark.parametrize("market", MARKETS.values(), ids=MARKETS)
 def test_price_is_near_the_optimum_and_one_liar_barely_moves_it(market):
     submissions = create_submissions(market)
     honest = [session.get_column("price") for session in run_sessions(submissions)]
@@ -111,11 +95,17 @@ def test_price_is_near_the_optimum_and_one_liar_barely_moves_it(market):
     "market",
     [
         *MARKETS.values(),
-        AMBIGUOUS_MARKET,
+        (AMBIGUOUS_CURVE, FLOOR, 7),
+        (AMBIGUOUS_CURVE, FLOOR, 8),
         (FLOOR, FLOOR, 0),
         (([1], [-1, 0.1]), FLOOR, 10),
-        (([1, 1.35], [-1, 0.1, 100]), FLOOR, 10),
-        (([0.7, 1, 1.4], [-1, -0.01, 0.01, 1]), FLOOR, 10),
+        *(
+            pytest.param(
+                (curve, FLOOR, 10),
+                marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the corner is not sent"),
+            )
+            for curve in (([1, 1.35], [-1, 0.1, 100]), ([0.7, 1, 1.4], [-1, -0.01, 0.01, 1]))
+        ),
     ],
 )
 def test_tolerance_covers_the_optimum_of_the_true_curves(market):
@@ -147,7 +137,7 @@ def test_price_is_that_of_the_contributions_and_within_the_influence_of_each(nam
             assert not np.any(shifts > session.get_column("price_influence") + 1e-6)
 
 
-@pytest.mark.parametrize("name", ["rising ceilings and floors", "mostly wide bottoms"])
+@pytest.mark.parametrize("name", ["barriers", "mostly wide bottoms"])
 def test_tolerance_of_linked_lanes_covers_the_price_of_the_contributions(name):
     spec, topic = create_curve_spec(constraints=(Constraint({"L0": 1, "L1": 1}, max=3300),)), Topic()
     for _ in range(2):
@@ -160,67 +150,12 @@ def test_tolerance_of_linked_lanes_covers_the_price_of_the_contributions(name):
         assert np.all(np.abs(prices - expected) <= session.get_column("price_tolerance") + 1e-6)
 
 
-@pytest.mark.parametrize(
-    ("curve", "expected"),
-    [
-        (([1], [0.125, 1]), [190_000, 0.125, 0, 0, 0.875, 0.875]),
-        (([1], [-1, -0.125]), [190_000, -0.125, 0.875, 0.875, 0, 0]),
-        (([1, 2], [-1, 0.125, 100]), [380_000, 0.125, 1.125, 1.125, 0.875, 0.875]),
-        (([0.5, 1], [-0.75, -0.125, 1]), [95_000, -0.125, 0.625, 0.625, 1.125, 1.125]),
-        (([1, 2], [-1, 1, 100]), None),
-        (([1], [-1, 0.125]), None),
-    ],
-)
-def test_functions_and_points_have_the_same_corner(curve, expected):
-    spec = create_curve_spec(1)
-    for item in (list_points(curve, 1900), partial(evaluate_curve, curve, 1900)):
-        submission = Submission.from_bytes(tabulate_curves(spec, {"L0": item}).to_bytes())
-        assert (
-            submission.corners is None
-            if expected is None
-            else submission.corners[0] == pytest.approx(expected, rel=0.002)
-        )
-
-
-@pytest.mark.parametrize("corners", [np.zeros((1, 5)), np.full((1, 6), np.nan), np.full((1, 6), 1e300)])
-def test_malformed_corners_are_rejected(corners):
-    spec = create_curve_spec(1)
-    submission = tabulate_curves(spec, {"L0": list_points(SYMMETRIC, 1900)})
-    with pytest.raises(InvalidInputError, match="corners must"):
-        validate_structure(spec, replace(submission, corners=corners))
-
-
-@pytest.mark.parametrize("curve", [SYMMETRIC, ([1], [0.1, 1]), ([0.5, 1], [-1, 0, 1])])
-@pytest.mark.parametrize("has_history", [False, True])
-def test_each_corner_has_the_minimum_fresh_noise_and_repeats_that_of_the_minimizer(curve, has_history):
-    spec, topic = create_curve_spec(), Topic(persistent_noise=0)
-    if has_history:
-        topic.run_session(spec, create_submissions((SYMMETRIC, FLOOR, 10)))
-    layout, submission = topic.create_plan(spec).layout, create_submissions((curve, curve, 0))[0]
-    (encoding,) = layout.encodings
-    samples = [layout.compute_contribution(submission, seed.to_bytes(32), b"secret") for seed in range(1500)]
-    corners = np.array([encoding.lane_class.compute_costs(item.corner_levels[1]) for item in samples]) / 100
-    expected = np.minimum(0.04, 0.12 / np.sqrt(np.maximum(layout.bands.counts, 1)))
-    assert np.min(np.std(corners, axis=0) / COSTS[0] / expected) >= 0.82
-    assert np.mean(corners, axis=0) == pytest.approx(COSTS[0], rel=0.01)
-    if curve[1][0] < 0:
-        assert all(np.array_equal(item.corner_levels[0], item.levels) for item in samples)
-        lower = np.array([item.costs for item in samples]) / 100
-        # No weighted mean of the two corners estimates the minimizer better than its own level.
-        for share in (0.1, 0.5):
-            estimates = (1 - share) * lower + share * curve[0][0] * corners
-            assert np.mean(np.std(estimates, axis=0) / np.std(lower, axis=0)) >= 0.995
-
-
-def test_only_a_curve_of_unknown_growth_can_have_corners_or_a_tilt():
-    layout = Topic().create_plan(create_curve_spec(3)).layout
-    for name in ("corners", "tilts"):
-        for row in (0, 1):
-            for growth in (0, 1, 2):
-                levels = layout.create_levels(190_000)
-                getattr(levels[0], name)[row] += 1
-                levels[0].growths[:] = growth
-                assert layout.circuit.is_satisfied(layout.encode_levels(levels)) == (growth == 2)
+def test_sums_do_not_single_out_the_only_member_with_a_distant_corner():
+    curve = [1], [-1, 0.2]
+    ordinary, *others = create_submissions((curve, curve, 0))
+    special = create_submissions((([1, 2], [-1, 0.2, 1]), curve, 1))[0]
+    for first, second in zip(*(run_sessions([item, *others]) for item in (ordinary, special)), strict=True):
+        assert np.array_equal(first.totals.total, second.totals.total)
 
 
 @pytest.mark.parametrize(

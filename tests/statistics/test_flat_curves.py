@@ -50,7 +50,11 @@ def compute_price_errors(lows, highs, slopes=0):
     [
         (np.where(HAS_FLOOR, COSTS, 400), np.where(HAS_FLOOR, 6000, COSTS)),
         (COSTS, np.where(HAS_FLOOR, np.minimum(2.4 * COSTS, 5900), COSTS)),
-        (COSTS, np.minimum(2 * COSTS, 5900)),
+        pytest.param(
+            COSTS,
+            np.minimum(2 * COSTS, 5900),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one corner is sent"),
+        ),
         (0.9 * COSTS, 1.1 * COSTS),
     ],
     ids=["floors and ceilings", "half with a wide bottom", "wide bottom", "narrow bottom"],
@@ -65,11 +69,6 @@ def test_one_liar_barely_moves_the_price_of_floors_and_ceilings():
     for liar in list_liars(190_000):
         prices = Topic().run_session(SPEC, submissions, [liar]).get_column("price")
         assert np.median(compute_errors(prices, honest)) <= 3.5
-
-
-def test_price_of_floors_and_of_ceilings_that_rise_slightly():
-    lows, highs = np.where(HAS_FLOOR, COSTS, 400), np.where(HAS_FLOOR, 6000, COSTS)
-    assert max(compute_price_errors(lows, highs, np.where(HAS_FLOOR, 0, 0.01))) <= 10
 
 
 @pytest.mark.parametrize(

@@ -67,8 +67,9 @@ def test_liars_that_displace_a_provisional_band_shift_its_mean_no_further(maximu
 
 
 @pytest.mark.parametrize("kind", ["weighted mean", "weighted price", "penalty price", "curve price"])
-def test_lanes_keep_their_history_if_a_session_adds_a_weight(kind):
-    table, topic = generate_table(lane_count=2000), Topic()
+@pytest.mark.parametrize("lane_count", [200, 2000])
+def test_lanes_keep_their_history_if_a_session_adds_a_weight(kind, lane_count):
+    table, topic = generate_table(lane_count=lane_count), Topic()
     first = topic.run_session(table.create_spec(), table.create_submissions(table.create_spec()))
     spec, name = table.create_spec(kind), SESSIONS[kind][0]
     submissions, is_published = table.create_submissions(spec), ~np.isnan(first.get_column("mean"))
@@ -103,17 +104,22 @@ def test_provisional_band_has_the_fresh_noise_of_a_grid_and_omits_every_cost_ali
 
 
 @pytest.mark.parametrize("participation", [[True, False], [False, True]])
-def test_subtracting_a_provisional_band_from_a_band_reveals_no_more_than_promised(participation):
+@pytest.mark.parametrize(("first_mode", "last_kind"), [("protected", "weighted mean"), ("exact", "mean")])
+def test_subtracting_a_provisional_band_from_a_band_reveals_no_more_than_promised(
+    participation, first_mode, last_kind
+):
     table, topic = generate_table(lane_count=8000), Topic()
     present = table.present.copy()
     is_served = present[0] = np.random.default_rng(0).random(present.shape[1]) < 0.5
     table, observations = replace(table, present=present), []
     references = np.mean(table.costs[1:], axis=0, where=present[1:])
-    for kind, participates in zip(("mean", "mean", "weighted mean"), (True, *participation), strict=True):
+    spec = table.create_spec(mode=first_mode)
+    topic.run_session(spec, table.create_submissions(spec))
+    for kind, participates in zip(("mean", last_kind), participation, strict=True):
         victim, *others = table.create_submissions(spec := table.create_spec(kind))
         session = topic.run_session(spec, [victim if participates else None, *others])
         observations.append(read_observations(session, references))
     score = score_attack(
-        np.stack(observations[1:]), np.array(participation), is_served, table.costs[0] / references - 1
+        np.stack(observations), np.array(participation), is_served, table.costs[0] / references - 1
     )
     assert (score.rms_error >= 0.85, score.lane_accuracy <= 0.63) == (True, True)

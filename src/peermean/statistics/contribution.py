@@ -21,8 +21,7 @@ class Contribution:
     itself from the lane, and otherwise 1. `slopes` has, by catalog index, the slopes of the member's curve at
     `slope_prices`. `volume_caps` is NaN on a lane without a band, and `volumes` is 1 there. `levels` tell
     apart the knots of a protected session that the range gives equal costs. Such a session
-    sends a curve as a column of `shapes`, whose first and last row are its tilts, two `corner_levels` and,
-    on a lane with a band, a `steepness` in caps.
+    sends a curve as a column of `shapes` and, on a lane with a band, a `steepness` in caps.
     """
 
     present: BooleanArray
@@ -35,7 +34,6 @@ class Contribution:
     levels: FloatArray | None = None
     shapes: FloatArray | None = None
     steepness: FloatArray | None = None
-    corner_levels: FloatArray | None = None
 
 
 class Limit(msgspec.Struct, frozen=True, gc=False):

@@ -7,7 +7,6 @@ prefers, the curve's minimizer, to which `mean` and the other statistics apply.
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
-from functools import partial
 
 import numpy as np
 
@@ -16,21 +15,12 @@ from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.grids import compute_grid, compute_relative_grid, compute_relative_grid_size
 from peermean.statistics.prices import DIFFERENCE_STEP
 from peermean.statistics.protected.bands import compute_min_magnitudes
-from peermean.statistics.protected.corners import describe_corner
-from peermean.statistics.protected.functions import (
-    compute_slope,
-    find_minimizer,
-    find_price,
-    select_minimizer,
-    tabulate_slopes,
-)
+from peermean.statistics.protected.functions import find_minimizer, select_minimizer, tabulate_slopes
 from peermean.statistics.spec import FloatArray, SessionSpec
-from peermean.statistics.submission import CORNER_COLUMN_COUNT, Submission, validate_submission
+from peermean.statistics.submission import Submission, validate_submission
 
 # A function from price to cost, or (price, cost) points joined by lines and extended linearly.
 Curve = Callable[[float], float] | Sequence[tuple[float, float]]
-# The slope at a price, and the price at a slope.
-_SlopeLookups = tuple[Callable[[float], float], Callable[[float], float]]
 
 # A slope may fall by this fraction of the curve's steepest slope before the curve counts as not convex.
 CONVEXITY_TOLERANCE = 1e-4
@@ -60,9 +50,7 @@ def tabulate_curves(spec: SessionSpec, curves: Mapping[str, Curve]) -> Submissio
             if spec.mode == "protected":
                 minimizer = find_minimizer(lane, curve)
         else:
-            slopes[index], (minimizer, highest) = _tabulate_secants(
-                *_compute_secants(lane, curve), grid[index]
-            )
+            slopes[index], (minimizer, highest) = _tabulate_points(lane, curve, grid[index])
             if spec.mode == "protected":
                 minimizer = select_minimizer(minimizer, highest)
         # A protected session applies the range itself, after the noise.
@@ -83,32 +71,17 @@ def _tabulate_around_minimizers(
 ) -> Submission:
     size = compute_relative_grid_size(compute_min_magnitudes(spec).max())
     grid = compute_relative_grid(submission.unrounded_costs, size).T / spec.scale
-    slopes, corners = np.zeros(grid.shape), np.zeros((spec.lane_count, CORNER_COLUMN_COUNT))
-    minimizers = (submission.unrounded_costs / spec.scale).tolist()
+    slopes = np.zeros(grid.shape)
     for name, curve in curves.items():
         index = spec.lane_indexes[name]
         lane = spec.lanes[index]
         if callable(curve):
             slopes[index] = tabulate_slopes(lane, curve, grid[index])
-            lookups: _SlopeLookups = partial(compute_slope, curve), partial(find_price, lane, curve)
         else:
-            breakpoints, secants = _compute_secants(lane, curve)
-            slopes[index], _ = _tabulate_secants(breakpoints, secants, grid[index])
-            lookups = _create_lookups(breakpoints, secants)
-        corners[index] = describe_corner(minimizers[index], 1 / spec.scale, *lookups)
-    corners[:, 0] *= spec.scale
+            slopes[index], _ = _tabulate_points(lane, curve, grid[index])
     # `max_slope` has been checked only within the range.
     max_slope = (spec.objective.max_slope if spec.objective else None) or np.inf
-    return replace(
-        submission, slopes=slopes.clip(-max_slope, max_slope), corners=corners if corners.any() else None
-    )
-
-
-def _create_lookups(breakpoints: FloatArray, secants: FloatArray) -> _SlopeLookups:
-    return (
-        lambda price: secants.item(breakpoints[1:-1].searchsorted(price)),
-        lambda slope: breakpoints.item(secants.searchsorted(slope)),
-    )
+    return replace(submission, slopes=slopes.clip(-max_slope, max_slope))
 
 
 def _tabulate_function(
@@ -117,24 +90,29 @@ def _tabulate_function(
     """Return the slopes and the minimizer. `function` is called only within the lane's range."""
     step = DIFFERENCE_STEP * (lane.max - lane.min)
 
-    def compute_secant(price: float) -> float:
+    def compute_slope(price: float) -> float:
         start, stop = max(price - step, lane.min), min(price + step, lane.max)
         return (function(stop) - function(start)) / (stop - start) if stop > start else 0.0
 
     slopes, costs = (
-        np.array(list(map(compute, grid.tolist())), np.float64) for compute in (compute_secant, function)
+        np.array(list(map(compute, grid.tolist())), np.float64) for compute in (compute_slope, function)
     )
     errors = _COST_TOLERANCE * np.abs(costs) / (step or 1) + _CANCELLATION_TOLERANCE * np.abs(slopes).max()
     slopes = _require_rising(lane, grid, slopes, errors)
     lower, upper = lane.min, lane.max
     while upper - lower > resolution / 2:
         middle = (lower + upper) / 2
-        lower, upper = (middle, upper) if compute_secant(middle) < 0 else (lower, middle)
+        lower, upper = (middle, upper) if compute_slope(middle) < 0 else (lower, middle)
     return slopes, (lower + upper) / 2
 
 
-def _compute_secants(lane: LaneSpec, points: Sequence[tuple[float, float]]) -> tuple[FloatArray, FloatArray]:
-    """Return the breakpoints, of which the first and the last are infinite, and the slopes between them."""
+def _tabulate_points(
+    lane: LaneSpec, points: Sequence[tuple[float, float]], grid: FloatArray
+) -> tuple[FloatArray, tuple[float, float]]:
+    """Return the slopes, and the lowest and highest minimizer.
+
+    A point has the mean slope of both sides, but at an end of `grid` that of the inner side.
+    """
     if len(points) < 2:
         raise InvalidInputError(f"lane {lane.lane!r}: a curve needs at least 2 points, not {len(points)}")
     prices, costs = np.array(sorted(map(tuple, points)), np.float64).T
@@ -146,18 +124,9 @@ def _compute_secants(lane: LaneSpec, points: Sequence[tuple[float, float]]) -> t
     precision = max((10.0**-count for count in range(7) if (costs.round(count) == costs).all()), default=0)
     errors = (_COST_TOLERANCE * magnitudes + precision) / widths
     secants = _require_rising(lane, prices[:-1], np.diff(costs) / widths, errors)
-    return np.array([-np.inf, *prices[1:-1], np.inf]), secants
-
-
-def _tabulate_secants(
-    breakpoints: FloatArray, secants: FloatArray, grid: FloatArray
-) -> tuple[FloatArray, tuple[float, float]]:
-    """Return the slopes, and the lowest and highest minimizer.
-
-    A point has the mean slope of both sides, but at an end of `grid` that of the inner side.
-    """
-    left, right = (np.searchsorted(breakpoints[1:-1], grid, side) for side in ("left", "right"))
+    left, right = (np.searchsorted(prices[1:-1], grid, side) for side in ("left", "right"))
     left[0], right[-1] = right[0], left[-1]
+    breakpoints = [-np.inf, *prices[1:-1], np.inf]
     ends = breakpoints[np.count_nonzero(secants < 0)], breakpoints[np.count_nonzero(secants <= 0)]
     return (secants[left] + secants[right]) / 2, ends
 

@@ -35,7 +35,6 @@ def project_submission(submission: Submission, indexes: IntegerArray) -> Submiss
         None if submission.volumes is None else submission.volumes[indexes],
         None if submission.slopes is None else submission.slopes[indexes],
         None if submission.remainders is None else submission.remainders[indexes],
-        None if submission.corners is None else submission.corners[indexes],
     )
 
 

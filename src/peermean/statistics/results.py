@@ -25,6 +25,7 @@ WithheldReason = Literal[
     "exposing_coupling",
     "invalid_totals",
     "coarse_grid",
+    "conflicting_curves",
 ]
 WITHHELD_DESCRIPTIONS: dict[WithheldReason, str] = {
     "too_few_contributors": "too few contributors",
@@ -34,6 +35,7 @@ WITHHELD_DESCRIPTIONS: dict[WithheldReason, str] = {
     "exposing_coupling": "its coupling would expose a few contributors",
     "invalid_totals": "no valid inputs give its totals",
     "coarse_grid": "its range is too wide for the first session of so large a catalog",
+    "conflicting_curves": "two groups of curves are too far apart to give a price",
 }
 
 
@@ -85,7 +87,7 @@ class LaneResult(msgspec.Struct, frozen=True, gc=False):
     outside_count: int | UnsetType | None = UNSET
     """The number of contributors whose costs were limited. An exact session does not have it."""
     withheld_reason: WithheldReason | UnsetType | None = UNSET
-    """None on a published lane."""
+    """None on a published lane. `conflicting_curves` withholds only the fields of `price`."""
 
 
 class Protections(msgspec.Struct, frozen=True):

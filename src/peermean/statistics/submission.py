@@ -13,8 +13,6 @@ from peermean.statistics.grids import RELATIVE_GRID_SIZES
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 
 MAX_SUBMITTED_VOLUME = 10**18
-CORNER_COLUMN_COUNT = 6
-_MAX_CORNER_VALUE = 1e100
 # At least `MAX_LANE_COUNT` times the largest table; it bounds what a malformed encoding can allocate.
 _MAX_VALUE_COUNT = 50_000 * RELATIVE_GRID_SIZES.stop
 _Count = Annotated[int, msgspec.Meta(ge=0, le=_MAX_VALUE_COUNT)]
@@ -30,7 +28,6 @@ class _EncodedSubmission(msgspec.Struct, array_like=True):
     slopes: bytes | None
     grid_size: _Count
     remainders: bytes | None = None
-    corners: bytes | None = None
 
 
 @dataclass(frozen=True, eq=False)
@@ -41,8 +38,6 @@ class Submission:
     cost curve at each grid price, and `costs` then holds the price that minimizes each curve.
     `remainders` are the fractions of a unit that rounding took from `costs`. A protected session adds
     them before its noise, which two roundings of a cost with the organizer's `decimals` would reveal.
-    `corners` describe curves with a corner far from their minimizer. A row has that corner in the unit of
-    `costs`, the tilt and the four slopes of the shape, or else zeros. `protected.corners` defines them.
     """
 
     present: BooleanArray
@@ -50,7 +45,6 @@ class Submission:
     volumes: IntegerArray | None = None
     slopes: FloatArray | None = None
     remainders: FloatArray | None = None
-    corners: FloatArray | None = None
 
     @property
     def unrounded_costs(self) -> FloatArray:
@@ -69,7 +63,7 @@ class Submission:
         present = self.present
         if type(present) is not np.ndarray or present.dtype != np.bool_ or present.ndim != 1:
             raise InvalidInputError("present must be a one-dimensional numpy array with dtype bool")
-        remainders, corners = self.remainders, self.corners
+        remainders = self.remainders
         encoded = _EncodedSubmission(
             lane_count=len(present),
             present=np.packbits(present).tobytes(),
@@ -80,11 +74,9 @@ class Submission:
             remainders=None
             if remainders is None
             else _encode_array("remainders", remainders, present, "<f8"),
-            corners=None if corners is None else _encode_array("corners", corners, present, "<f8", 2),
         )
-        # Without the last fields, the bytes equal those that earlier releases stored.
-        stop = None if corners is not None else -1 if remainders is not None else -2
-        return msgspec.msgpack.encode(msgspec.structs.astuple(encoded)[:stop])
+        # Without remainders, the bytes equal those that earlier releases stored.
+        return msgspec.msgpack.encode(msgspec.structs.astuple(encoded)[: -1 if remainders is None else None])
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
@@ -110,7 +102,6 @@ class Submission:
             None if encoded.volumes is None else expand_column(encoded.volumes, "<i8"),
             None if encoded.slopes is None else expand_column(encoded.slopes, "<f8", encoded.grid_size),
             None if encoded.remainders is None else expand_column(encoded.remainders, "<f8"),
-            None if encoded.corners is None else expand_column(encoded.corners, "<f8", CORNER_COLUMN_COUNT),
         )
 
 
@@ -176,10 +167,6 @@ def validate_structure(spec: SessionSpec, submission: Submission) -> None:
         _check_array("remainders", remainders, (spec.lane_count,), np.floating)
         if not (np.abs(remainders[submission.present]) <= 0.5).all():
             raise InvalidInputError("remainders must be from -0.5 to 0.5")
-    if (corners := submission.corners) is not None:
-        _check_array("corners", corners, (spec.lane_count, CORNER_COLUMN_COUNT), np.floating)
-        if not (np.abs(corners[submission.present]) <= _MAX_CORNER_VALUE).all():
-            raise InvalidInputError(f"corners must have magnitudes of at most {_MAX_CORNER_VALUE:g}")
     if spec.needs_volumes and submission.present.any():
         _check_volumes(spec, submission)
     if spec.objective is not None and spec.needs_curves and submission.present.any():

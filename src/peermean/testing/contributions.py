@@ -16,7 +16,7 @@ from peermean.statistics.layout import Layout
 from peermean.statistics.plan import PassTotals
 from peermean.statistics.protected.knots import LaneClass, LaneFormat
 from peermean.statistics.protected.layout import ProtectedLayout
-from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.spec import FloatArray, SessionSpec
 from peermean.testing.lane_checks import ROUNDING_TOLERANCE, Failure, find_published_lanes
 from peermean.testing.levels import estimate_levels
 from peermean.testing.winsorizing import WinsorizedLane, find_root
@@ -36,7 +36,7 @@ class LaneContributions:
     slopes: FloatArray
     shapes: FloatArray
     steepness: FloatArray
-    corner_levels: IntegerArray
+    bounds: FloatArray
     knots: FloatArray
     min_magnitude: float
     format: LaneFormat | None
@@ -62,24 +62,26 @@ class LaneContributions:
             if penalty == 1 and not spec.needs_curves:
                 figures["price"] = figures["weighted_mean"]
         else:
-            costs, lane = self._winsorize_levels(self.format, self.levels, penalty)
-            price = lane.weighted_mean + self.volume_shift
+            levels = np.array(estimate_levels(self.format, self.levels))
+            knot_levels = np.cumsum((0, *self.format.steps))
+            costs = np.where(levels == self.levels, costs, np.interp(levels, knot_levels, self.knots))
+            lane = WinsorizedLane(
+                self.knots, self.min_magnitude, self.format.core, costs, volumes, self.volume_cap, penalty
+            )
+            price = lane.weighted_mean
             if penalty != 1 and self.table_prices is not None:
-                price = lane.compute_penalty_price(self.table_prices) + self.volume_shift
+                price = lane.compute_penalty_price(self.table_prices)
             if self.slope_prices is not None:
-                corners = [
-                    self._winsorize_levels(self.format, row.tolist(), 1)[1] for row in self.corner_levels.T
-                ]
-                price = lane.compute_curve_price(
-                    self.slope_prices, corners, self.shapes, self.steepness, self.steepness_shift
-                )
+                price = lane.compute_curve_price(self.slope_prices, self.shapes, self.steepness)
+                price = np.nan if lane.has_conflict(*self.bounds) else price
             figures |= {
                 "mean": lane.mean,
                 "weighted_mean": np.clip(
                     lane.weighted_mean + self.volume_shift, self.knots[0], self.knots[-1]
                 ),
                 "weight": lane.weight * self.weight_unit,
-                "winsorized_price": price,
+                "winsorized_price": price
+                + (self.steepness_shift if spec.needs_curves else self.volume_shift),
             }
         if spec.needs_buckets:
             ranked = np.sort(np.clip(costs, self.knots[0], self.knots[-1]))
@@ -87,17 +89,6 @@ class LaneContributions:
             figures["trimmed_mean"] = ranked[trim_count : len(ranked) - trim_count].mean()
             figures |= {name: np.quantile(ranked, fraction) for name, fraction in _QUANTILES.items()}
         return figures
-
-    def _winsorize_levels(
-        self, lane_format: LaneFormat, levels: list[int], penalty: float
-    ) -> tuple[FloatArray, WinsorizedLane]:
-        """Also return the costs that unfolding estimates."""
-        knot_levels = np.cumsum((0, *lane_format.steps))
-        estimates = np.array(estimate_levels(lane_format, levels))
-        costs = np.where(estimates == self.levels, self.costs, np.interp(estimates, knot_levels, self.knots))
-        return costs, WinsorizedLane(
-            self.knots, self.min_magnitude, lane_format.core, costs, self.volumes, self.volume_cap, penalty
-        )
 
 
 def split_contributions(
@@ -138,7 +129,6 @@ def split_contributions(
         items = [contributions[member] for member in members.tolist()]
         shapes = np.array([item.shapes[:, index] for item in items if item.shapes is not None])
         steepness = np.array([item.steepness[index] for item in items if item.steepness is not None])
-        corners = [item.corner_levels[:, index] for item in items if item.corner_levels is not None]
         lanes.append(
             LaneContributions(
                 costs[members, index],
@@ -149,7 +139,7 @@ def split_contributions(
                 slopes,
                 shapes,
                 steepness,
-                np.array(corners, np.int64),
+                spec.bounds[:, index].astype(np.float64),
                 *scales[index],
             )
         )
@@ -182,7 +172,10 @@ def check_contributions(
         if count:
             figures = contributions[index].compute_figures(spec)
             expected |= {name: figures[name] / spec.scale for name in sorted(names)}
-            if spec.objective is not None and not constraints.is_linked[index]:
+            if np.isnan(figures.get("winsorized_price", 0)):
+                if (lane.get("price"), lane.get("withheld_reason")) != (None, "conflicting_curves"):
+                    yield "exactness", f"price is not withheld as conflicting_curves in {lane}"
+            elif spec.objective is not None and not constraints.is_linked[index]:
                 bounds = constraints.min_prices[index], constraints.max_prices[index]
                 if contributions[index].volumes.any():
                     expected["price"] = np.clip(figures["price"], *bounds) / spec.scale

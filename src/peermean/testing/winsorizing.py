@@ -1,8 +1,6 @@
 """A plain reference for the winsorized figures of one lane, as docs/protected-sessions.md defines them."""
 
 import math
-from collections.abc import Sequence
-from typing import Self
 
 import numpy as np
 
@@ -29,6 +27,7 @@ class WinsorizedLane:
         if not core:
             first, third = (self._compute_quantile(fills.mean(axis=0), above) for above in (0.75, 0.25))
             min_magnitude = min(max(4 * (third - first), 8), min_magnitude)
+        self._fitted_magnitude = min_magnitude
         preliminary = self._integrate(self._winsorize([0.48 * self._count] * len(self._widths)))
         midpoints = knots[:-1] + self._widths / 2
         magnitudes = np.maximum(np.abs(midpoints), min_magnitude) + max(abs(preliminary), min_magnitude)
@@ -54,53 +53,45 @@ class WinsorizedLane:
 
     def compute_penalty_price(self, prices: FloatArray) -> float:
         """`prices` are those at which the summed slope is tabulated."""
-        shares, limits = self._limit_shares(self._shares)
-        weights = _weigh_knots(shares)
+        weights, limits = self._limit_knots(self._shares)
         margins = prices[:, np.newaxis] - self._knots
         root = _find_cubic_root(prices, (margins * np.where(margins < 0, self._penalty, 1)) @ weights)
         return float(np.clip(root, *limits))
 
-    def compute_curve_price(
-        self,
-        prices: FloatArray,
-        corners: Sequence[Self],
-        shapes: FloatArray,
-        steepness: FloatArray,
-        shift: float,
-    ) -> float:
-        """`prices` are the knots before the range cuts them. A row of `shapes` includes the tilts."""
-        (lower, lower_limits), (upper, upper_limits) = (item._weigh_curves(steepness) for item in corners)
-        count = self._count
-        trimmed_count = min(0.2 * count, 12)
-        minorities = np.array([corners[0]._sums, count - np.array(corners[1]._sums)])
-        above, below = (
-            np.interp(minorities, (trimmed_count, 2 * trimmed_count, count), (0, 2 * trimmed_count, count))
-            / count
-        )
-        falling = _weigh_knots(np.maximum(lower, np.minimum(above, upper)))
-        rising = _weigh_knots(np.minimum(upper, np.maximum(1 - below, lower)))
-        kept_shares: FloatArray = np.diff(
-            np.clip(np.arange(count + 1.0), trimmed_count, count - trimmed_count)
-        )
-        shape = np.average(np.sort(shapes, axis=0), axis=0, weights=kept_shares)
-        offsets = (prices[:, np.newaxis] - self._knots) / np.maximum(np.abs(self._knots), self._min_magnitude)
-        slopes = np.interp(offsets, (0, 0.1, 0.3), (0, *shape[3:5])) @ rising + shape[5] - shape[0]
-        slopes -= np.interp(offsets, (-0.3, -0.1, 0), (*shape[1:3], 0)) @ falling
-        distances = prices - (lower_limits[1] + upper_limits[0]) / 2
-        slopes += np.clip(distances / np.maximum(np.abs(prices), self._min_magnitude), -1, 1) / 4096
-        price = float(np.clip(find_root(prices, slopes), lower_limits[0], upper_limits[1])) + shift
-        median = self._compute_quantile(self._unweighted_shares, 0.5)
-        return min(price, median) if slopes[0] > 0 else max(price, median) if slopes.max() < 0 else price
-
-    def _weigh_curves(self, steepness: FloatArray) -> tuple[FloatArray, tuple[float, float]]:
+    def compute_curve_price(self, prices: FloatArray, shapes: FloatArray, steepness: FloatArray) -> float:
+        """`prices` are the knots before the range cuts them. `shapes` has a row per member."""
         shares, count = self._unweighted_shares.copy(), self._count
         total = max(steepness.sum(), 0.6 * np.clip(14, 0.3 * count, 0.8 * count))
         deviations = self._fills[:, self._core] - shares[self._core]
         shares[self._core] += steepness.sum() / total * (steepness @ deviations) / total
-        return self._limit_shares(shares)
+        weights, limits = self._limit_knots(shares)
+        trimmed_count = min(0.2 * count, 12)
+        kept_shares: FloatArray = np.diff(
+            np.clip(np.arange(count + 1.0), trimmed_count, count - trimmed_count)
+        )
+        shape = np.average(np.sort(shapes, axis=0), axis=0, weights=kept_shares) * (-1, -1, 1, 1)
+        offsets = (prices[:, np.newaxis] - self._knots) / np.maximum(np.abs(self._knots), self._min_magnitude)
+        slopes = np.interp(offsets, (-0.3, -0.1, 0, 0.1, 0.3), np.insert(shape, 2, 0)) @ weights
+        return float(np.clip(find_root(prices, slopes), *limits))
 
-    def _limit_shares(self, shares: FloatArray) -> tuple[FloatArray, tuple[float, float]]:
-        """Return `shares` after winsorizing at the limits of a price, and those limits."""
+    def has_conflict(self, minimum: float, maximum: float) -> bool:
+        """Return whether a gap separates two halves, or a majority at an end of the range from the others."""
+        # Each member at a knot, in ascending order.
+        costs = [self._knots[np.sum(np.rint(self._sums) >= rank)] for rank in range(self._count, 0, -1)]
+
+        def compute_distance(start: float, stop: float) -> float:
+            return (stop - start) / max(-start, stop, self._fitted_magnitude)
+
+        for step in range(3, 14) if self._count > 2 else ():
+            low_count, high_count = (max(item * self._count // 20, 2) + 1 for item in (step, 16 - step))
+            start, stop = costs[low_count - 1], costs[-high_count]
+            end_distance = compute_distance(minimum, start) if step > 8 else compute_distance(stop, maximum)
+            if compute_distance(start, stop) > 0.45 and (step == 8 or end_distance <= 0.2):
+                return True
+        return False
+
+    def _limit_knots(self, shares: FloatArray) -> tuple[FloatArray, tuple[float, float]]:
+        """Return the weight of each knot after winsorizing at the limits of a price, and those limits."""
         first, median, third = (
             self._compute_quantile(self._unweighted_shares, above) for above in (0.75, 0.5, 0.25)
         )
@@ -111,7 +102,7 @@ class WinsorizedLane:
         lower, upper = (
             np.clip((limit - self._knots[:-1]) / np.maximum(self._widths, 1e-9), 0, 1) for limit in limits
         )
-        return lower + (upper - lower) * shares, limits
+        return -np.diff([1, *(lower + (upper - lower) * shares), 0]), limits
 
     def _compute_quantile(self, shares: FloatArray, above: float) -> float:
         return self._integrate(np.interp(shares, (above - 0.15, above + 0.15), (0, 1)))
@@ -127,10 +118,6 @@ class WinsorizedLane:
                 minority = min(minority, max(minority - removed, 0) * max(2, count / (count - 2 * removed)))
             shares.append(minority / count if total < count / 2 else 1 - minority / count)
         return np.array(shares)
-
-
-def _weigh_knots(shares: FloatArray) -> FloatArray:
-    return -np.diff([1, *shares, 0])
 
 
 def find_root(prices: FloatArray, slopes: FloatArray) -> float:

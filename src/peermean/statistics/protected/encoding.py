@@ -1,6 +1,6 @@
 """How a member turns its inputs into levels on one class of lanes: fresh noise, omissions and rounding."""
 
-from functools import cached_property, partial
+from functools import cached_property
 
 import numpy as np
 
@@ -12,13 +12,11 @@ from peermean.statistics.protected.shapes import (
     SHAPE_OFFSETS,
     SHAPE_SLOPES,
     SHAPE_STEPS,
-    UNKNOWN_GROWTH,
     locate_shapes,
-    locate_slopes,
-    sum_side_slopes,
+    sum_slopes,
 )
 from peermean.statistics.randomness import LaneRandomness
-from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
 
 # The summed variance of a lane's fresh factors, and the most that one member has. Both include rounding.
 _LANE_VARIANCE, _MAX_MEMBER_VARIANCE = 0.0144, 0.0016
@@ -41,10 +39,6 @@ _GRID_OMISSION_RATE = 0.04
 # omissions on the busier lanes.
 _DOUBTFUL_COUNT, _MIN_SPARE_COUNT, _PROVISIONAL_OMITTED_COUNT = 13, 3.3, 5.5
 
-# A curve without a minimizer is sent without its corner if the cap would shrink it by over this factor, and
-# its tilt alone exceeds the cap over this factor.
-_MAX_CORNER_REDUCTION = 4
-
 
 class ClassEncoding:
     """The public parameters of the noise and the weights on `lane_class`."""
@@ -62,7 +56,6 @@ class ClassEncoding:
         self.caps = {
             name: np.clip(bands.get_caps(name)[lanes], *ends) for name, ends in self.weight_ranges.items()
         }
-        self._has_steepness_caps = bands.get_caps("steepness")[lanes] > 0
         grid_count = _LEGACY_GRID_COUNT if lane_class.format.is_legacy else 1.0
         self._counts = bands.counts[lanes] if self.has_history else np.full(len(lanes), grid_count)
         noise_counts = self._counts if self.has_band else np.full(len(lanes), grid_count)
@@ -113,27 +106,19 @@ class ClassEncoding:
 
     def compute_levels(self, inputs: MemberInputs, randomness: LaneRandomness) -> Levels:
         lane_class, lanes = self.lane_class, self.lane_class.lanes
-        costs, round_values = inputs.costs[lanes], partial(self._round_values, randomness)
-        shifts = self._draw_shifts(randomness, "cost", costs)
+
+        def round_values(label: str, values: FloatArray) -> IntegerArray:
+            return np.floor(values + randomness.draw_fractions(f"{label} rounding")[lanes]).astype(np.int64)
+
+        costs = inputs.costs[lanes]
+        shifts = costs * self.compute_noise_amplitudes(costs) * randomness.draw_offsets("cost")[lanes]
         shifts += np.broadcast_to(randomness.draw_cost_noise(), self.spec.lane_count)[lanes]
         is_omitted = randomness.draw_fractions("omission")[lanes] < self._compute_omission_rates(costs)
         weights = {name: self._scale_weights(name, values[lanes]) for name, values in inputs.weights.items()}
-        cost_levels = round_values("cost", lane_class.locate_costs(costs + shifts))
-        slopes = corners = tilts = growths = np.zeros((0, len(lanes)), np.int64)
+        slopes = np.zeros((0, len(lanes)), np.int64)
         if lane_class.format.has_shapes:
             prices = costs + SHAPE_OFFSETS * lane_class.compute_magnitudes(costs)
-            shapes = locate_shapes(inputs.evaluate_curves(lanes, prices))
-            corners, has_corner = self._round_corners(inputs, randomness, cost_levels)
-            tilt, *sides = inputs.corners[1:, lanes]
-            corner_slopes = np.array([-tilt, *sides, tilt])
-            steepness = np.maximum(corner_slopes.max(axis=0), np.finfo(np.float64).tiny)
-            corner_shapes = locate_slopes(corner_slopes / steepness)
-            slopes = round_values("slope", np.where(has_corner, corner_shapes[1:-1], shapes))
-            tilts = round_values("tilt", has_corner * corner_shapes[[0, -1]])
-            growths = np.where(inputs.corners[:, lanes].any(axis=0), UNKNOWN_GROWTH, [inputs.growths[lanes]])
-            weights["steepness"] = np.where(
-                has_corner, self._scale_weights("steepness", steepness), weights["steepness"]
-            )
+            slopes = round_values("slope", locate_shapes(inputs.evaluate_curves(lanes, prices)))
         elif lane_class.format.has_slopes:
             curves = np.clip(inputs.evaluate_curves(lanes, lane_class.prices - shifts), -1, 1)
             curves *= weights["steepness"] if self.has_band else 1
@@ -147,7 +132,8 @@ class ClassEncoding:
         if lane_class.format.tail_count:  # A cost beyond the knots has had no fresh factor yet.
             factors = 1 + self.max_noise_amplitudes * randomness.draw_offsets("tail")[lanes]
             tails = lane_class.count_exceeded_tails((costs + shifts) * factors)
-        return Levels(is_counted, cost_levels, weight_levels, slopes, corners, tilts, growths, tails)
+        cost_levels = round_values("cost", lane_class.locate_costs(costs + shifts))
+        return Levels(is_counted, cost_levels, weight_levels, slopes, tails)
 
     def create_levels(self, costs: FloatArray, weight_share: float) -> Levels:
         """Return the levels of a liar that claims `costs` without noise, with the steepest curve."""
@@ -159,16 +145,11 @@ class ClassEncoding:
                 SHAPE_OFFSETS < 0, costs >= lane_class.bounds[0], costs <= lane_class.bounds[1]
             )
             slopes = SHAPE_STEPS * is_steep
-        cost_levels = np.rint(lane_class.locate_costs(costs)).astype(np.int64)
-        corners = np.tile(cost_levels, (2 * lane_format.has_shapes, 1))
         return Levels(
             np.ones(len(costs), bool),
-            cost_levels,
+            np.rint(lane_class.locate_costs(costs)).astype(np.int64),
             {name: np.full((count, len(costs)), weight) for name, count in lane_format.cap_counts},
             slopes if lane_format.has_slopes else slopes[:0],
-            corners,
-            0 * corners,
-            0 * corners[:1],
             lane_class.count_exceeded_tails(costs),
         )
 
@@ -177,72 +158,17 @@ class ClassEncoding:
         lane_class, caps = self.lane_class, self.caps["steepness"] if self.has_band else 1.0
         if not lane_class.format.has_shapes:
             return (2 * levels.slopes / SLOPE_STEPS - 1) * caps
-        prices, weights = lane_class.prices, np.ones((1, len(costs)))
-        corners = (lane_class.compute_costs(row)[np.newaxis] for row in levels.corners)
-        sides = [(corner, lane_class.compute_magnitudes(corner), weights) for corner in corners]
-        slopes = sum_side_slopes(prices, sides, SHAPE_SLOPES[levels.slopes])
-        slopes += np.diff(SHAPE_SLOPES[levels.tilts], axis=0)
-        # Whatever the corners and the tilt, the curve has its minimum at `costs`.
-        signs = np.sign(prices - costs)
-        slopes = np.where(
-            levels.growths == UNKNOWN_GROWTH, signs * np.maximum(signs * slopes, SHAPE_SLOPES[0]), slopes
-        )
+        minimizers, weights = costs[np.newaxis], np.ones((1, len(costs)))
         if self.has_band:
-            slopes *= caps * levels.weights["steepness"] / lane_class.format.weight_steps
-        return slopes
+            weights = caps * levels.weights["steepness"] / lane_class.format.weight_steps
+        magnitudes = lane_class.compute_magnitudes(minimizers)
+        return sum_slopes(lane_class.prices, minimizers, magnitudes, weights, SHAPE_SLOPES[levels.slopes])
 
     def compute_tier_caps(self, name: WeightName, tiers: FloatArray) -> FloatArray:
         """Tier 0 has the smallest weight as its cap, so all members weigh the same. They do not send it."""
         minimum, maximum = self.weight_ranges[name]
         exponents = tiers / dict(self.lane_class.format.cap_counts)[name]
         return minimum * compute_powers(np.full(tiers.shape, maximum / minimum), exponents)
-
-    def _draw_shifts(self, randomness: LaneRandomness, label: str, costs: FloatArray) -> FloatArray:
-        return (
-            costs
-            * self.compute_noise_amplitudes(costs)
-            * randomness.draw_offsets(label)[self.lane_class.lanes]
-        )
-
-    def _round_values(self, randomness: LaneRandomness, label: str, values: FloatArray) -> IntegerArray:
-        fractions = randomness.draw_fractions(f"{label} rounding")[self.lane_class.lanes]
-        return np.floor(values + fractions).astype(np.int64)
-
-    def _round_corners(
-        self, inputs: MemberInputs, randomness: LaneRandomness, cost_levels: IntegerArray
-    ) -> tuple[IntegerArray, BooleanArray]:
-        """Return the levels of the lower and the upper corner, and the lanes on which a distant one is sent.
-
-        That one follows the minimizer's rounding, so it is no second sample of it, and has its own noise too.
-        """
-        lane_class = self.lane_class
-        costs, columns = inputs.costs[lane_class.lanes], inputs.corners[:, lane_class.lanes]
-        (corners, tilts), sides = columns[:2], columns[2:]
-        if not columns.any():
-            return np.array([cost_levels] * 2), np.zeros(len(costs), bool)
-        has_sides, (lowest, highest) = (
-            sides[:2].any(axis=0) & sides[2:].any(axis=0),
-            lane_class.knots[[0, -1]],
-        )
-        is_rounded = has_sides & (lowest < costs) & (costs < highest) & (costs != 0)
-        ratios = np.where(is_rounded, lane_class.compute_costs(cost_levels), 1) / np.where(
-            is_rounded, costs, 1
-        )
-        corners = corners * np.clip(ratios, 0.5, 2)
-        corners += self._draw_shifts(randomness, "corner", corners)
-        levels = self._round_values(randomness, "corner", lane_class.locate_costs(corners))
-        # Without a minimizer, the tilt says more than a corner beyond the knots or far above the cap.
-        rounded, caps = lane_class.compute_costs(levels), self.caps["steepness"]
-        is_capped = (sides.max(axis=0) > _MAX_CORNER_REDUCTION * caps) & (
-            _MAX_CORNER_REDUCTION * np.abs(tilts) > caps
-        )
-        is_inside = sides.any(axis=0) & (lowest < rounded) & (rounded < highest)
-        has_corner = has_sides | is_inside & ~(is_capped & self._has_steepness_caps)
-        pairs = [
-            np.where(has_corner, levels, cost_levels),
-            np.where(has_corner & ~has_sides, levels, cost_levels),
-        ]
-        return np.sort(pairs, axis=0), has_corner
 
     def _compute_omission_rates(self, costs: FloatArray) -> FloatArray | float:
         if self.spec.lane_count == 1:

@@ -55,17 +55,6 @@ def find_minimizer(lane: LaneSpec, function: Callable[[float], float]) -> float:
     return minimizer if math.isfinite(minimizer) else min(max(minimizer, lane.min), lane.max)
 
 
-@np.errstate(all="ignore")
-def compute_slope(function: Callable[[float], float], price: float) -> float:
-    return _compute_slope(function, price, _compute_step(price, _COARSE_STEP))
-
-
-@np.errstate(all="ignore")
-def find_price(lane: LaneSpec, function: Callable[[float], float], slope: float) -> float:
-    """Return the price at which `function` reaches `slope`, which is infinite if it never does."""
-    return _find_corner(lane, function, lambda value, _: value < slope)
-
-
 def _find_corner(
     lane: LaneSpec, function: Callable[[float], float], compare: Callable[[float, float], bool]
 ) -> float:

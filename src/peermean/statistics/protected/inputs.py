@@ -17,26 +17,22 @@ from peermean.statistics.protected.bands import (
     compute_min_magnitudes,
     list_weight_ranges,
 )
-from peermean.statistics.protected.shapes import LINEAR_GROWTH, SHAPE_SLOPES, UNKNOWN_GROWTH
 from peermean.statistics.randomness import derive_persistent_offsets
 from peermean.statistics.slope_table import interpolate_slopes
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
-from peermean.statistics.submission import CORNER_COLUMN_COUNT, Submission
+from peermean.statistics.submission import Submission
 
 # The largest values of the two uniform parts of a factor, in its standard deviations. The first part is
 # common to all of a member's lanes, so that averaging over lanes does not remove it.
 _COMMON_AMPLITUDE, _LANE_AMPLITUDE = math.sqrt(3 * 9 / 16), math.sqrt(3 * 7 / 16)
 MAX_PERSISTENT_DEVIATIONS = _COMMON_AMPLITUDE + _LANE_AMPLITUDE
-# A slope may exceed its kind of growth by this factor, which is less than a step of a shape.
-_GROWTH_TOLERANCE = 1.15
 
 
 @dataclass(frozen=True, repr=False)
 class MemberInputs:
     """`costs` may be outside the range. `curve_prices` and `curve_slopes` tabulate curves of steepness 1.
 
-    A curve's steepness is its larger absolute slope at one base half-width from its minimizer. `growths` says
-    how it continues from there. `corners` has a column for each row of `Submission.corners`.
+    A curve's steepness is its larger absolute slope at one base half-width from its minimizer.
     """
 
     present: BooleanArray
@@ -44,8 +40,6 @@ class MemberInputs:
     weights: dict[WeightName, FloatArray]
     curve_prices: FloatArray
     curve_slopes: FloatArray
-    growths: IntegerArray
-    corners: FloatArray
 
     @classmethod
     def from_submission(
@@ -65,10 +59,6 @@ class MemberInputs:
         costs = np.rint(true_costs * cost_factors)
         weights: dict[WeightName, FloatArray] = {name: np.ones(spec.lane_count) for name in ranges}
         prices = slopes = np.zeros((0, spec.lane_count))
-        growths, corners = (
-            np.zeros(spec.lane_count, np.int64),
-            np.zeros((CORNER_COLUMN_COUNT, spec.lane_count)),
-        )
         if spec.needs_volumes and submission.volumes is not None:
             weights["volume"] = np.where(present, submission.volumes * volume_factors, 1)
         if spec.needs_curves and submission.slopes is not None:
@@ -90,26 +80,11 @@ class MemberInputs:
             )
             steepness = np.maximum(np.abs(ends).max(axis=0), ranges["steepness"][0] / steepness_factors)
             weights["steepness"] = steepness * steepness_factors
-            growths = _classify_growths(
-                (prices - true_costs) / distances, slopes / steepness, ends / steepness
-            )
-            growths[is_cut] = UNKNOWN_GROWTH  # The table may not reach the other members' costs.
-            if submission.corners is not None:
-                corners = np.where(present, submission.corners.T, 0.0)
-                corners[0] *= cost_factors
-                corners[1:] *= steepness_factors
             prices, slopes = prices * np.where(is_cut, 1, cost_factors), slopes / steepness
-        return cls(present, costs, weights, prices, slopes, growths, corners)
+        return cls(present, costs, weights, prices, slopes)
 
     def evaluate_curves(self, lanes: IntegerArray, prices: FloatArray) -> FloatArray:
         """Return the slopes at `prices`, which have a column for each of `lanes`."""
         if not len(self.curve_slopes):
             return np.zeros_like(prices)
         return interpolate_slopes(self.curve_prices[:, lanes], self.curve_slopes[:, lanes], prices)
-
-
-def _classify_growths(offsets: FloatArray, slopes: FloatArray, ends: FloatArray) -> IntegerArray:
-    """The curves of steepness 1 have `slopes` at `offsets`, and `ends` at the offsets -1 and 1."""
-    limits = _GROWTH_TOLERANCE * np.abs(np.where(offsets < 0, *ends)) + SHAPE_SLOPES[1]
-    is_exceeded = (np.abs(offsets) > 1) & (np.abs(slopes) > [limits * np.abs(offsets), limits])
-    return np.select(list(np.logical_or.reduce(is_exceeded, axis=1)), [UNKNOWN_GROWTH, LINEAR_GROWTH])

@@ -65,8 +65,8 @@ _MAX_GRID_SEGMENTS, _LEGACY_MAX_GRID_SEGMENTS, _MIN_LIMITED_GRID_SIZE = 1_440_00
 _MAX_FINE_SEGMENTS = 2_400_000
 # The caps of one kind of weight on all lanes with curves together. This keeps every dealing within a frame.
 _MAX_SHAPE_TIERS = 150_000
-# So does this limit on their other elements. A lane has three levels, and this many other bits.
-_MAX_SHAPE_ELEMENTS, _SHAPE_BIT_COUNT = 1_850_000, 56
+# So does this limit on their other elements. A lane has a level, and at most this many other bits.
+_MAX_SHAPE_ELEMENTS, _SHAPE_BIT_COUNT = 1_850_000, 40
 
 
 @dataclass(frozen=True)
@@ -112,11 +112,8 @@ class LaneFormat:
         return 7 if self.core else 3
 
     def count_products(self, name: WeightName) -> int:
-        """A weight multiplies a grid's two waves, or the core's segments, for a shape those of both corners.
-
-        Legacy slopes include theirs.
-        """
-        return len(self.core) * (1 if name == "volume" else 2 * self.has_shapes) if self.core else 2
+        """A weight multiplies a grid's two waves, or the core's segments. Legacy slopes include theirs."""
+        return len(self.core) * (name == "volume" or self.has_shapes) if self.core else 2
 
 
 @dataclass(frozen=True)
@@ -186,9 +183,6 @@ class LaneClass:
     def compute_shares(self, levels: IntegerArray) -> FloatArray:
         """Return the share of each segment that lies below `levels`."""
         return np.clip((levels - np.cumsum(self.steps, axis=0)) / self.steps + 1, 0, 1)
-
-    def compute_costs(self, levels: IntegerArray) -> FloatArray:
-        return self.integrate_shares(self.compute_shares(levels))
 
     def integrate_shares(self, shares: FloatArray) -> FloatArray:
         """Return the mean of the costs whose mean shares are `shares`."""
@@ -263,7 +257,7 @@ def _compute_size_limit(spec: SessionSpec, member_count: int, is_legacy: bool) -
     if not spec.needs_curves or is_legacy:
         return _MAX_FINE_SEGMENTS
     bit_count = _MAX_SHAPE_ELEMENTS * len(compute_counter_multipliers(member_count)) // spec.lane_count
-    return max((bit_count - _SHAPE_BIT_COUNT) // 3, _GRID_SIZES[0])
+    return max(bit_count - _SHAPE_BIT_COUNT, _GRID_SIZES[0])
 
 
 def _create_grid(
@@ -276,12 +270,13 @@ def _create_grid(
     can_fold: bool,
 ) -> LaneClass:
     bounds = spec.bounds.astype(np.float64).take(lanes, 1)
-    # Ranks need the exact segments. With both signs or on a finer grid, honest members would cancel.
+    # Ranks and gaps need the exact segments. With both signs or on a finer grid, honest members would cancel.
     has_both_signs = _find_signed_ranges(bounds) if is_legacy else _find_mirrored_ranges(bounds)
-    is_folded = can_fold and not (spec.needs_buckets or has_both_signs.any())
+    has_shapes = spec.needs_curves and not is_legacy
+    is_folded = can_fold and not (spec.needs_buckets or has_shapes or has_both_signs.any())
     size, ranges = even_size - is_folded, list_weight_ranges(spec, is_legacy)
     min_ratio = _GRID_RATIO if is_folded else _MIN_WEIGHTED_GRID_RATIO if ranges else 1
-    max_count = _MAX_SHAPE_TIERS // spec.lane_count if spec.needs_curves and not is_legacy else size
+    max_count = _MAX_SHAPE_TIERS // spec.lane_count if has_shapes else size
     cap_counts = tuple((name, min(count_tiers(ends, is_folded), max_count)) for name, ends in ranges.items())
     lane_format = LaneFormat(
         (1,) * size, range(0), member_count, cap_counts, spec.needs_curves, is_folded, is_legacy

@@ -94,23 +94,19 @@ class ProtectedLayout(Layout):
 
     def describe_levels(self, levels: Sequence[Levels], is_present: BooleanArray) -> Contribution:
         counts, costs, volumes, cost_levels, steepness = np.ones((5, self.spec.lane_count))
-        shapes, corner_levels = (
-            np.ones((len(SHAPE_OFFSETS) + 2, self.spec.lane_count)),
-            np.ones((2, self.spec.lane_count)),
-        )
+        shapes = np.ones((len(SHAPE_OFFSETS), self.spec.lane_count))
         slopes: dict[int, FloatArray] = {}
         prices: dict[int, FloatArray] = {}
         for encoding, item in zip(self.encodings, levels, strict=True):
             lane_class, lanes = encoding.lane_class, encoding.lane_class.lanes
             counts[lanes], cost_levels[lanes] = item.is_counted, item.costs
-            costs[lanes] = lane_class.compute_costs(item.costs)
+            costs[lanes] = lane_class.integrate_shares(lane_class.compute_shares(item.costs))
             if encoding.has_band and "volume" in item.weights:
                 volumes[lanes] = (
                     encoding.caps["volume"] * item.weights["volume"] / lane_class.format.weight_steps
                 )
             if lane_class.format.has_shapes:
-                shapes[:, lanes] = SHAPE_SLOPES[np.vstack([item.tilts[0], item.slopes, item.tilts[1]])]
-                corner_levels[:, lanes] = item.corners
+                shapes[:, lanes] = SHAPE_SLOPES[item.slopes]
                 steepness[lanes] = item.weights["steepness"][0] / lane_class.format.weight_steps
             if lane_class.format.has_slopes:
                 rows = encoding.describe_slopes(item, costs[lanes])
@@ -128,7 +124,6 @@ class ProtectedLayout(Layout):
             cost_levels,
             shapes,
             steepness,
-            corner_levels,
         )
 
     def create_extreme_witness(self) -> Witness:
@@ -276,8 +271,6 @@ class ProtectedLayout(Layout):
         classes: list[OpenedClass],
         has_bounds: bool = True,
     ) -> SummedCost:
-        counts, is_published = (
-            merge_columns(classes, attrgetter(name)) for name in ("counts", "is_published")
-        )
-        totals = Totals(total, opened_groups[np.newaxis], is_published, np.where(is_published, counts, 1))
+        counts, has_price = (merge_columns(classes, attrgetter(name)) for name in ("counts", "has_price"))
+        totals = Totals(total, opened_groups[np.newaxis], has_price, np.where(has_price, counts, 1))
         return build_cost(self.spec, self._constraints, totals, classes, has_bounds)

@@ -16,6 +16,7 @@ from peermean.statistics.protected.bands import (
     compute_target_fills,
 )
 from peermean.statistics.protected.encoding import ClassEncoding
+from peermean.statistics.protected.gaps import find_conflicts
 from peermean.statistics.protected.packing import ClassVector
 from peermean.statistics.protected.sums import MAX_OUTERMOST_SHARE, ClassSums
 from peermean.statistics.results import WithheldReason
@@ -80,6 +81,9 @@ class OpenedClass:
         }
         self.is_published: BooleanArray = ~np.logical_or.reduce(list(self.withheld.values()))
         self.has_center: BooleanArray = self.is_published | self.withheld["coarse_grid"]
+        has_conflict = lane_format.has_shapes and find_conflicts(sums)
+        self.withheld["conflicting_curves"] = self.is_published & has_conflict
+        self.has_price: BooleanArray = self.is_published & ~self.withheld["conflicting_curves"]
 
     def find_lost_bands(self) -> BooleanArray:
         """Return the lanes that need a grid in the next session."""
@@ -90,7 +94,7 @@ class OpenedClass:
         )
         is_split = distant_counts > np.maximum(_MAX_DISTANT_COUNT, _MAX_DISTANT_SHARE * sums.counts)
         is_lost: BooleanArray = self.withheld["outside_band"] | self.withheld["contributors_lost"]
-        is_lost |= is_split & self.is_published
+        is_lost |= is_split & self.is_published | self.withheld["conflicting_curves"]
         if self.encoding.has_band and sums.lane_class.format.has_shapes:
             can_fall = (
                 self.encoding.caps["steepness"]

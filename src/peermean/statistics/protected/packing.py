@@ -2,8 +2,7 @@
 
 On each lane the witness has a bit `counted`, binary digits for each segment and weight, and unary ones for a
 shape. The proof shows that all digits are 0 unless the member is counted, and that a segment's digits are 0
-unless the segment before it is full. A counted member therefore has exactly one level. A shape has two more
-for its corners, which equal the first unless its growth is unknown.
+unless the segment before it is full. A counted member therefore has exactly one level.
 
 A lane's only public sum is its *counter*, which decides whether it opens. On a grid it counts all members, or
 an organizer could locate a lone member's cost by moving the range. It also does on a folded band
@@ -22,7 +21,7 @@ No overflow can reach a published figure, whatever the members contribute:
 
 from dataclasses import dataclass, replace
 from functools import lru_cache
-from operator import mul, sub
+from operator import mul
 
 import numpy as np
 
@@ -35,7 +34,7 @@ from peermean.statistics.layout import PUBLIC_GROUP
 from peermean.statistics.protected.bands import WeightName
 from peermean.statistics.protected.folding import fold_segments
 from peermean.statistics.protected.knots import LaneClass, LaneFormat
-from peermean.statistics.protected.shapes import SHAPE_OFFSETS, SHAPE_STEPS, UNKNOWN_GROWTH
+from peermean.statistics.protected.shapes import SHAPE_OFFSETS, SHAPE_STEPS
 from peermean.statistics.protected.tiers import WAVE_AMPLITUDE, compute_waves
 from peermean.statistics.spec import BooleanArray, IntegerArray
 
@@ -43,26 +42,18 @@ SLOPE_STEPS = 15
 # Each public counter in an element takes a block of its own, and so its own rows of the proof.
 _MAX_COUNTERS_PER_ELEMENT, _LANES_PER_EXTRA_COUNTER = 3, 88
 
-CORNER_KINDS = "lower corner", "upper corner"
-
 FieldName = tuple[str, int]
 """A kind of sum, and the index of its segment or knot."""
 
 
 @dataclass(frozen=True, repr=False)
 class Levels:
-    """One member's integers on a class. A weight has a row per cap, and `slopes` one per offset or knot.
-
-    Only a shape has rows in `corners` (lower, upper), `tilts` (falling, rising) and `growths` (one).
-    """
+    """One member's integers on a class. A weight has a row per cap, and `slopes` one per offset or knot."""
 
     is_counted: BooleanArray
     costs: IntegerArray
     weights: dict[WeightName, IntegerArray]
     slopes: IntegerArray
-    corners: IntegerArray
-    tilts: IntegerArray
-    growths: IntegerArray
     tails: IntegerArray
     """How many of the tail distances the cost exceeds. It counts only at the lowest and the highest level."""
 
@@ -85,21 +76,31 @@ class _Statement:
         self.outputs: list[Expression] = []
         counted = self._block.add_variable()
         self._block.require_zero(counted * (counted - 1))
-        segments, fields = self._add_level(lane_format, counted, "segment")
+        segments: list[Expression] = []
+        previous: Expression = counted
+        for previous_steps, steps in zip((1, *lane_format.steps), lane_format.steps, strict=False):
+            segments.append(self._add_integer(steps, previous if previous_steps == 1 else counted))
+            if previous_steps > 1:
+                self._block.require_zero(segments[-1] * (previous - previous_steps))
+            previous = segments[-1]
+        parts = list(zip(segments, lane_format.steps, strict=True))
+        if lane_format.is_folded:
+            parts = fold_segments(lane_format, counted, segments)
+        fields = [(("segment", index), *part) for index, part in enumerate(parts)]
         self.counter: Expression = counted
         if not lane_format.has_public_count:
             # The first segment follows from this counter and the last segment.
             self.counter, fields[0] = segments[0] - segments[-1], (("count", 0), counted, 1)
-        tail = self._add_unary(lane_format.tail_count, counted - segments[0] + segments[-1])
-        fields += [(("tail", index), digit, 1) for index, digit in enumerate(tail)]
-        corners = []
-        for kind in CORNER_KINDS if lane_format.has_shapes else ():
-            corner, corner_fields = self._add_level(lane_format, counted, kind)
-            corners.append(corner)
-            fields += corner_fields
+        previous = counted - segments[0] + segments[-1]
+        for index in range(lane_format.tail_count):
+            previous = self._add_integer(1, previous)
+            fields.append((("tail", index), previous, 1))
+        # What a weight multiplies, with its maximum: each segment of the core, or the two waves of a grid.
+        factors = [(segments[index], lane_format.steps[index]) for index in lane_format.core]
+        for wave in compute_waves(lane_format) if lane_format.cap_counts and not factors else ():
+            factors.append((sum(map(mul, segments, np.diff(wave)), counted * wave[0]), 2 * WAVE_AMPLITUDE))
         for name, cap_count in lane_format.cap_counts:
-            levels = corners if corners and name == "steepness" else [segments]
-            values, steps, factors = [], lane_format.weight_steps, _list_factors(lane_format, counted, levels)
+            values, steps = [], lane_format.weight_steps
             for _ in range(cap_count):
                 weight = self._add_integer(steps, counted)
                 values.append((weight, steps))
@@ -109,49 +110,21 @@ class _Statement:
                 ]
             fields += [((name, index), *value) for index, value in enumerate(values)]
         if lane_format.has_shapes:
-            growth = self._add_unary(UNKNOWN_GROWTH, counted)
-            fields += [(("growth", index), digit, 1) for index, digit in enumerate(growth)]
-            gates = growth[-1], *[counted] * len(SHAPE_OFFSETS), growth[-1]
-            digits = [digit for gate in gates for digit in self._add_unary(SHAPE_STEPS, gate)]
-            fields += [(("slope", index), digit, 1) for index, digit in enumerate(digits)]
-            for corner in corners:
-                first, *others = map(sub, corner, segments)
-                self._block.require_zero((counted - growth[-1]) * sum(others, first))
+            for index in range(len(SHAPE_OFFSETS) * SHAPE_STEPS):
+                previous = self._add_integer(1, previous if index % SHAPE_STEPS else counted)
+                fields.append((("slope", index), previous, 1))
         elif lane_format.has_slopes:
             for index in range(len(segments) + 1):
                 fields.append((("slope", index), self._add_integer(SLOPE_STEPS, counted), SLOPE_STEPS))
         for field in sorted(fields, key=lambda field: -field[2]):
             self._add_field(*field)
-        starts, all_levels = np.cumsum((0, *lane_format.steps)), np.arange(sum(lane_format.steps) + 1)
+        starts, levels = np.cumsum((0, *lane_format.steps)), np.arange(sum(lane_format.steps) + 1)
         self.level_digits = np.vstack(
             [
-                _split_digits(np.clip(all_levels - start, 0, steps), steps)
+                _split_digits(np.clip(levels - start, 0, steps), steps)
                 for start, steps in zip(starts, lane_format.steps, strict=False)
             ]
         )
-
-    def _add_level(
-        self, lane_format: LaneFormat, counted: Expression, kind: str
-    ) -> tuple[list[Expression], list[tuple[FieldName, Expression, int]]]:
-        """Return the segments of one level, and their fields with the maximum of each."""
-        segments: list[Expression] = []
-        previous = counted
-        for previous_steps, steps in zip((1, *lane_format.steps), lane_format.steps, strict=False):
-            segments.append(self._add_integer(steps, previous if previous_steps == 1 else counted))
-            if previous_steps > 1:
-                self._block.require_zero(segments[-1] * (previous - previous_steps))
-            previous = segments[-1]
-        parts = list(zip(segments, lane_format.steps, strict=True))
-        if lane_format.is_folded:
-            parts = fold_segments(lane_format, counted, segments)
-        return segments, [((kind, index), *part) for index, part in enumerate(parts)]
-
-    def _add_unary(self, maximum: int, gate: Expression) -> list[Expression]:
-        """Return `maximum` bits, each of which is 0 unless `gate` and all earlier ones are 1."""
-        digits = [gate]
-        for _ in range(maximum):
-            digits.append(self._add_integer(1, digits[-1]))
-        return digits[1:]
 
     def _add_integer(self, maximum: int, gate: Expression) -> Expression:
         """Return an integer up to `maximum`, which is 2^k - 1. It is 0 unless the bit `gate` is 1."""
@@ -174,20 +147,6 @@ class _Statement:
             raise ValueError(f"the sum of {self._capacity} values up to {maximum} exceeds an element")
         self.elements.append([_Field(name, maximum, radix, 1)])
         self.outputs.append(value)
-
-
-def _list_factors(
-    lane_format: LaneFormat, counted: Expression, levels: list[list[Expression]]
-) -> list[tuple[Expression, int]]:
-    """Return what a weight multiplies, with its maximum: the cores of `levels`, or the waves of the first."""
-    if lane_format.core:
-        return [
-            (segments[index], lane_format.steps[index]) for segments in levels for index in lane_format.core
-        ]
-    return [
-        (sum(map(mul, levels[0], np.diff(wave)), counted * wave[0]), 2 * WAVE_AMPLITUDE)
-        for wave in compute_waves(lane_format)
-    ]
 
 
 _compile_statement = lru_cache(maxsize=64)(_Statement)
@@ -228,20 +187,16 @@ class ClassVector:
         return blocks
 
     def build_witness_blocks(self, levels: Levels) -> list[FieldMatrix]:
-        rows = [np.ones((1, len(self._lanes)), np.uint32)]
-        digits = [self._statement.level_digits.take(row, 1) for row in (levels.costs, *levels.corners)]
-        is_outermost = 1 - digits[0][0] + digits[0][-1]
-        rows += [digits[0], _split_unary(levels.tails, self._format.tail_count) * is_outermost, *digits[1:]]
+        digits = self._statement.level_digits.take(levels.costs, 1)
+        tails = _split_unary(levels.tails, self._format.tail_count) * (1 - digits[0] + digits[-1])
+        rows = [np.ones((1, len(self._lanes)), np.uint32), digits, tails]
         for name, _ in self._format.cap_counts:
             # The prover computes the products.
             products = np.zeros((self._format.count_products(name), len(self._lanes)), np.uint32)
             for weights in levels.weights[name]:
                 rows += [_split_digits(weights, self._format.weight_steps), products]
         if self._format.has_shapes:
-            rows.append(_split_unary(levels.growths[0], UNKNOWN_GROWTH))
-            rows += [
-                _split_unary(row, SHAPE_STEPS) for row in (levels.tilts[0], *levels.slopes, levels.tilts[1])
-            ]
+            rows += [_split_unary(row, SHAPE_STEPS) for row in levels.slopes]
         else:
             rows += [_split_digits(slopes, SLOPE_STEPS) for slopes in levels.slopes]
         witness = np.concatenate(rows) * levels.is_counted.astype(np.uint32)

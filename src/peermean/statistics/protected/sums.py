@@ -22,7 +22,7 @@ from peermean.statistics.protected.bands import (
 from peermean.statistics.protected.folding import bound_band_segments, unfold_band, unfold_grid
 from peermean.statistics.protected.geometry import clip_value
 from peermean.statistics.protected.knots import LaneClass
-from peermean.statistics.protected.packing import CORNER_KINDS, SLOPE_STEPS, FieldName
+from peermean.statistics.protected.packing import SLOPE_STEPS, FieldName
 from peermean.statistics.protected.shapes import SHAPE_STEPS
 from peermean.statistics.protected.tiers import TierEstimate
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
@@ -50,10 +50,8 @@ class ClassSums:
 
     `ambiguous_counts` has the members that unfolding cannot locate.
     Each of `weights` has a matrix per cap: a row for the sum of the shares of that cap, then one for each of
-    their products. `slopes` has the sums of `shapes` between those of the two tilts; in outcome format 3, a
-    contributor adds from -1 to 1 at each knot. `corners` has the sums of a shape's two further levels, with
-    the products of the steepness. `growth_counts` counts the members with at least each kind of growth.
-    `tiers` is empty unless it is a grid. On a grid, `lane_class` has the minimum magnitudes that
+    their products. `slopes` has the sums of `shapes`; in outcome format 3, a contributor adds from -1 to 1 at
+    each knot. `tiers` is empty unless it is a grid. On a grid, `lane_class` has the minimum magnitudes that
     the spread of the costs gives, and `encoded_class` those that the members used. After `remove_members`,
     these can be anywhere within `magnitude_bounds`, and `is_lowest` says which extreme `winsorized` takes.
     """
@@ -68,15 +66,13 @@ class ClassSums:
     encoded_class: LaneClass
     magnitude_bounds: tuple[FloatArray, ...] = ()
     is_lowest: bool = False
-    corners: tuple["ClassSums", ...] = ()
-    growth_counts: FloatArray | None = None
     tail_counts: tuple[FloatArray, ...] = ()
     """The members beyond each tail distance, on either side."""
 
     @classmethod
     def from_fields(
         cls, lane_class: LaneClass, fields: dict[FieldName, IntegerArray], is_read: BooleanArray
-    ) -> "ClassSums":
+    ) -> Self:
         """The other lanes than `is_read` get one contributor whose fields are 0."""
         lane_format = lane_class.format
 
@@ -91,39 +87,27 @@ class ClassSums:
         else:
             slopes = slopes * (2 / SLOPE_STEPS) - counts
         counts = np.maximum(counts, 1)
-
-        def read_level(kind: str) -> ClassSums:
-            segments, ambiguous_counts = read_rows(kind), np.zeros_like(counts)
-            if not lane_format.is_folded:
-                segments /= lane_class.steps
-            elif lane_format.core:
-                segments, ambiguous_counts = unfold_band(
-                    counts, segments, lane_format.steps[lane_format.core.start]
-                )
-            else:
-                segments, ambiguous_counts = unfold_grid(counts, segments)
-            return cls(
-                lane_class, counts, segments, ambiguous_counts, {}, slopes, {}, lane_class
-            ).fit_magnitudes()
-
-        sums = replace(read_level("segment"), tail_counts=tuple(read_rows("tail")))
-        corners = tuple(map(read_level, CORNER_KINDS if lane_format.has_shapes else ()))
+        segments, ambiguous_counts = read_rows("segment"), np.zeros_like(counts)
+        if not lane_format.is_folded:
+            segments /= lane_class.steps
+        elif lane_format.core:
+            segments, ambiguous_counts = unfold_band(
+                counts, segments, lane_format.steps[lane_format.core.start]
+            )
+        else:
+            segments, ambiguous_counts = unfold_grid(counts, segments)
+        tails = tuple(read_rows("tail"))
+        sums = cls(
+            lane_class, counts, segments, ambiguous_counts, {}, slopes, {}, lane_class, tail_counts=tails
+        ).fit_magnitudes()
         for name, _ in lane_format.cap_counts:
             rows = read_rows(name) / lane_format.weight_steps
-            rows = rows.reshape(-1, 1 + lane_format.count_products(name), len(counts))
-            levels = corners if corners and name == "steepness" else (sums,)
+            rows = sums.weights[name] = rows.reshape(-1, 1 + lane_format.count_products(name), len(counts))
             if not lane_format.core:
-                tiers = TierEstimate.from_sums(lane_class, counts, levels[0].segments, levels[0].means, rows)
-                for item in (sums, *levels):
-                    item.weights[name], item.tiers[name] = rows, tiers
-                continue
-            sums.weights[name] = rows[:, :1]
-            for item, products in zip(levels, np.split(rows[:, 1:], len(levels), axis=1), strict=True):
-                if products.size:
-                    item.weights[name] = np.hstack(
-                        [rows[:, :1], products / lane_class.steps[lane_class.core_rows]]
-                    )
-        return replace(sums, corners=corners, growth_counts=read_rows("growth")) if corners else sums
+                sums.tiers[name] = TierEstimate.from_sums(lane_class, sums.counts, segments, sums.means, rows)
+            elif lane_format.count_products(name):
+                rows[0, 1:] /= lane_class.steps[lane_class.core_rows]
+        return sums
 
     def fit_magnitudes(self) -> Self:
         """Return the sums with the minimum magnitudes that their spread gives."""
@@ -139,7 +123,8 @@ class ClassSums:
         return not (lane_format.core or lane_format.is_legacy or np.all(magnitudes == MIN_MAGNITUDE))
 
     def has_weighted_core(self, name: WeightName) -> bool:
-        return name in self.weights and name not in self.tiers and self.weights[name].shape[1] > 1
+        lane_format = self.lane_class.format
+        return name in self.weights and bool(lane_format.core and lane_format.count_products(name))
 
     @property
     def cancelled_counts(self) -> FloatArray | float:
@@ -150,8 +135,6 @@ class ClassSums:
         """Whether segments fill in order, and the core's products are within both of their factors."""
         is_consistent: BooleanArray = np.logical_and.reduce(np.ceil(self.segments[1:]) <= self.segments[:-1])
         is_consistent &= self.ambiguous_counts >= 0
-        for corner in self.corners:
-            is_consistent &= corner.is_consistent
         for name in filter(self.has_weighted_core, self.weights):
             (rows,) = self.weights[name]
             limits = np.minimum(self.segments[self.lane_class.core_rows], rows[0])
@@ -275,7 +258,7 @@ class ClassSums:
         if self.lane_class.format.has_shapes:  # Steep falling slopes raise a price, and rising ones lower it.
             flattest, steepest = np.maximum(self.slopes - removed, 0), np.minimum(self.slopes, counts)
             slopes = np.concatenate(
-                [flattest[:3], steepest[3:]] if are_highest else [steepest[:3], flattest[3:]]
+                [flattest[:2], steepest[2:]] if are_highest else [steepest[:2], flattest[2:]]
             )
         sums = replace(self._remove_levels(removed, are_highest), weights=weights, slopes=slopes, tiers=tiers)
         if not self._has_fitted_magnitudes:

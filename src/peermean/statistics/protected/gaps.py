@@ -1,0 +1,48 @@
+"""Finds the lanes on which the minimizers of the members' curves form two distant groups.
+
+The optimum then depends on slopes that the shapes do not reach, and on weights that the caps hide. A distant
+minority may be liars, so it only widens the tolerance. Groups *conflict* if the sums favor no price at all.
+"""
+
+import numpy as np
+
+from peermean.statistics.columns import LIAR_BOUND_COUNT
+from peermean.statistics.protected.sums import ClassSums
+from peermean.statistics.spec import BooleanArray, FloatArray
+
+# The lower group exceeds one of these percentages of the lane, and both together exceed the second number.
+_LOWER_PERCENTAGES, _TOTAL_PERCENTAGE = range(15, 66, 5), 80
+# Relative to the larger magnitude: the least distance of the groups for a gap and for a conflict, and the
+# most that noise and rounding take a minimizer from an end of the range.
+_MIN_GAP, _MIN_CONFLICT_GAP, _MAX_END_DISTANCE = 0.34, 0.45, 0.2
+
+
+def find_gaps(sums: ClassSums) -> BooleanArray:
+    gaps = [_compute_distances(sums, *_locate_gaps(sums, percentage)) for percentage in _LOWER_PERCENTAGES]
+    lanes: BooleanArray = np.max(gaps, axis=0) > _MIN_GAP
+    return lanes
+
+
+def find_conflicts(sums: ClassSums) -> BooleanArray:
+    """Return the lanes with two halves, or whose larger group has no minimizer inside the range."""
+    lanes, (minimums, maximums) = np.zeros(len(sums.counts), bool), sums.lane_class.bounds
+    for percentage in _LOWER_PERCENTAGES:
+        starts, stops = _locate_gaps(sums, percentage)
+        has_conflict = _compute_distances(sums, starts, stops) > _MIN_CONFLICT_GAP
+        if 2 * percentage != _TOTAL_PERCENTAGE:
+            ends = (minimums, starts) if 2 * percentage > _TOTAL_PERCENTAGE else (stops, maximums)
+            has_conflict &= _compute_distances(sums, *ends) <= _MAX_END_DISTANCE
+        lanes |= has_conflict
+    return lanes
+
+
+def _locate_gaps(sums: ClassSums, lower_percentage: int) -> list[FloatArray]:
+    """Return the knots at which the lower group ends and the upper one starts."""
+    percentages = lower_percentage, _TOTAL_PERCENTAGE - lower_percentage
+    below, above = np.maximum(np.outer(percentages, sums.counts) // 100, LIAR_BOUND_COUNT) + 0.5
+    rows = [(sums.segments > counts).sum(axis=0) for counts in (sums.counts - below, above)]
+    return list(np.take_along_axis(sums.lane_class.knots, np.array(rows), 0))
+
+
+def _compute_distances(sums: ClassSums, starts: FloatArray, stops: FloatArray) -> FloatArray:
+    return (stops - starts) / sums.lane_class.compute_magnitudes(np.maximum(-starts, stops))

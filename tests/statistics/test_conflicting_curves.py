@@ -1,0 +1,94 @@
+"""Protected prices of two distant groups of curves, whose optimum depends on slopes that are not sent."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from peermean.statistics.projection import project_submission
+from peermean.statistics.spec import Constraint
+from peermean.testing.contributions import check_contributions, split_contributions
+from peermean.testing.topic import Topic
+from tests.statistics.curve_markets import list_liars
+from tests.statistics.test_distant_corners import (
+    AMBIGUOUS_CURVE,
+    FLOOR,
+    LANE_COUNT,
+    SYMMETRIC,
+    create_curve_spec,
+    create_submissions,
+    find_nearest_optima,
+    run_sessions,
+)
+
+MARKETS = {
+    "ambiguous curves and floors": (AMBIGUOUS_CURVE, FLOOR, 5),
+    "flat curves and floors": (([0.3], [-0.01, 0.01]), FLOOR, 5),
+    "rising bottoms and floors": (([0.3, 1], [-1, 0.01, 1]), FLOOR, 5),
+    "rising ceilings and floors": (([1], [0.1, 1.1]), FLOOR, 5),
+    "mostly rising ceilings": (([1], [0.01, 1.01]), FLOOR, 7),
+    "mostly rising": (([1], [0.1, 1]), SYMMETRIC, 8),
+    "mostly falling": (([1], [-1, -0.1]), SYMMETRIC, 7),
+    "no minimizers": (([1], [0.02, 1]), ([1], [-1, -0.05]), 3),
+}
+
+
+def run_periods(market, repeat_count):
+    """Return a session on a band around the first curves of `market`, the next one, and a first period."""
+    lanes, topic = np.arange(repeat_count * LANE_COUNT) % LANE_COUNT, Topic()
+    earlier, submissions = (
+        [project_submission(submission, lanes) for submission in create_submissions(item)]
+        for item in ((*market[:2], 10), market)
+    )
+    spec = create_curve_spec(len(lanes))
+    topic.run_session(spec, earlier)
+    return [item.run_session(spec, submissions) for item in (topic, topic, Topic())]
+
+
+@pytest.mark.parametrize("repeat_count", [1, 17])
+@pytest.mark.parametrize("market", MARKETS.values(), ids=MARKETS)
+def test_price_of_conflicting_curves_is_withheld_with_a_reason(market, repeat_count):
+    for session in run_periods(market, repeat_count):
+        spec, lanes = session.plan.spec, msgspec.to_builtins(session.lanes)
+        prices = session.get_column("price").reshape(-1, LANE_COUNT)
+        assert np.mean(np.abs(prices / find_nearest_optima(market, prices) - 1) > 0.2) <= 0.05
+        withheld = [lane for lane in lanes if lane["withheld_reason"] == "conflicting_curves"]
+        assert len(withheld) >= 0.9 * len(lanes)
+        for lane in withheld:
+            assert all((value is None) == name.startswith("price") for name, value in lane.items())
+        by_lane = split_contributions(session.plan.layout, session.totals, session.list_contributions())
+        assert list(check_contributions(spec, lanes, by_lane)) == []
+        withheld[0]["price"] = 1900
+        assert len(list(check_contributions(spec, lanes, by_lane))) == 1
+
+
+@pytest.mark.parametrize("repeat_count", [1, 17])
+@pytest.mark.parametrize(
+    "market", [(([0.3], [-0.01, 0.01]), FLOOR, 7), (([2], [-0.01, 0.01]), ([0.4], [0, 1]), 7)]
+)
+def test_tolerance_covers_the_optimum_of_a_distant_steeper_group(market, repeat_count):
+    for session in run_periods(market, repeat_count):
+        prices, tolerances = (
+            session.get_column(name).reshape(-1, LANE_COUNT) for name in ("price", "price_tolerance")
+        )
+        assert np.mean(np.abs(prices - find_nearest_optima(market, prices)) <= tolerances) >= 0.95
+
+
+@pytest.mark.parametrize(("member_count", "liar_count"), [(8, 2), (20, 10)])
+def test_minority_of_liars_gets_no_price_withheld(member_count, liar_count):
+    submissions = create_submissions((SYMMETRIC, FLOOR, 10))[:member_count]
+    for liar in list_liars(190_000):
+        sessions = run_sessions(submissions, [liar] * liar_count)
+        assert not np.isnan([session.get_column("price") for session in sessions]).any()
+
+
+def test_lane_without_a_price_enters_a_constraint_at_its_last_one():
+    spec, topic = create_curve_spec(constraints=(Constraint({"L0": 1, "L1": 1}, max=3300),)), Topic()
+    ordinary = create_submissions((SYMMETRIC, FLOOR, 10))
+    expected = topic.run_session(spec, ordinary).lanes[0].price
+    submissions = create_submissions((AMBIGUOUS_CURVE, FLOOR, 5))
+    for submission, source in zip(submissions, ordinary, strict=True):
+        submission.costs[1], submission.slopes[1] = source.costs[1], source.slopes[1]
+    for _ in range(2):
+        first, second, *_ = topic.run_session(spec, submissions).lanes
+        assert first.withheld_reason == "conflicting_curves"
+        assert second.price == pytest.approx(3300 - expected)
