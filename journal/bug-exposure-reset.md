@@ -6,8 +6,8 @@
 
 **Cause.** A set's costs followed each submission, and a refund restored only the count.
 
-**Fix.** Before its costs move, a set leaves them in an anchor, unless one already matches. A submission that matches an anchor counts as the set's, and an anchor expires a year after its last match. Undoing the move at a refund was rejected by reasoning: refunds come in any order, and counted steps would still evade the budget. The first attempt reset the lanes' counts when a submission matched only an anchor.
+**Fix.** Before its costs move, a set leaves them in an anchor, unless one already matches. A submission that matches an anchor is charged [that anchor's contributions](bug-exposure-of-moving-costs.md), and an anchor expires a year after its last match. Undoing the move at a refund was rejected by reasoning: refunds come in any order, and counted steps would still evade the budget. The first attempt reset the lanes' counts when a submission matched only an anchor.
 
-**Cost.** A set with varying costs takes one more row of the ledger, and another for each 2% to 4% of drift. Costs near a withdrawn step still count as the set's, which errs toward privacy. Sets of 0.3.0 open unchanged.
+**Cost.** A set with varying costs takes one more row of the ledger, and another for each 2% to 4% of drift. Sets of 0.3.0 open unchanged.
 
 **Test.** `tests/protocol/test_exposure_anchors.py`.

@@ -5,10 +5,10 @@ the contributions to protected sessions into cost sets, whatever their topic (jo
 
 - A contribution joins a matching set with about the same lanes, whose costs then follow it, so a slow drift
   earns no new budget. Otherwise it starts a set.
-- Before its costs move, a set leaves them in an anchor, unless one matches them. Costs that match an anchor
-  count as its set's, so neither a drift nor a refunded contribution makes the ledger forget earlier costs.
-- A lane's exposure is the number of its contributions in all sets that it repeats. A submission's exposure is
-  that of its most exposed lane.
+- Before its costs move, a set leaves them in an anchor, unless one matches them. Each contribution belongs to
+  one anchor that it matches, so neither a drift nor a refunded contribution makes the ledger forget it.
+- A lane's exposure is the number of its contributions in all sets that it repeats, or in all such anchors if
+  that is higher. A submission's exposure is that of its most exposed lane.
 - Standing submissions may use only half of the budget, unless their owner allows more.
 - Beyond MAX_RECORD_COUNT lanes in all, the least recently used sets keep only a sample of theirs. Beyond
   MAX_COST_SET_COUNT sets, the least frequently used one is evicted, with dynamic aging.
@@ -32,6 +32,7 @@ from peermean.statistics.cost_sets import (
     MAX_USE_COUNT,
     RECORD_TYPE,
     SAMPLE_SIZE,
+    Comparison,
     CostSetIndex,
     Records,
     create_records,
@@ -49,6 +50,8 @@ MAX_EXCESS_USE_COUNT = 1000
 MAX_REPORTED_SET_COUNT = 100
 
 _MIN_JOINING_SHARE = 0.8
+_MIN_RETURNING_SHARE = 0.8
+"""A set moves back to an anchor with this share of its contributions. Any other would collect far costs."""
 _MAX_REPORTED_TOPIC_COUNT = 4
 _SET_PREFIX = f"{LOCK_PREFIX}exposure/set/"
 _LOST_PREFIX = f"{LOCK_PREFIX}exposure/lost/"
@@ -65,6 +68,7 @@ class _Use(msgspec.Struct, array_like=True, frozen=True, gc=False):
     day: int
     is_standing: bool
     topic: str
+    anchor_id: int = 0
 
 
 class Charge(msgspec.Struct, array_like=True, frozen=True):
@@ -91,6 +95,8 @@ class _CostSet(msgspec.Struct, array_like=True):
     """Whether an anchor matches the records."""
     expired_uses: list[_Use] = []
     """They count again if the clock was wrong."""
+    anchor_id: int = 0
+    """Of the contributions that match the records. It is unique within a set, and precedes the anchor."""
 
     @property
     def records(self) -> Records:
@@ -124,48 +130,54 @@ class ExposureLedger:
 
     def assess_submission(self, topic: str, summary: bytes, replaced: Charge | None) -> Assessment:
         """`replaced` is the charge of the submission that this one corrects, which does not count."""
+        return self._assess_records(topic, create_records(summary), replaced)
+
+    def _assess_records(self, topic: str, records: Records, replaced: Charge | None) -> Assessment:
         self._load_index()
-        records = create_records(summary)
         comparison = self._index.compare_submission(records)
-        joined_row, anchor_rows, counts_by_row, topic_rows = None, {}, {}, defaultdict(list)
-        set_rows = comparison.rows.copy()
-        for row in np.unique(comparison.rows).tolist():
+        rows, positions = np.unique(comparison.rows, return_inverse=True)
+        set_counts, anchor_counts = np.zeros((2, 2, len(rows)))
+        anchor_numbers, numbers_by_anchor = np.arange(len(rows)), dict[tuple[int, int], int]()
+        joined_row, returning_row, anchor_rows, topic_rows = None, None, {}, defaultdict(list)
+        for position, row in enumerate(rows.tolist()):
             matched = self._read_set(row, replaced)
             set_row, cost_set = row, matched
             if matched.parent:
                 set_row, set_id = matched.parent
                 cost_set = self._read_set(set_row, replaced)
                 if cost_set.set_id != set_id or not matched.uses:
-                    counts_by_row[row] = 0, 0
                     continue
-                set_rows[comparison.rows == row] = set_row
-            counts_by_row[set_row] = len(cost_set.uses), sum(use.is_standing for use in cost_set.uses)
+            else:
+                set_counts[:, position] = _count_uses(cost_set.uses)
+            anchor_uses = [use for use in cost_set.uses if use.anchor_id == matched.anchor_id]
+            anchor_counts[:, position] = _count_uses(anchor_uses)
+            anchor_numbers[position] = numbers_by_anchor.setdefault((set_row, matched.anchor_id), position)
             for lost_key in self._list_lost_keys(cost_set):
                 topic_rows[lost_key].append(row)
             lanes_per_record = max(1, matched.lane_count / self._index.sizes.item(row))
             shared_count = comparison.shared_counts.get(row, 0) * lanes_per_record
-            if shared_count >= _MIN_JOINING_SHARE * max(matched.lane_count, len(records)):
-                joined_row = set_row
-                if matched.parent:
-                    anchor_rows[set_row] = row
+            if shared_count < _MIN_JOINING_SHARE * max(matched.lane_count, len(records)):
+                continue
+            if not matched.parent:
+                joined_row = row
+                continue
+            anchor_rows[set_row] = row
+            if len(anchor_uses) >= _MIN_RETURNING_SHARE * len(cost_set.uses):
+                returning_row = set_row
         lost_counts = np.full(max(1, len(records)), len(self._list_lost_days(_get_lost_key(topic))))
         for lost_key in topic_rows.keys() - {_get_lost_key(topic)}:
             lane_indexes = comparison.lane_indexes[np.isin(comparison.rows, topic_rows[lost_key])]
             lost_counts[lane_indexes] += len(self._list_lost_days(lost_key))
-        # A lane counts once for each set. Only the set itself knows how many contributions had the lane.
-        is_anchor = set_rows != comparison.rows
-        order = np.argsort(is_anchor, kind="stable")
-        keys = set_rows.astype(np.int64) * len(records) + comparison.lane_indexes
-        items = order[np.unique(keys[order], return_index=True)[1]]
-        max_counts = np.where(
-            is_anchor | (comparison.use_counts == MAX_USE_COUNT), np.inf, comparison.use_counts
+        # Only a set's own records say how many contributions had the lane.
+        is_limited = (set_counts[0, positions] > 0) & (comparison.use_counts < MAX_USE_COUNT)
+        max_counts = np.where(is_limited, comparison.use_counts, np.inf)
+        set_sums, anchor_sums = (
+            _sum_by_lane(comparison, np.minimum(counts[:, positions], max_counts), groups, len(lost_counts))
+            for counts, groups in ((set_counts, positions), (anchor_counts, anchor_numbers[positions]))
         )
-        rows, positions = np.unique(set_rows[items], return_inverse=True)
-        set_counts = np.array([counts_by_row[row] for row in rows.tolist()]).reshape(-1, 2).T
-        used_count, standing_count = (
-            int((np.bincount(comparison.lane_indexes[items], counts, len(lost_counts)) + lost_counts).max())
-            for counts in np.minimum(set_counts[:, positions], max_counts[items])
-        )
+        lane_counts = np.maximum(set_sums, anchor_sums)
+        used_count, standing_count = map(int, (lane_counts + lost_counts).max(axis=1))
+        joined_row = returning_row if joined_row is None else joined_row
         return Assessment(topic, records, used_count, standing_count, joined_row, anchor_rows.get(joined_row))
 
     def check_budget(self, assessment: Assessment, standing: StandingRequest | None) -> None:
@@ -199,6 +211,7 @@ class ExposureLedger:
             moved = _replace_costs(cost_set.records, records)
             is_moving = moved.tobytes() != cost_set.encoded_records
             self._update_anchors(row, cost_set, assessment.anchor_row, use, is_moving)
+            use = msgspec.structs.replace(use, anchor_id=cost_set.anchor_id)
             is_sampled = len(cost_set.records) < cost_set.lane_count
             cost_set.encoded_records = merge_records(records, moved, is_sampled)
         cost_set.lane_count = len(records)
@@ -220,13 +233,10 @@ class ExposureLedger:
             self._host.write(key, encode((lost_count, self._get_day())))
 
     def build_report(self) -> ExposureReport:
-        exposures = [
-            self._describe_set(cost_set)
-            for _, cost_set in self._read_sets()
-            if cost_set.uses and not cost_set.parent
-        ]
-        exposures.sort(key=lambda exposure: -exposure.used_count)
-        return ExposureReport(self._budget, exposures[:MAX_REPORTED_SET_COUNT])
+        cost_sets = [cost_set for _, cost_set in self._read_sets() if cost_set.uses and not cost_set.parent]
+        cost_sets.sort(key=lambda cost_set: -len(self._list_use_days(cost_set)))
+        exposures = map(self._describe_set, cost_sets[:MAX_REPORTED_SET_COUNT])
+        return ExposureReport(self._budget, sorted(exposures, key=lambda exposure: -exposure.used_count))
 
     def _select_evicted_row(self, kept_row: int | None = None) -> tuple[int, int]:
         """Return the row for a new set or anchor, and the priority of what it evicts."""
@@ -241,6 +251,7 @@ class ExposureLedger:
         self, row: int, cost_set: _CostSet, anchor_row: int | None, use: _Use, is_moving: bool
     ) -> None:
         """Renew the anchor that `use` matches, and keep the costs of `cost_set` recognizable if they move."""
+        anchor_id = None if anchor_row is None else self._read_set(anchor_row).anchor_id
         if anchor_row is not None and (anchor := self._read_set(anchor_row)).uses[-1:] != [use]:
             anchor.uses, anchor.priority, anchor.charged_revision = [use], cost_set.priority, self._revision
             anchor.expired_uses = []
@@ -254,14 +265,25 @@ class ExposureLedger:
             )
             self._write_set(self._select_evicted_row(row)[0], anchor)
         cost_set.is_anchored = needs_anchor or anchor_row is not None
+        if anchor_id is not None:
+            cost_set.anchor_id = anchor_id
+        elif not needs_anchor:
+            cost_set.anchor_id = self._revision
 
-    def _describe_set(self, cost_set: _CostSet) -> CostSetExposure:
+    def _list_use_days(self, cost_set: _CostSet) -> list[int]:
         days = [use.day for use in cost_set.uses]
         for lost_key in self._list_lost_keys(cost_set):
             days += self._list_lost_days(lost_key)
+        return days
+
+    def _describe_set(self, cost_set: _CostSet) -> CostSetExposure:
+        """The count includes the other sets that a submission of the same costs would repeat."""
+        days = self._list_use_days(cost_set)
         topics = list(dict.fromkeys(use.topic for use in reversed(cost_set.uses)))
+        latest_records = cost_set.records[: cost_set.lane_count].copy()
+        used_count = max(len(days), self._assess_records(topics[0], latest_records, None).used_count)
         return CostSetExposure(
-            **msgspec.structs.asdict(self.describe_exposure(len(days))),
+            **msgspec.structs.asdict(self.describe_exposure(used_count)),
             topics=topics[:_MAX_REPORTED_TOPIC_COUNT],
             lane_count=cost_set.lane_count,
             renews_at=(min(days) + WINDOW_DAYS) * SECONDS_PER_DAY,
@@ -332,6 +354,20 @@ class ExposureLedger:
 
     def _get_day(self) -> int:
         return int(self._host.get_unix_seconds() // SECONDS_PER_DAY)
+
+
+def _count_uses(uses: list[_Use]) -> tuple[int, int]:
+    """Return the numbers of all `uses` and of the standing ones."""
+    return len(uses), sum(use.is_standing for use in uses)
+
+
+def _sum_by_lane(
+    comparison: Comparison, counts: np.ndarray, groups: np.ndarray, lane_count: int
+) -> np.ndarray:
+    """Add up each row of `counts` by lane, once per group. Both have a column per item of `comparison`."""
+    order = counts[0].argsort(kind="stable")  # The lowest count of a group is limited to the lane's own.
+    items = order[np.unique((groups * lane_count + comparison.lane_indexes)[order], return_index=True)[1]]
+    return np.array([np.bincount(comparison.lane_indexes[items], row[items], lane_count) for row in counts])
 
 
 def _replace_costs(earlier: Records, records: Records) -> Records:
