@@ -186,3 +186,77 @@ def test_standing_file_skips_a_lane_whose_volume_becomes_0(rows):
     assert {row.reason for row in parsed.report.skipped_rows} == {"a volume of 0"}
     with pytest.raises(InvalidInputError, match="outside the range 1 to 500"):
         parse_file(data, spec, options)
+
+
+PER_MILE = '"$"0.00"/mi"'
+
+
+@pytest.mark.parametrize(
+    ("parts", "formats"),
+    [
+        ((450, 2.1), {"C2": PER_MILE}),
+        ((30, 2.1), {"C2": PER_MILE}),
+        ((1800, 100), {"C2": '0"/hr"'}),
+        ((2.1, 0.3), {"B2": PER_MILE, "C2": '0.00"/km"'}),
+    ],
+)
+@pytest.mark.parametrize("distance_column", [None, "Miles"])
+def test_displayed_rate_in_a_later_cost_column_is_not_added_to_another_unit(parts, formats, distance_column):
+    data = create_workbook([["lane", "Base", "Extra", "Miles"], ["SEA-PDX", *parts, 170]], **formats)
+    with pytest.raises(InvalidInputError, match="displays a rate that cannot be added"):
+        read_costs(data, cost_column=("Base", "Extra"), distance_column=distance_column)
+    assert read_costs(data, cost_column=("Base", "Extra"), unit_rates="keep") == {"SEA-PDX": sum(parts)}
+
+
+@pytest.mark.parametrize("coordinates", [["B2", "C2"], ["B2"], ["C2"]])
+def test_small_rate_is_added_to_a_rate(coordinates):
+    rows = [["lane", "Linehaul", "Tolls", "Miles"], ["SEA-PDX", 2.1, 0.05, 700]]
+    data = create_workbook(rows, **dict.fromkeys(coordinates, PER_MILE))
+    assert read_costs(data, cost_column=("Linehaul", "Tolls"), distance_column="Miles") == {"SEA-PDX": 1505}
+
+
+@pytest.mark.parametrize("other_row", ["SEA-PDX,400,Fuel lump sum", "SEA-PDX,400,Total", ",400,Fuel"])
+def test_label_or_empty_lane_does_not_hide_a_split_load(other_row):
+    text = f"load,date,lane,cost,text\n101,2027-03-31,SEA-PDX,1500,Linehaul\n101,2027-04-01,{other_row}\n"
+    with pytest.raises(InvalidInputError, match="load '101' has another amount in row 3"):
+        read_costs(text, **BY_LOAD)
+
+
+@pytest.mark.parametrize(("number", "label"), [("L10001", ""), ("10001A", ""), ("AB3XQZ", "Linehaul")])
+def test_word_does_not_join_a_large_and_a_small_load(number, label):
+    text = f"load,lane,cost,type\n{number},SEA-PDX,1700,{label}\n"
+    text += f"MANUAL,SEA-PDX,2500,{label}\nMANUAL,SEA-PDX,1200,{label}\n"
+    with pytest.raises(InvalidInputError, match="does not identify one load"):
+        read_costs(text, load_column="load", duplicates="mean")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "cost,lane,,cost 2,lane 2\n700,SEA-PDX,,880,DEN-SLC\n",
+        "cost,lane,cost 2,lane 2\n700,SEA-PDX,880,DEN-SLC\n",
+        "origin,destination,cost,,Pickup,Delivery,Rate\nSEA,PDX,700,,DEN,SLC,880\n",
+        "lane,cost,,Origin 2,Destination 2,Cost 2\nSEA-PDX,700,,DEN,SLC,880\n",
+        "lane,cost,Origin 2,Destination 2,Cost 2\nSEA-PDX,700,DEN,SLC,880\n",
+        "lane,cost,,,\nSEA-PDX,700,,DEN-SLC,880\nDEN-SLC,880,,SEA-PDX,650\n",
+    ],
+)
+def test_second_table_with_another_layout_is_an_error(text):
+    with pytest.raises(InvalidInputError, match="second table beside the first"):
+        read_costs(text)
+
+
+@pytest.mark.parametrize(
+    ("names", "cells"),
+    [(",,", "Highest,DEN-SLC,880"), ("Backhaul lane,Weight,", "DEN-SLC,42000,"), (",,", "950,HOU-MSY,")],
+)
+def test_other_cells_beside_a_table_are_reported(names, cells):
+    preview = preview_file(f"lane,cost,,{names}\nSEA-PDX,700,,{cells}\nDEN-SLC,880,,,,\n")
+    assert [lane.cost for lane in preview.lanes] == [700, 880]
+    assert ["second table" in row.reason for row in preview.skipped_rows] == [True]
+
+
+@pytest.mark.parametrize(("name", "value"), [("Load", "FTL"), ("Trip", "One way")])
+def test_rate_merged_over_lanes_with_one_kind_of_load_applies_to_each(name, value):
+    data = create_workbook([[name, "lane", "cost"], [value, "SEA-PDX", 700], [value, "DEN-SLC"]], ["C2:C3"])
+    assert read_costs(data) == {"SEA-PDX": 700, "DEN-SLC": 700}

@@ -41,3 +41,9 @@ def test_cost_merged_over_the_stops_of_a_load_counts_once(column_count):
 def test_second_table_beside_the_first_is_not_dropped(headers):
     text = f"lane,cost,{headers}\nSEA-PDX,700,DEN-SLC,880\n"
     assert read_accepted_costs(text) in (None, {"SEA-PDX": 700, "DEN-SLC": 880})
+
+
+@parametrize_trigger("code", "L10001", "AB3XQZ", "the word looks like a random code without a digit")
+def test_loads_that_share_a_word_are_not_added_up(code):
+    text = f"load,lane,cost\n{code},SEA-PDX,1700\nMANUAL,SEA-PDX,2500\nMANUAL,SEA-PDX,1200\n"
+    assert read_accepted_costs(text, load_column="load", duplicates="mean") in (None, {"SEA-PDX": 1800})

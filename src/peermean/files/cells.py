@@ -113,6 +113,8 @@ class Record(msgspec.Struct, gc=False):
     charge_label: str
     """The text in a column such as `Charge code`, or empty."""
     cost_parts: tuple[Decimal, ...]
+    part_units: tuple[str | None, ...]
+    """For each of `cost_parts`, its unit if it is a rate. Empty unless a format displays such a unit."""
     is_merged_copy: bool
 
 

@@ -67,6 +67,7 @@ class ChargeColumns:
                 f"columns {quote_cells(names)} have different units, so they cannot be added up"
             )
         self._column_marks = ChargeMarks(next(filter(None, units), None))
+        self._cost_indexes = source.cost_indexes
         self._has_several_costs = len(names) > 1
         self._distance_indexes: dict[str | None, int | None] = {}
         if options.distance_column:
@@ -90,6 +91,15 @@ class ChargeColumns:
             "credit" in words and any(texts[index].lower() == "credit" for index in self._credit_indexes)
         )
         return ChargeMarks(self._select_unit(units), bool(units), is_credit, words)
+
+    def find_part_units(self, cells: Sequence[Cell]) -> tuple[str | None, ...]:
+        """Return `Record.part_units`."""
+        indexes = self._cost_indexes if self._has_several_costs else ()
+        units = [_find_unit(get_format_suffix(cells[index])) for index in indexes]
+        if not any(map(is_unit_rate, units)):
+            return ()
+        column_unit = self._column_marks.unit if is_unit_rate(self._column_marks.unit) else None
+        return tuple(unit if is_unit_rate(unit) else column_unit for unit in units)
 
     def get_charge_label(self, texts: Sequence[str]) -> str:
         return texts[self._label_indexes[0]] if self._label_indexes else ""

@@ -27,6 +27,7 @@ _MIN_MINOR_COUNT, _MIN_MINOR_SHARE = 2, 0.8
 _LANE_EVIDENCE_WEIGHT, _FILE_EVIDENCE_WEIGHT = 4, 2
 """A quarter of a word's rows must be small for their lane, or half for the file, which has longer lanes."""
 _NONZERO_DIGIT = re.compile("[1-9]")
+_LETTER_AFTER_DIGIT = re.compile("[0-9][A-Za-z]")
 _ROUNDED_NUMBER = re.compile(r"[0-9](?:[.,][0-9]+)?[eE]\+[0-9]+")
 
 
@@ -34,19 +35,21 @@ def combine_charges(
     lanes: dict[int, list[Record]], spec: SessionSpec, options: ReadOptions, findings: Findings
 ) -> None:
     """Add up the records of each load in `lanes` if `load_column` is set. Reject other parts of loads."""
-    _reject_merged_costs(lanes, spec, findings)
+    numbers = {row.load_id for rows in lanes.values() for row in rows if _NONZERO_DIGIT.search(row.load_id)}
+    if numbers or options.load_column:  # Otherwise a column named `Load` may hold a kind of load, as `FTL`.
+        _reject_merged_costs(lanes, spec, findings)
     if options.outliers != "keep":
         for index, record, problem in _find_partial_costs(lanes, bool(options.load_column)):
             findings.reject_records([record], spec.lane_names[index], problem)
             lanes.pop(index, None)
     if not options.load_column:
         return
-    numbers = {row.load_id for rows in lanes.values() for row in rows if _NONZERO_DIGIT.search(row.load_id)}
-    code_lengths = {len(number) for number in numbers if any(map(str.isalpha, number))}
+    code_lengths = {len(number) for number in numbers if _is_random_code(number)}
     for index, records in list(lanes.items()):
         loads = []
         for rows in _group_by_load(records):
-            excluded_row = findings.rows_outside_dates.get((index, rows[0].load_id))
+            excluded_rows, load_id = findings.rows_outside_dates, rows[0].load_id
+            excluded_row = excluded_rows.get((index, load_id)) or excluded_rows.get((None, load_id))
             load_problem = _find_load_problem(rows, bool(numbers), code_lengths, excluded_row, options)
             if load_problem:
                 findings.reject_records(rows, spec.lane_names[index], load_problem)
@@ -60,6 +63,11 @@ def combine_charges(
     )
     for index, record, problem in _find_surcharges(lanes, hint) if options.outliers != "keep" else ():
         findings.reject_records([record], spec.lane_names[index], problem)
+
+
+def _is_random_code(load_id: str) -> bool:
+    """Whether letters replace digits in `load_id`, unlike in a serial number such as `L10001` or `10001A`."""
+    return bool(_LETTER_AFTER_DIGIT.search(load_id)) and 2 * sum(map(str.isalpha, load_id)) >= len(load_id)
 
 
 def _group_by_load(records: list[Record]) -> list[list[Record]]:
@@ -96,8 +104,8 @@ def _find_load_problem(
 ) -> str | None:
     """Return why `records`, which share a cell in `load_column`, cannot be added up.
 
-    `code_lengths` are those of the file's load numbers with both letters and digits, among which a code may
-    lack digits by chance. `excluded_row` has the same cell and lane, and a date outside the selected range.
+    `code_lengths` are those of the file's random codes, one of which may lack digits by chance.
+    `excluded_row` has the same cell, the same lane or none, and a date outside the selected range.
     """
     load_id = records[0].load_id
     if not load_id:
@@ -125,9 +133,10 @@ def _find_load_problem(
 
 
 def _count_main_charges(records: list[Record]) -> int:
-    """Count the records with at least half of the highest cost, each of which may be a whole load."""
-    highest_cost = max(record.cost for record in records)
-    return sum(2 * record.cost >= highest_cost for record in records)
+    """Count the records with half of the highest cost or with its label. Each may be a whole load."""
+    highest = max(records, key=lambda record: record.cost)
+    label = highest.charge_label or None
+    return sum(2 * record.cost >= highest.cost or record.charge_label == label for record in records)
 
 
 def _sum_load(records: list[Record], lane: str, findings: Findings) -> Record | None:

@@ -18,8 +18,8 @@ class Findings:
     def __init__(self) -> None:
         self.counts: Counter[str] = Counter()
         self.sheet: str | None = None
-        self.rows_outside_dates: dict[tuple[int, str], str] = {}
-        """By catalog index and load number, the first row with an amount outside the date range."""
+        self.rows_outside_dates: dict[tuple[int | None, str], str] = {}
+        """By catalog index (None if empty) and load number, the first amount's row outside the dates."""
         self._errors: list[str] = []
         self._skipped_rows: list[SkippedRow] = []
         self._outliers: list[Outlier] = []

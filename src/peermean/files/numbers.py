@@ -66,6 +66,11 @@ def is_number(cell: Cell) -> bool:
     return isinstance(cell, Number) or bool(_parse_readings(cell.strip())[0])
 
 
+def parse_possible_values(cell: Cell) -> frozenset[Decimal]:
+    """Return the value of `cell` under each decimal separator that fits it."""
+    return frozenset([cell.value] if isinstance(cell, Number) else _parse_readings(cell.strip())[0].values())
+
+
 def has_currency(cell: Cell) -> bool:
     return bool(cell.format.currency if isinstance(cell, Number) else _parse_readings(cell.strip())[1])
 

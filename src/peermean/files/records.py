@@ -80,7 +80,7 @@ class RecordReader:
         self._filter_gaps = FilterGapChecker(
             table, self.filter, self._charges.load_index if options.load_column else None
         )
-        self._side_tables = SideTableChecker(source, options, findings)
+        self._side_tables = SideTableChecker(source, spec, options, findings)
         self._points_without_cost: dict[int, int] = {}
         self._cost_sum = Decimal(0)
         self._unit_quantity = Decimal(1)
@@ -98,6 +98,7 @@ class RecordReader:
             texts = [str(cell).strip() for cell in cells]
             if any(texts) and row_number > self._table.header.row_number:
                 counts["row_count" if self._read_row(row_number, cells, texts) else "filtered_row_count"] += 1
+        self._side_tables.report_suspects(self._records)
         self._alignment.report_suspects()
         self._filter_gaps.report_suspects(self._findings)
         for lane_index, row_number in self._points_without_cost.items():
@@ -143,7 +144,7 @@ class RecordReader:
         label = totals.find_total_label([texts[index] for index in self._label_indexes])
         try:
             if not self.filter.matches_date(cells):
-                if self._options.load_column and lane_index is not None and not label:
+                if self._options.load_column and (lane_index is not None or self._has_empty_lane(texts)):
                     self._add_row_outside_dates(row_number, lane_index, texts)
                 return False
         except DateFormatError as error:
@@ -167,7 +168,10 @@ class RecordReader:
             self._handle_unknown_lane(row_number, cells, name)
         return True
 
-    def _add_row_outside_dates(self, row_number: int, lane_index: int, texts: list[str]) -> None:
+    def _has_empty_lane(self, texts: list[str]) -> bool:
+        return not all(texts[index] for index in self._lane_indexes)
+
+    def _add_row_outside_dates(self, row_number: int, lane_index: int | None, texts: list[str]) -> None:
         is_skipped = row_number in self._hidden.row_numbers and self._options.hidden_cells == "skip"
         if not is_skipped and any(_NONZERO_DIGIT.search(texts[index]) for index in self._cost_indexes):
             key = lane_index, texts[cast(int, self._charges.load_index)]
@@ -329,6 +333,7 @@ class RecordReader:
             row_number in self._hidden.row_numbers,
             self._charges.get_charge_label(texts),
             tuple(values) if len(values) > 1 else (),
+            self._charges.find_part_units(cells),
             is_merged_copy(cells[self._cost_indexes[0]]),
         )
         self._cost_sum += record.cost

@@ -1,24 +1,27 @@
 """Detects a second table beside the one that is read. Its lanes would be lost as unrequested columns.
 
 A further lane in a row may also describe that row, as `Previous lane` does. It starts a table only if it is
-set apart by a column without a name, or if the header assigns it an amount, as `Return cost` does.
+set apart by a column without a name, or if the header assigns it an amount, as `Return cost` does. Such a
+table is an error if it may have a further cost, and is reported as skipped otherwise.
 """
 
 import re
 from collections import defaultdict
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
+from decimal import Decimal
 from itertools import groupby
 
 from peermean.errors import InvalidInputError
-from peermean.files.cells import Cell, normalize_column_name, quote_cells
+from peermean.files.cells import Cell, Record, Row, normalize_column_name, quote_cells
 from peermean.files.cost_tables import CostTable
 from peermean.files.findings import Findings
 from peermean.files.matrices import COST_WORD
-from peermean.files.numbers import is_number
+from peermean.files.numbers import is_number, parse_possible_values
 from peermean.files.options import ReadOptions
 from peermean.files.tables import Table
 from peermean.files.unread_rows import PIVOT_COLUMN, is_amount, is_other_quantity
 from peermean.statistics.names import normalize_name
+from peermean.statistics.spec import SessionSpec
 
 _MAX_START_ROW_COUNT = 200
 """A table with names in the header starts within this many rows below it."""
@@ -32,7 +35,9 @@ _RANGE_WORDS = ({"min", "minimum"}, {"max", "maximum"})
 class SideTableChecker:
     """Rejects a second table of costs. It is reported as skipped if `options` name the lane's columns."""
 
-    def __init__(self, source: CostTable, options: ReadOptions, findings: Findings) -> None:
+    def __init__(
+        self, source: CostTable, spec: SessionSpec, options: ReadOptions, findings: Findings
+    ) -> None:
         self._source = source
         self._table = table = source.table
         self._findings = findings
@@ -40,15 +45,17 @@ class SideTableChecker:
         self._cost_words = _split_words(table.names[source.cost_indexes[0]])
         self._unnamed_indexes = [index for index, name in enumerate(table.names) if not name]
         self._names: dict[int, str] = defaultdict(str, enumerate(table.names))
-        self._has_reported = False
-        self._has_rejected = False
+        self._spec = spec
+        self._first_row: Row | None = None
+        self._cost_rows: dict[tuple[int, frozenset[Decimal]], Row] = {}
+        """By catalog index and the readings of an amount, the first row in which that may be a cost."""
 
     def check_row(self, row_number: int, cells: Sequence[Cell], lane_index: int | None) -> None:
         """`lane_index` is the row's own catalog lane."""
         unnamed_cells = [cells[index] for index in self._unnamed_indexes if index < len(cells)]
         has_unnamed_pair = sum(map(bool, (*unnamed_cells, *cells[len(self._table.names) :]))) > 1
         is_near_header = row_number <= self._table.header.row_number + _MAX_START_ROW_COUNT
-        if self._has_rejected or not (is_near_header or has_unnamed_pair):
+        if not (is_near_header or has_unnamed_pair):
             return
         for indexes in _list_unrequested_runs(self._table, len(cells)):
             if not any(is_amount(cells[index]) for index in indexes):
@@ -58,49 +65,69 @@ class SideTableChecker:
                     for index in indexes
                     if cells[index] and not _has_name(self._table, index)
                 }
-            for window, amount_indexes in self._find_other_lanes(cells, indexes, lane_index):
-                for index in amount_indexes:
-                    if self._is_cost_column(index, window):
-                        self._report_table(row_number, cells[window[0] : index + 1], index)
+            for window, other_index in self._find_other_lanes(cells, indexes, lane_index):
+                for index in indexes:
+                    if index not in window and is_amount(cells[index]):
+                        self._check_amount((row_number, cells), index, window, other_index)
+
+    def report_suspects(self, records: Mapping[int, Sequence[Record]]) -> None:
+        """`records` were read from the table. An amount that repeats one of them is no further cost."""
+        lane_indexes = {lane_index for lane_index, _ in self._cost_rows}
+        costs = {index: {record.cost for record in records.get(index, ())} for index in lane_indexes}
+        for (lane_index, amounts), (row_number, cells) in self._cost_rows.items():
+            if not amounts & costs[lane_index]:
+                option = "lane_column" if len(self._source.lane_indexes) == 1 else "origin_column"
+                self._findings.add_error(
+                    f"row {row_number} ({quote_cells(cells[:10])}) has a lane and an amount of a second "
+                    f"table beside the first; move its rows into the first, or set {option} to read only "
+                    "one table"
+                )
+                return
+        if self._first_row:
+            self._findings.skip_row(*self._first_row, "a second table beside the one that is read")
 
     def _find_other_lanes(
         self, cells: Sequence[Cell], indexes: list[int], lane_index: int | None
-    ) -> Iterator[tuple[list[int], list[int]]]:
-        """Yield the columns of each other catalog lane among `indexes`, and those of the amounts after it."""
+    ) -> Iterator[tuple[list[int], int]]:
+        """Yield the columns and the catalog index of each other lane among `indexes`."""
         lanes = self._source.lanes
-        for width in {1, len(self._source.lane_indexes)}:
-            for stop in range(width, len(indexes)):
+        for width in {1, 2, len(self._source.lane_indexes)}:
+            for stop in range(width, len(indexes) + 1):
                 window = indexes[stop - width : stop]
                 texts = [str(cells[index]).strip() for index in window]
                 name = texts[0] if width == 1 else lanes.join_name(texts)
-                if all(texts) and lanes.find_lane(name) not in (None, lane_index):
-                    yield window, [index for index in indexes[stop:] if is_amount(cells[index])]
+                other_index = lanes.find_lane(name) if all(texts) else None
+                if other_index is not None and other_index != lane_index:
+                    yield window, other_index
 
-    def _is_cost_column(self, index: int, window: list[int]) -> bool:
-        name, own_index = self._names[index], self._source.lane_indexes[0]
-        gap = range(own_index + 1, window[0] + 1) if own_index < index else range(index, own_index)
+    def _check_amount(self, row: Row, index: int, window: list[int], lane_index: int) -> None:
+        """Record the amount in column `index` if it forms a table with the lane in the columns `window`."""
+        (row_number, cells), name, own_index = row, self._names[index], self._source.lane_indexes[0]
+        first, last = min(index, window[0]), max(index, window[-1])
+        gap = range(own_index + 1, first + 1) if own_index < index else range(last, own_index)
         lane_words = _split_words(" ".join(self._names[other] for other in window))
         has_other_locations = len(window) > 1 and lane_words and not lane_words & _END_WORDS
-        if has_other_locations or is_other_quantity(name, ""):
-            return False
-        if not all(_has_name(self._table, other) for other in gap):
-            return True
-        words = _split_words(name)
-        is_cost = bool(COST_WORD.search(name) or words & self._cost_words)
-        return is_cost and bool(words & lane_words or words <= {"cost", "rate", "price"})
+        is_other = is_other_quantity(name, "")
+        has_cost_name = bool(COST_WORD.search(name) or _split_words(name) & self._cost_words) and not is_other
+        has_same_layout = index == last and len(window) in (1, len(self._source.lane_indexes))
+        is_cost = has_cost_name and _is_assigned(name, lane_words, has_same_layout)
+        if all(_has_name(self._table, other) for other in gap) and (has_other_locations or not is_cost):
+            return
+        amounts, lane = parse_possible_values(cells[index]), self._spec.lanes[lane_index]
+        if has_same_layout and not has_other_locations and not is_other:
+            is_cost = has_cost_name or not amounts or any(lane.min <= item <= lane.max for item in amounts)
+        side_row = row_number, cells[first : last + 1]
+        self._first_row = self._first_row or side_row
+        if is_cost and not self._is_selected and not PIVOT_COLUMN.match(name):
+            self._cost_rows.setdefault((lane_index, amounts), side_row)
 
-    def _report_table(self, row_number: int, cells: Sequence[Cell], amount_index: int) -> None:
-        if self._is_selected or PIVOT_COLUMN.match(self._names[amount_index]):
-            if not self._has_reported:
-                self._findings.skip_row(row_number, cells, "a second table beside the one that is read")
-            self._has_reported = True
-        elif not self._has_rejected:
-            self._has_rejected = True
-            option = "lane_column" if len(self._source.lane_indexes) == 1 else "origin_column"
-            self._findings.add_error(
-                f"row {row_number} ({quote_cells(cells[:10])}) has a lane and an amount of a second table "
-                f"beside the first; move its rows into the first, or set {option} to read only one table"
-            )
+
+def _is_assigned(name: str, lane_words: set[str], has_same_layout: bool) -> bool:
+    """Whether column `name` belongs to the lane whose columns have `lane_words`, and not to the row's own."""
+    words = _split_words(name)
+    if has_same_layout:
+        return bool(words & lane_words or words <= {"cost", "rate", "price"})
+    return bool(words & (lane_words - _LANE_WORDS - _END_WORDS))
 
 
 def check_catalog_side_table(table: Table, lane_names: Container[str], separator: str) -> None:

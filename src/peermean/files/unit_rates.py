@@ -19,6 +19,8 @@ from peermean.statistics.spec import FloatArray, SessionSpec
 _MIN_RANGE_TO_RATE_RATIO = 100
 """A marked amount above this fraction of its lane's maximum is already in the session's unit."""
 _MIN_FLAT_TO_RATE_RATIO = 20
+_MAX_UNMARKED_RATE = 20
+"""A larger term without a unit is not added to one that displays a rate."""
 _MAX_SURCHARGE_RATE, _MAX_PERCENTAGE = 2, 100
 _SURCHARGE_COLUMN = re.compile(
     r"(?:\b(?:fuel|fsc|surcharge|tax|vat|discount)[ _-]?)+(?P<rate>rate|factor)?", re.I
@@ -115,6 +117,16 @@ def _reject_mixed_units(
     limits = list(map(_get_max_rate, options.cost_columns))
     for index, record in rows if len(limits) > 1 else ():
         parts, marks = list(map(abs, record.cost_parts)), record.marks
+        if record.part_units and any(parts):
+            if _displays_mixed_units(record):
+                problem = (
+                    "a cost column displays a rate that cannot be added to the others; display one unit in "
+                    "all of them, give amounts, or set unit_rates to keep if they are"
+                )
+                findings.reject_records([record], spec.lane_names[index], problem)
+                continue
+            if is_unit_rate(marks.unit) and record.part_units[parts.index(max(parts))] == marks.unit:
+                continue
         has_unit = marks.unit == "unknown" or (marks.has_unit_cell and marks.unit != "flat_rate")
         for name, limit, part in zip(options.cost_columns, limits, parts, strict=True):
             if has_unit and 0 < part * _MIN_FLAT_TO_RATE_RATIO < max(parts):
@@ -129,6 +141,11 @@ def _reject_mixed_units(
                 f"{evidence}, so {part:f} may be a rate that cannot be added to "
                 f"{max(parts):f}; give amounts in all cost columns, or set unit_rates to keep if they are",
             )
+
+
+def _displays_mixed_units(record: Record) -> bool:
+    terms = [(part, unit) for part, unit in zip(record.cost_parts, record.part_units, strict=True) if part]
+    return len({unit for part, unit in terms if unit or abs(part) > _MAX_UNMARKED_RATE}) > 1
 
 
 def _get_max_rate(column_name: str) -> int:
