@@ -139,3 +139,23 @@ def test_unconfirmed_withdrawal_can_be_retried(page):
     expect(card.get_by_role("button", name="Withdraw")).to_be_hidden()
     assert len(messages) == 2
     assert "unconfirmed_withdrawal" in messages[0]
+
+
+def test_failed_withdrawal_can_be_retried_in_a_new_tab(page, cluster, session_id):
+    def fail_after_withdrawal(route):
+        if route.request.method != "DELETE":
+            return route.fallback()
+        route.fetch()
+        return route.fulfill(status=503, json={"error": "too few neighbors have stored it; retry"})
+
+    accept_dialogs(page)
+    page.route("**/input*", fail_after_withdrawal)
+    click_button(page, "Withdraw")
+    expect(page.get_by_role("region", name="Your submission")).to_contain_text("retry")
+    new_page, node = page.context.new_page(), cluster.nodes[0]
+    new_page.goto(f"{page.url.partition('#')[0]}#token={node.token}")
+    expect(new_page.get_by_role("banner")).to_contain_text(node.name)
+    show_session(new_page, session_id)
+    accept_dialogs(new_page)
+    click_button(new_page, "Withdraw")
+    expect(new_page.get_by_role("button", name="Withdraw")).to_be_hidden()

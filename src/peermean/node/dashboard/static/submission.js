@@ -32,7 +32,7 @@ export function createLaneTable(spec, lanes) {
 export function createSubmissionCard(session, onChange) {
   const path = `/sessions/${session.id}/input`;
   const subject = formatSessionLabel(session);
-  // The node stops showing a submission before its withdrawal is confirmed, and a retry needs the button.
+  // The node stops showing a submission before its withdrawal is confirmed, and any tab may retry it.
   const unconfirmedWithdrawalKey = `peermean-withdrawal-${session.id}`;
   const content = createElement("div", {}, createNote("Loading…"));
   const output = createElement("div");
@@ -48,16 +48,16 @@ export function createSubmissionCard(session, onChange) {
   async function withdrawSubmission() {
     if (!confirm(`Withdraw your submission to ${subject}? You are not counted unless you submit again.`))
       return;
-    sessionStorage.setItem(unconfirmedWithdrawalKey, "true");
+    localStorage.setItem(unconfirmedWithdrawalKey, "true");
     await requestJson(path, { method: "DELETE" });
-    sessionStorage.removeItem(unconfirmedWithdrawalKey);
+    localStorage.removeItem(unconfirmedWithdrawalKey);
     await refresh();
   }
 
   function showVersion(newEtag, element) {
     if (etag !== undefined && etag !== newEtag) onChange();
     [etag, showsError] = [newEtag, false];
-    withdrawButton.hidden = etag === null && sessionStorage.getItem(unconfirmedWithdrawalKey) === null;
+    withdrawButton.hidden = etag === null && localStorage.getItem(unconfirmedWithdrawalKey) === null;
     content.replaceChildren(element);
   }
 
