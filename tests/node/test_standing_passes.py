@@ -33,6 +33,7 @@ class Node:
         )
         self.sessions.uploads.parse_upload = AsyncMock()
         self.sessions.standing_notices.list_notices.return_value = {}
+        self.sessions.pending_exports.read_export.return_value = None
         config = Mock(
             recurring_sessions=(), standing_submissions=[StandingSubmission(topic="van", file=file)]
         )

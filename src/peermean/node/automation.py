@@ -15,7 +15,7 @@ import msgspec
 
 from peermean.api.config import NodeConfig, RecurringSession
 from peermean.api.documents import Schedule
-from peermean.errors import PeermeanError
+from peermean.errors import ConflictError, PeermeanError
 from peermean.node.engines import EngineGroup
 from peermean.node.guarded_tasks import run_guarded
 from peermean.node.schedules import ScheduleStore, check_period
@@ -128,7 +128,11 @@ class Automation:
             # A catalog of release 0.1.0 would keep its encoding, which takes no inputs.
             lanes = tuple(spec.lanes) if spec.encoding_version == LEGACY_ENCODING_VERSION else spec.lanes
             spec = msgspec.structs.replace(spec, lanes=lanes, period=period, closes_at=closes_at.timestamp())
-            await self._sessions.announce_session(spec)
+            await self._sessions.announce_session(spec, lambda: self._check_rule_current(rule))
+
+    def _check_rule_current(self, rule: RecurringSession | Schedule) -> None:
+        if isinstance(rule, Schedule) and rule not in self._schedules.list_schedules():
+            raise ConflictError("the schedule was changed or deleted before its session was announced")
 
 
 def _read_spec_file(path: Path) -> SessionSpec:

@@ -31,6 +31,7 @@ from peermean.node.consent import ConsentStore, FirstRanges
 from peermean.node.earlier_result_store import EarlierResultStore
 from peermean.node.endorsements import Endorsements
 from peermean.node.engines import EngineGroup, RosterEngine
+from peermean.node.pending_exports import PendingExportStore
 from peermean.node.period_lookup import PeriodLookup
 from peermean.node.session_index import SessionIndex
 from peermean.node.solver_worker import SolverWorker
@@ -87,6 +88,7 @@ class SessionService:
         self._endorsements = Endorsements(engines)
         self.uploads = UploadParser(store)
         self.standing_notices = NoticeStore(store)
+        self.pending_exports = PendingExportStore(store)
         self._solver = SolverWorker()
         self._status_events: dict[str, asyncio.Event] = {}
         self._applied_arrival_times: dict[bytes, int] = {}
@@ -166,7 +168,12 @@ class SessionService:
         return approved
 
     async def submit_standing_input(
-        self, session_id: str, approved: SessionSpec, parsed: ParsedFile, max_repeats: int | None
+        self,
+        session_id: str,
+        approved: SessionSpec,
+        parsed: ParsedFile,
+        max_repeats: int | None,
+        notice: str = "",
     ) -> None:
         """Submit `parsed`, which was read under `approved`, on the lanes that the session has kept."""
         spec = self.get_spec(session_id)
@@ -177,7 +184,9 @@ class SessionService:
             return
         # With time 0, every request of the owner takes precedence.
         request = InputRequest(0, partial(self._check_not_withdrawn, spec))
-        await self._submit_parsed(session_id, parsed, False, request, standing, int((indexes < 0).sum()))
+        await self._submit_parsed(
+            session_id, parsed, False, request, standing, int((indexes < 0).sum()), notice
+        )
 
     async def preview_file(
         self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool
@@ -371,6 +380,7 @@ class SessionService:
         request: InputRequest,
         standing: StandingRequest | None = None,
         unapproved_count: int = 0,
+        notice: str = "",
     ) -> SubmissionReceipt:
         await self._prepare_locks(session_id, parsed.submission, allow_repeat, standing)
         owner = self._check_request_order(session_id, request)
@@ -392,7 +402,7 @@ class SessionService:
             self.standing_notices.delete_notice(spec.topic, session_id)
         else:
             unfinished_ids = {session.id for session in self.list_unfinished_sessions()}
-            changes = describe_changes(receipt, unapproved_count)
+            changes = "; ".join(filter(None, (notice, describe_changes(receipt, unapproved_count))))
             self.standing_notices.save_notice(spec.topic, session_id, changes, unfinished_ids)
         if parsed.options_to_save is not None:
             self.uploads.save_options(spec.topic, parsed.options_to_save)

@@ -7,6 +7,7 @@ take its place once they are acceptable. Only a period above a week waits for a 
 because its session would otherwise have a result before the members' exports arrive.
 
 A cost is never replaced, so the rows of a period in progress wait for a later export or for `closes_at`.
+Meanwhile the session has no input, whatever the rows. The export with the most rows of the period counts.
 """
 
 import re
@@ -75,6 +76,14 @@ def compute_submission_time(period: str, closes_at: float | None, exported_at: f
     return min(closes_at - CLOSING_MARGIN_SECONDS, ends_at + MAX_EXPORT_DELAY_SECONDS)
 
 
+def _compute_rule_digest(source: StandingSubmission, terms: SessionSpec) -> bytes:
+    return compute_digest("standing rule", msgspec.json.encode(source, enc_hook=str), encode_spec(terms))
+
+
+def _count_used_rows(parsed: ParsedFile) -> int:
+    return parsed.report.row_count - parsed.report.empty_row_count - parsed.report.skipped_row_count
+
+
 class _Reading(NamedTuple):
     """`key` covers the file and the terms. `result` is the message of a rejected file."""
 
@@ -101,6 +110,7 @@ class StandingSubmitter:
         ]
         self._readings = {item.id: self._readings[item.id] for item in sessions if item.id in self._readings}
         self._attempt_times = {item.id: self._attempt_times.get(item.id, 0.0) for item in sessions}
+        self._sessions.pending_exports.delete_other_exports(self._attempt_times.keys())
         return sessions
 
     def schedule_actions(
@@ -136,28 +146,55 @@ class StandingSubmitter:
         selects_file = file != source.file and parse_period(session.period) is None
         needs_placeholder = selects_rows and _needs_placeholder(session.period, file)
         approved = self._sessions.select_standing_terms(session.id, selects_rows or selects_file)
-        try:
-            terms = msgspec.structs.replace(
-                approved, period=session.period if selects_rows else "", closes_at=None
+        terms = msgspec.structs.replace(
+            approved, period=session.period if selects_rows else "", closes_at=None
+        )
+        closes_at = self._sessions.get_spec(session.id).closes_at if selects_rows else None
+        if time.time() < (submits_at := compute_submission_time(session.period, closes_at, exported_at)):
+            message = (
+                f"the file predates the end of period {session.period!r}, so its rows wait for a later "
+                f"export, or until {datetime.fromtimestamp(submits_at, UTC):%Y-%m-%d %H:%M} UTC; submit "
+                "the file yourself if the session may be closed early"
             )
-            parsed = await self._parse_file(session.id, data, terms, options)
-            closes_at = self._sessions.get_spec(session.id).closes_at if selects_rows else None
-            if time.time() < (submits_at := compute_submission_time(session.period, closes_at, exported_at)):
-                raise InvalidInputError(
-                    f"the file predates the end of period {session.period!r}, so its rows wait for a later "
-                    f"export, or until {datetime.fromtimestamp(submits_at, UTC):%Y-%m-%d %H:%M} UTC; submit "
-                    "the file yourself if the session may be closed earlier"
-                )
-            await self._submit_parsed(session, approved, parsed)
+            try:
+                parsed, notice = await self._select_export(session, data, terms, options)
+            except InvalidInputError as error:
+                raise InvalidInputError(f"{message}; so far, {error}") from error
+            self._sessions.pending_exports.save_export(
+                session.id, _compute_rule_digest(source, terms), parsed
+            )
+            await self._sessions.wait_until_durable()
+            raise InvalidInputError(f"{message}; {notice}" if notice else message)
+        try:
+            parsed, notice = await self._select_export(session, data, terms, options)
+            await self._submit_parsed(session, approved, parsed, notice)
         except (InvalidInputError, RepeatedDataError) as error:
             if not needs_placeholder:
                 raise
             await self._submit_parsed(session, approved, ParsedFile(create_empty_submission(approved)))
             raise type(error)(f"the input has no lanes until this is resolved: {error}") from error
 
-    async def _submit_parsed(self, session: SessionInfo, approved: SessionSpec, parsed: ParsedFile) -> None:
+    async def _select_export(
+        self, session: SessionInfo, data: bytes, terms: SessionSpec, options: ReadOptions
+    ) -> tuple[ParsedFile, str]:
+        """Return the reading of `data` and no message, or a pending export and why it takes precedence."""
+        rule_digest = _compute_rule_digest(self._sources[session.topic], terms)
+        pending = self._sessions.pending_exports.read_export(session.id, rule_digest)
+        try:
+            parsed = await self._parse_file(session.id, data, terms, options)
+        except InvalidInputError as error:
+            if pending is None:
+                raise
+            return pending, f"an earlier export counts, because the latest is rejected: {error}"
+        if pending is not None and _count_used_rows(parsed) < _count_used_rows(pending):
+            return pending, "an earlier export counts, because the latest has fewer rows of the period"
+        return parsed, ""
+
+    async def _submit_parsed(
+        self, session: SessionInfo, approved: SessionSpec, parsed: ParsedFile, notice: str = ""
+    ) -> None:
         max_repeats = self._sources[session.topic].max_repeats
-        await self._sessions.submit_standing_input(session.id, approved, parsed, max_repeats)
+        await self._sessions.submit_standing_input(session.id, approved, parsed, max_repeats, notice)
 
     async def _parse_file(
         self, session_id: str, data: bytes, terms: SessionSpec, options: ReadOptions
