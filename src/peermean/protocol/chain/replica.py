@@ -140,8 +140,17 @@ class Chain:
         return (
             not record.is_open
             or record.is_past_deadline(self._services.host.get_unix_seconds())
-            or self.eligibility.may_be_consumed(record)
+            or (self.eligibility.may_be_consumed(record) and not self._has_decided_fork(record))
         )
+
+    def _has_decided_fork(self, record: SessionRecord) -> bool:
+        """Return whether a decision shows that the consumed sequence number stands for another session."""
+        forks = self.eligibility.checkpoint.consumed_forks
+        if record.is_half_opened or record.session_id in forks:
+            return False
+        other_ids = (other.session_id for other in self._registry.list_other_forks(record))
+        slots = (self.find_slot(session_id) for session_id in other_ids if session_id not in forks)
+        return any(slot and slot.decided for slot in slots)
 
     def may_count_lost_input(self, record: SessionRecord) -> bool:
         """Return whether the session may be in a slot in which this member dealt before it lost its state."""
@@ -149,6 +158,8 @@ class Chain:
         if lost_slot_number < 0:
             return False
         slot = self.find_slot(record.session_id)
+        if slot and slot.decided and record.session_id not in slot.decided.opened_ids:
+            return record.is_half_opened and slot.number <= lost_slot_number
         return self._lacks_decision(record.session_id) or (
             slot is not None and slot.number <= lost_slot_number
         )

@@ -147,7 +147,7 @@ class SessionLifecycle:
             self._update_backfill()
         self.unreported_ids.add(record.session_id)
         self._deadlines.add_session(record)
-        self._confirm_outdated_sessions([record])
+        self.confirm_outdated_sessions([record])
         self.catch_up.publish_inventory()
         self.chain.queue_update()
         self._notify_listeners(record)
@@ -261,7 +261,7 @@ class SessionLifecycle:
         steps: tuple[Callable[[], None], ...] = (
             self._handle_deadlines,
             self._schedule_deadlines,
-            partial(self._confirm_outdated_sessions, self.registry.unfinished.values()),
+            partial(self.confirm_outdated_sessions, self.registry.unfinished.values()),
             lambda: self.backfill.handle_round(chain.list_missing_sessions(), chain.is_active),
             self._update_backfill,
             self.catch_up.fetch_damaged_outcomes,
@@ -284,7 +284,7 @@ class SessionLifecycle:
         }:
             host.call_later(closes_at - now_seconds, self._handle_deadlines)
 
-    def _confirm_outdated_sessions(self, records: Iterable[SessionRecord]) -> None:
+    def confirm_outdated_sessions(self, records: Iterable[SessionRecord]) -> None:
         """After a lost disk, only the neighbors know that a session of 0.1.0 preceded the upgrade."""
         for record in records:
             if record.is_outdated and self.catch_up.predates_upgrade(record.session_id):

@@ -38,6 +38,7 @@ _FORK_LIMIT_REASON = (
     "its organizer has signed too many announcements with equal sequence numbers, so none of its sessions "
     "runs under this roster version; amend the roster and announce it again"
 )
+_UNKNOWN_VERDICT_MESSAGE = "this node awaits an outcome that shows whether the session has run; retry"
 _NOT_READY_MESSAGE = "this node has not caught up with its neighbors since it started; retry"
 
 
@@ -152,7 +153,7 @@ class OwnerApi:
             stored = self._submissions.read_submission(record)
             if stored is not None and stored.to_bytes() == submission.to_bytes():
                 return None
-            raise _create_closed_error(record)
+            raise self._create_closed_error(record)
         spec = self.get_spec(session_id)
         validate_structure(spec, submission)
         if standing is None and not submission.present.any():
@@ -257,7 +258,7 @@ class OwnerApi:
             self._record_input_change(record, has_input=False)
             self._lifecycle.guest_check.add_change(record)
         elif not self._submissions.is_withdrawn(record):
-            raise _create_closed_error(record)
+            raise self._create_closed_error(record)
 
     def mark_sessions_without_input(self) -> None:
         """Store what a later process cannot find out if the witnesses of this roster version have left."""
@@ -281,6 +282,8 @@ class OwnerApi:
         record = self._find_own_record(session_id, "cancel")
         if record.refusal is not None:
             return
+        if self._is_verdict_unknown(record):
+            raise UnavailableError(_UNKNOWN_VERDICT_MESSAGE)
         if record.finished_at is not None or self._chain.eligibility.may_be_consumed(record):
             slot = self._chain.find_slot(record.session_id)
             if slot and slot.decided and record.session_id not in slot.decided.opened_ids:
@@ -379,6 +382,24 @@ class OwnerApi:
         """`closes_at` applies by this node's clock, also if no close has arrived."""
         return not self._chain.is_session_closed(record)
 
+    def _create_closed_error(self, record: SessionRecord) -> ConflictError | UnavailableError:
+        cause = ""
+        if record.is_open and record.is_past_deadline(self._services.host.get_unix_seconds()):
+            cause = " (closes_at has passed on this node's clock)"
+        elif record.is_open and self._is_verdict_unknown(record):
+            return UnavailableError(_UNKNOWN_VERDICT_MESSAGE)
+        return ConflictError(
+            f"session {record.session_id.hex()} is closed{cause}, so its input can no longer change"
+        )
+
+    def _is_verdict_unknown(self, record: SessionRecord) -> bool:
+        """The slot that consumed its sequence number may have opened it, refused it, or run a fork of it."""
+        return (
+            record.finished_at is None
+            and self._chain.eligibility.may_be_in_checkpoint(record)
+            and self._chain.find_slot(record.session_id) is None
+        )
+
     def _record_input_change(self, record: SessionRecord, has_input: bool) -> None:
         record.has_input = has_input
         self._registry.save_record(record)
@@ -423,6 +444,7 @@ class OwnerApi:
             raise UnavailableError(_NOT_READY_MESSAGE)
         if not self._is_input_mutable(record) and self._lifecycle.repair.is_input_unchecked(record):
             raise UnavailableError(_NOT_READY_MESSAGE)
+        self._lifecycle.confirm_outdated_sessions([record])
         if record.is_outdated:
             raise ConflictError(
                 f"session {record.session_id.hex()} was announced in the format of version 0.1.0, which "
@@ -439,10 +461,3 @@ class OwnerApi:
             raise LimitExceededError(
                 f"this organizer already has {MAX_UNFINISHED_SESSIONS} unfinished sessions"
             )
-
-
-def _create_closed_error(record: SessionRecord) -> ConflictError:
-    cause = " (closes_at has passed on this node's clock)" if record.is_open else ""
-    return ConflictError(
-        f"session {record.session_id.hex()} is closed{cause}, so its input can no longer change"
-    )
