@@ -67,3 +67,24 @@ def test_session_from_before_the_upgrade_keeps_its_minimum(has_first_coordinator
 def test_session_that_too_few_members_had_before_the_upgrade_is_refused(upgraded_count):
     coordinator = get_first_leader(get_roster(48), "manifest")
     assert run_upgraded_session({coordinator, *range(upgraded_count)}) == {"refused"}
+
+
+@pytest.mark.parametrize(("first_input_count", "expected_status"), [(5, "done"), (48, "refused")])
+def test_only_bands_raise_the_minimum_of_a_session_from_before_the_upgrade(
+    first_input_count, expected_status
+):
+    simulation, fields = Simulation(48, seed=1), {"mode": "protected", "objective": {"type": "quadratic"}}
+    sessions = [
+        FreightSession(simulation, number, submitters=range(input_count), dense=True, **fields)
+        for number, input_count in enumerate((first_input_count, 5))
+    ]
+    simulation.run_for(2)
+    for member in range(48):
+        simulation.crash(member)
+        del simulation.nodes[member].disk[RELEASED_SESSIONS_KEY]
+        simulation.restart(member)
+    simulation.run_for(10)
+    for session in sessions:
+        session.close()
+        simulation.wait_until_final(session.id, range(48), timeout_seconds=600)
+    assert [simulation.get_status(0, session.id) for session in sessions] == ["done", expected_status]

@@ -37,6 +37,7 @@ from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.sessions.announcement import verify_close
 from peermean.protocol.sessions.migration import is_released_session
 from peermean.protocol.sessions.registry import Registry
+from peermean.statistics.protected.low_turnout import has_bands
 
 CANCELLATION_REASON = "cancelled by its organizer"
 HALF_OPENED_REASON = "an upgrade interrupted it, and its sums may have been opened; announce another period"
@@ -249,8 +250,8 @@ class SlotRules:
         return Manifest(manifest.roster, columns)
 
     def get_min_input_count(self, part: SessionPart) -> int:
-        """A session without history that this member had before its upgrade keeps the minimum of 0.3.0."""
-        if not part.progress.history and is_released_session(self._host, part.progress.session_id):
+        """A session without bands that this member had before its upgrade keeps the minimum of 0.3.0."""
+        if is_released_session(self._host, part.progress.session_id) and not has_bands(part.progress.history):
             return self._context.roster.policy.minimum_inputs
         return self._get_strict_input_count(part)
 
