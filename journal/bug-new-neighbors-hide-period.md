@@ -5,7 +5,7 @@
 - **Cause.** The [lookup](bug-period-lock-across-versions.md) asked only the neighbors of running versions, and took their ignorance for a denial.
 - **Fix.** `node/earlier_versions.py` fetches the earlier rosters once, by their pinned IDs, and keeps the member's neighbors in each. The lookup asks those too, and reads the fetched results. A node sends a roster to a member that it or an earlier version lists, whatever `share_earlier_results` is.
 - **Follow-up.** A model that retested it was counted twice after a suspension, whose version the member could not fetch, and while its earlier neighbors were paused. Five of each earlier version must now reply, or all if three or four remain.
-- **Open.** If under 3 neighbors of any one version are still members and know the session, only `fetch-earlier` restores the lock. Two reports could both be lies, but the lookup could verify the reported outcome as `fetch-earlier` does.
-  That was not built. `tests/open_bugs/test_nodes.py` has the case.
+- **Verified reports.** A model that reviewed this was counted twice with only two earlier neighbors left. The lookup now fetches a reported outcome and verifies its certificate, topic and period, so one report suffices. A member gets the outcomes of its own versions whatever `share_earlier_results` is.
+- **Open.** If under 3 earlier neighbors remain, none has to answer, because both could cheat. The period is then unlocked unless a reachable neighbor has the result.
 - **Cost.** One download per earlier version, for which the first submission can wait 15 s. Such a member answers 503 while those earlier neighbors are down, until they return or are suspended.
 - **Test.** The tests of replaced keys in `tests/alliance/test_periods_across_versions.py`, and `tests/node/test_period_lookup.py`.

@@ -138,7 +138,8 @@ def remove_version(alliance, version):
     get_roster_path(alliance.cluster.directory / "late-rosters", version).unlink()
 
 
-def test_member_without_the_first_version_takes_an_input_with_three_neighbors_down(tmp_path):
+@pytest.mark.parametrize("absent_count", [3, 4, 5])
+def test_member_without_the_first_version_takes_an_input_with_neighbors_down(tmp_path, absent_count):
     with run_alliance(tmp_path, node_count=9, late_indexes=[8]) as alliance:
         alliance.submit_costs(first_id := alliance.announce_session("van"))
         alliance.finish_session(first_id)
@@ -153,7 +154,7 @@ def test_member_without_the_first_version_takes_an_input_with_three_neighbors_do
         alliance.start_nodes()
         repeat_id = alliance.announce_session("van", grace_seconds=1)
         session_id = alliance.announce_session("van", "2027-02")
-        kill_nodes(alliance.nodes[5:8])
+        kill_nodes(alliance.nodes[8 - absent_count : 8])
         alliance.clients[8].submit_file(session_id, create_file(2000))
         with pytest.raises(ConflictError, match=f"already have a submission in session {first_id}"):
             alliance.clients[8].submit_file(repeat_id, create_file(2000))
@@ -369,3 +370,55 @@ def test_lost_withdrawal_keeps_its_period_from_standing_submissions_after_a_canc
         assert not client.get_session(second_id).has_input
         next_id = alliance.announce_session(STANDING_TOPIC, "2027-03")
         wait_until(lambda: client.get_session(next_id).has_input)
+
+
+@pytest.mark.parametrize(("founder_count", "is_shared"), [(3, "true"), (2, "true"), (1, "false")])
+def test_replaced_key_is_not_counted_twice_after_its_earlier_neighbors_have_left(
+    tmp_path, founder_count, is_shared
+):
+    with run_alliance(tmp_path, node_count=9) as alliance:
+        alliance.submit_costs(first_id := alliance.announce_session("van"))
+        alliance.finish_session(first_id)
+        *founders, previous = alliance.nodes
+        pairs = [
+            create_node(alliance, tmp_path, f"new-{index}") for index in range(max(6, 8 - founder_count))
+        ]
+        new_nodes = [node for node, _ in pairs]
+        roster = alliance.assemble_amendment(
+            f"share_earlier_results={is_shared}", added=[item for _, item in pairs]
+        )
+        with run_new_nodes(roster, new_nodes, alliance.nodes):
+            owner, request = create_node(alliance, tmp_path, previous.name)
+            names = [node.name for node in founders[founder_count:]]
+            changes = RosterChanges(updated=[request], suspended=names)
+            roster = adopt_changes([*alliance.nodes, *new_nodes], changes)
+            kill_nodes(alliance.nodes[founder_count:])
+            running_nodes = [*founders[:founder_count], *new_nodes]
+            with run_new_nodes(roster, [owner], running_nodes):
+                session_id = alliance.announce_session("van", indexes=[0], grace_seconds=1)
+                assert_period_locked(owner, session_id, first_id)
+
+
+@pytest.mark.parametrize("lost_count", [7, 8])
+def test_one_neighbor_with_the_newest_roster_keeps_a_period_locked(tmp_path, lost_count):
+    with run_alliance(tmp_path, node_count=9, late_indexes=range(lost_count)) as alliance:
+        session_id = repeat_period_without_the_newest_version(alliance)
+        with pytest.raises(ConflictError, match="install version 2 first"):
+            alliance.submit_cost(session_id, 5)
+
+
+def test_open_session_of_a_replaced_key_blocks_its_period_until_it_ends(tmp_path):
+    with run_alliance(tmp_path) as alliance:
+        alliance.submit_costs(first_id := alliance.announce_session("van"))
+        *others, previous = alliance.nodes
+        owner, request = create_node(alliance, tmp_path, previous.name)
+        roster = alliance.assemble_amendment(updated=[request])
+        with run_new_nodes(roster, [owner], others), owner.create_client() as client:
+            session_id = alliance.announce_session("van", indexes=[0], grace_seconds=1)
+            client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+            with pytest.raises(ConflictError, match=f"session {first_id} is open"):
+                wait_until(lambda: client.submit_file(session_id, create_file(2000)))
+            wait_until(lambda: alliance.clients[0].cancel_session(first_id))
+            for other_client in alliance.clients[:-1]:
+                other_client.wait_until_final(first_id, TIMEOUT_SECONDS)
+            wait_until(lambda: client.submit_file(session_id, create_file(2000)))

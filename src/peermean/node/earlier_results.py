@@ -10,6 +10,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -26,10 +27,10 @@ from peermean.node.peer_requests import (
     ResultListRequest,
     ResultRequest,
     RosterRequest,
+    download_outcome,
 )
 from peermean.node.sessions import SessionService
 from peermean.protocol.core.frames import encode
-from peermean.protocol.delivery.downloader import MAX_REPLY_BYTES
 from peermean.protocol.sessions.outcome import read_announcement, verify_outcome
 from peermean.statistics.spec import decode_encoded_spec
 from peermean.storage.session_table import SessionFilter
@@ -202,13 +203,7 @@ class EarlierResultExchange:
         return False
 
     async def _download_outcome(self, name: str, session_id: str) -> bytes:
-        """An outcome can exceed a frame, and in one piece it would delay the sender's dealings."""
-        parts = []
-        for offset in range(0, MAX_REPLY_BYTES, RESULT_PART_BYTES):
-            parts.append(await self._send_request(name, ResultRequest(session_id, offset)) or b"")
-            if len(parts[-1]) != RESULT_PART_BYTES:
-                break
-        return b"".join(parts)
+        return await download_outcome(partial(self._send_request, name), session_id)
 
     def _store_result(self, roster: Roster, session_id: str, outcome: bytes, finished_at: float) -> None:
         organizer, encoded_spec = read_announcement(outcome)
@@ -244,12 +239,14 @@ class EarlierResultExchange:
             if isinstance(request, RosterRequest):
                 roster = self.get_roster(request.version)
                 return encode(roster.document) if is_shared or self._was_member(name, roster) else None
-            if not is_shared:
-                return None
             if isinstance(request, ResultRequest):
+                if not is_shared and self._sessions.get_roster(request.session_id).find_index(name) is None:
+                    return None
                 return self._sessions.get_outcome(request.session_id)[
                     request.offset : request.offset + RESULT_PART_BYTES
                 ]
+            if not is_shared:
+                return None
             self.get_roster(request.roster_version)  # An unknown version needs no scan.
             rows = self._sessions.find_rows(SessionFilter(roster_versions=(request.roster_version,)))
             return encode({row.id.hex(): row.finished_at for row in rows if row.status == "done"})

@@ -41,6 +41,7 @@ class EarlierVersions:
         self._store = engines.store
         self._neighbor_names: dict[int, list[str]] = {}
         """Per version before the installed ones that has been fetched."""
+        self._successors: dict[int, _VersionSummary] = {}
         self._first_attempt_event = asyncio.Event()
         self._last_source_names: list[str] = []
         self._declining_names: set[str] = set()
@@ -58,6 +59,13 @@ class EarlierVersions:
         for item in self._engines.versions:
             del groups[item.roster.version]
         return {version: set(self._filter_members(names)) for version, names in groups.items() if names}
+
+    async def find_roster(self, version: int) -> Roster | None:
+        """Return the installed `version`, or fetch an earlier one by its pinned ID."""
+        roster = next((item for item in self._engines.installed_rosters if item.version == version), None)
+        if roster is None and version in self._successors:
+            return await self._fetch_roster(version, self._successors[version])
+        return roster
 
     async def wait_for_first_attempt(self) -> None:
         is_needed = self._engines.is_membership_unchecked or not self.is_complete
@@ -109,6 +117,7 @@ class EarlierVersions:
         first_roster = self._engines.installed_rosters[0]
         successor = self._summarize_roster(first_roster)
         for version in range(first_roster.version - 1, 0, -1):
+            self._successors[version] = successor
             key = _KEY_PREFIX + successor.previous_id.hex()
             if stored := self._store.read(key):
                 successor = msgspec.msgpack.decode(stored, type=_VersionSummary)

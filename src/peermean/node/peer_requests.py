@@ -6,7 +6,7 @@ an answer only about the sessions of its own versions.
 
 import asyncio
 import itertools
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 import msgspec
@@ -15,6 +15,7 @@ from peermean.decoding import decode_peer_data
 from peermean.network.transport import Transport
 from peermean.node.batches import MAX_ENGINE_FRAME_SIZE, ROSTER_TAG_SIZE, Batch
 from peermean.protocol.core.frames import encode
+from peermean.protocol.delivery.downloader import MAX_REPLY_BYTES
 
 PEER_REQUEST_TAG = bytes(ROSTER_TAG_SIZE + 1)
 """It is longer than any roster's tag."""
@@ -115,3 +116,15 @@ class PeerRequests:
     def _send_envelope(self, name: str, envelope: _Envelope) -> None:
         if len(frame := encode(envelope)) < MAX_ENGINE_FRAME_SIZE:
             self._transport.send_frames(name, [encode(Batch(PEER_REQUEST_TAG, [frame]))])
+
+
+async def download_outcome(
+    send_request: Callable[[Request], Awaitable[bytes | None]], session_id: str
+) -> bytes:
+    """An outcome can exceed a frame, and in one piece it would delay the sender's dealings."""
+    parts = []
+    for offset in range(0, MAX_REPLY_BYTES, RESULT_PART_BYTES):
+        parts.append(await send_request(ResultRequest(session_id, offset)) or b"")
+        if len(parts[-1]) != RESULT_PART_BYTES:
+            break
+    return b"".join(parts)

@@ -6,6 +6,9 @@ before it takes an input or announces. It asks its neighbors in every version th
 F + 1 of one version, of whom one is honest. It needs 2F + 1 answers from those of the version in which it
 wants to act, and of each version that it cannot run, as far as they are still members. A node that has lost
 state or a roster file may lack the newest versions, so it always asks about those.
+
+F + 1 identical answers from every version that lists it suffice too, because one of each is honest. A report
+of fewer than F + 1 neighbors counts if `period_evidence` verifies it.
 """
 
 import asyncio
@@ -25,6 +28,7 @@ from peermean.node.earlier_versions import EarlierVersions
 from peermean.node.engines import STARTED_KEY, EngineGroup, RosterEngine
 from peermean.node.host import get_key_prefix
 from peermean.node.peer_requests import PeriodSessionsRequest
+from peermean.node.period_evidence import fetch_counted_names, has_successor
 from peermean.node.session_index import SessionIndex
 from peermean.node.state_loss import has_lost_state
 from peermean.protocol.core.frames import ForkRequest, encode
@@ -73,7 +77,7 @@ class PeriodLookup:
             return
         for other_version in self._engines.versions:
             other_version.engine.owner.release_discarded_locks(record.compute_period_digest(), is_standing)
-        sessions = await self._fetch_sessions(version, record.topic, record.period)
+        sessions = await self._fetch_sessions(version, record.topic, record.period, verifies_reports=True)
         counting_ids = {item.session_id for item in sessions if item.state == "counted"}
         for counting_id in counting_ids:
             lifecycle.submissions.restore_lock(
@@ -83,7 +87,15 @@ class PeriodLookup:
         ready_versions = {
             item.roster.version for item in self._engines.versions if item.engine.owner.is_ready
         }
+        running_versions = {item.roster.version for item in self._engines.versions}
         for item in () if counting_ids else sessions:
+            is_earlier = item.roster_version < self._engines.installed_rosters[-1].version
+            if item.state == "open" and is_earlier and item.roster_version not in running_versions:
+                raise ConflictError(
+                    f"session {item.session_id.hex()} is open for the same topic and period under roster "
+                    f"version {item.roster_version}, which this node does not run, and may count an input "
+                    "of your previous node; ask its organizer to close or cancel it"
+                )
             is_unchecked = item.state == "running" and item.roster_version not in ready_versions
             if is_unchecked and not self._is_closed_without_input(item.session_id):
                 raise _create_lagging_error(item)
@@ -109,7 +121,9 @@ class PeriodLookup:
         current = self._engines.current
         return current is not None and bool(await self._fetch_sessions(current, topic, period))
 
-    async def _fetch_sessions(self, version: RosterEngine, topic: str, period: str) -> list[PeriodSession]:
+    async def _fetch_sessions(
+        self, version: RosterEngine, topic: str, period: str, verifies_reports: bool = False
+    ) -> list[PeriodSession]:
         """Return the period's sessions in the other versions, or nothing if this node knows them all."""
         normalized_name = normalize_session_name(topic, period)
         await self.earlier_versions.wait_for_first_attempt()
@@ -121,8 +135,16 @@ class PeriodLookup:
             item.roster.version: item.list_live_neighbors() for item in self._engines.versions
         }
         request = PeriodSessionsRequest(normalized_name)
-        replies = await self._collect_replies(request, version.roster.version, groups.values())
+        needs_every_reply = verifies_reports and (earlier_groups or self._may_lack_versions())
+        awaited_names = groups[version.roster.version] if needs_every_reply else set()
+        replies = await self._collect_replies(request, version.roster.version, groups.values(), awaited_names)
         sessions = _merge_replies(replies, groups.values())
+        if verifies_reports and not any(item.state == "counted" for item in sessions):
+            reports = await asyncio.gather(
+                *(self._verify_reply(*item, normalized_name) for item in replies.items())
+            )
+            if verified := list(filter(None, reports)):
+                return verified
         if not may_lack_sessions:
             latest_version = self._engines.installed_rosters[-1].version
             return [item for item in sessions if item.roster_version > latest_version]
@@ -131,9 +153,29 @@ class PeriodLookup:
             for number, group in earlier_groups.items()
             if len(group) > FAULT_BOUND
         }
-        for number, required_count in required_counts.items():
+        is_unanimous = self.earlier_versions.is_complete and all(
+            _are_unanimous([replies[name] for name in group & replies.keys()]) for group in groups.values()
+        )
+        for number, required_count in () if is_unanimous else required_counts.items():
             _require_replies(number, len(groups[number] & replies.keys()), required_count)
         return sessions + self._list_fetched_sessions(normalized_name)
+
+    async def _verify_reply(
+        self, name: str, reply: list[PeriodSession], normalized_name: str
+    ) -> PeriodSession | None:
+        """Return a session that provably counts this member. Raise ConflictError if a later version may."""
+        requests, latest = self._engines.peer_requests, self._engines.installed_rosters[-1]
+        later_states = {item.state for item in reply if item.roster_version > latest.version}
+        if later_states & {"running", "counted"} and await has_successor(requests, name, latest):
+            raise ConflictError(
+                f"{name} reports that a session of a later roster version may count you for this period; "
+                f"install version {latest.version + 1} first"
+            )
+        item = next((item for item in reply if item.state == "counted"), None)
+        if item is None or (roster := await self.earlier_versions.find_roster(item.roster_version)) is None:
+            return None
+        names = await fetch_counted_names(requests, name, roster, item.session_id, normalized_name)
+        return item if self._engines.own_name in names else None
 
     def _list_fetched_sessions(self, normalized_name: str) -> list[PeriodSession]:
         """Return the period's results from `fetch-earlier`, of the versions that list this member."""
@@ -164,11 +206,16 @@ class PeriodLookup:
         )
 
     async def _collect_replies(
-        self, request: PeriodSessionsRequest, own_version: int, groups: Collection[set[str]]
+        self,
+        request: PeriodSessionsRequest,
+        own_version: int,
+        groups: Collection[set[str]],
+        awaited_names: set[str],
     ) -> dict[str, list[PeriodSession]]:
         """Wait for every neighbor, or until all but F of each group, and more than 2F, have answered.
 
         A session that too few of those report needs the other replies. Omit the sessions of `own_version`.
+        Always wait for `awaited_names`, because a single one of them may know a session.
         """
         replies: dict[str, list[PeriodSession]] = {}
 
@@ -188,7 +235,11 @@ class PeriodLookup:
 
         tasks = {asyncio.create_task(ask_neighbor(name)) for name in set[str]().union(*groups)}
         try:
-            while tasks and (not all(map(is_complete, groups)) or has_unattested_session()):
+            while tasks and (
+                not all(map(is_complete, groups))
+                or awaited_names - replies.keys()
+                or has_unattested_session()
+            ):
                 _, tasks = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         finally:
             for task in tasks:
@@ -242,6 +293,10 @@ def _require_announcement(version: RosterEngine, session: PeriodSession) -> None
         for neighbor in services.neighbors:
             version.engine.lifecycle.downloader.send_request(neighbor, ForkRequest(session.session_id))
         raise _create_lagging_error(session)
+
+
+def _are_unanimous(replies: list[list[PeriodSession]]) -> bool:
+    return len(replies) > FAULT_BOUND and len(set(map(frozenset, replies))) == 1
 
 
 def _require_replies(version: int, reply_count: int, required_count: int) -> None:
