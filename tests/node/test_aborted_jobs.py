@@ -118,3 +118,20 @@ def test_background_task_continues_after_a_failed_read(tmp_path, monkeypatch):
             assert not store.is_stopped
 
     asyncio.run(run())
+
+
+def test_handler_cannot_turn_a_restart_into_a_final_error():
+    guard = mock.Mock(**{"history.is_suspended.return_value": False, "store.is_stopped": False})
+
+    async def handle_request():
+        guard.store.is_stopped = True
+        try:
+            await asyncio.sleep(0)
+        except UnavailableError as error:
+            raise ConflictError("final") from error
+
+    async def run_request():
+        await run_guarded(guard, handle_request())
+
+    with pytest.raises(UnavailableError, match="restarting"):
+        asyncio.run(run_request())

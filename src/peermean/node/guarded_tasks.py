@@ -38,6 +38,8 @@ def run_guarded(guard: JobGuard, coroutine: Coroutine[Any, Any, T], *scopes: Sco
         except Exception as error:
             if not isinstance(error, PeermeanError):
                 guard.abort_if_incomplete(error, write_count, scopes, is_repeated=True)
+            elif guard.store.is_stopped and not isinstance(error, UnavailableError):
+                raise UnavailableError(RESTART_MESSAGE) from error
             raise
         try:
             pending_error = None
