@@ -1,5 +1,7 @@
 """A history of release 0.3.0 names no roster version, but an earlier version must not choose it."""
 
+from itertools import permutations
+
 import pytest
 
 from peermean.protocol.sessions.history import HistoryRank, HistoryRecord, HistoryStore
@@ -38,3 +40,13 @@ def test_late_result_of_an_earlier_version_does_not_displace_the_migrated_histor
     late_rank = HistoryRank(1, 0, b"1" * 32, roster_version=1)
     stores[0].add_history("topic", HistoryRecord(late_rank, b"late summary"))
     assert stores[1].list_latest_ids("topic") == [RECORD.rank.session_id, late_rank.session_id]
+
+
+@pytest.mark.parametrize("order", list(permutations(range(3))))
+def test_outcomes_that_are_fetched_after_a_lost_disk_rank_like_migrated_ones(stores, order):
+    newest = HistoryRecord(HistoryRank(2, 2, b"2" * 32), b"newest summary")
+    late = HistoryRecord(HistoryRank(1, 0, b"1" * 32, roster_version=1), b"late summary")
+    additions = (stores[1], RECORD), (stores[1], newest), (stores[0], late)
+    for store, record in (additions[index] for index in order):
+        store.add_history("topic", record)
+    assert stores[1].list_latest_ids("topic") == [newest.rank.session_id, late.rank.session_id]

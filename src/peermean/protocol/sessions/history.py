@@ -132,7 +132,7 @@ class HistoryStore:
         return self.read_history(topic, session_id, summary_digest).rank.session_id == session_id
 
     def add_history(self, topic: str, record: HistoryRecord) -> None:
-        self._write_record(compute_topic_digest(topic), record)
+        self._write_own_record(compute_topic_digest(topic), record)
 
     def defer_history(self, topic: str, rank: HistoryRank, summarize: Callable[[], bytes]) -> None:
         """Add a record that is computed when it is first read, or by `write_deferred_history`.
@@ -153,7 +153,7 @@ class HistoryStore:
 
     def write_deferred_history(self, session_id: bytes) -> None:
         if item := self._deferred.pop(session_id, None):
-            self._write_record(item.topic_digest, HistoryRecord(item.rank, item.summarize()))
+            self._write_own_record(item.topic_digest, HistoryRecord(item.rank, item.summarize()))
             self._host.delete_prefix(_DEFERRED_PREFIX + session_id.hex())
             for listener in self.listeners:
                 listener(item.topic)
@@ -244,6 +244,16 @@ class HistoryStore:
     def _write_record(self, topic_digest: bytes, record: HistoryRecord) -> None:
         self._host.write(_get_key(topic_digest, record.rank.session_id), encode(record))
         self._update_latest_ranks(topic_digest, record.rank)
+
+    def _write_own_record(self, topic_digest: bytes, record: HistoryRecord) -> None:
+        """This version's newest result of release 0.3.0 gets the rank that `migrate_indexes` gives it."""
+        self._write_record(topic_digest, record)
+        if (version := self._roster_version) > 1 and not record.rank.roster_version:
+            stored = self._read_stored_ranks(topic_digest, version)
+            parent_ids = tuple(item.session_id for item in stored if item.roster_version == version)
+            rank = msgspec.structs.replace(record.rank, roster_version=version, parent_ids=parent_ids)
+            if rank.sort_key > stored[0].sort_key:
+                self._update_latest_ranks(topic_digest, rank)
 
     def _update_latest_ranks(self, topic_digest: bytes, rank: HistoryRank) -> None:
         """Add `rank` to the index of its roster version, and to the existing indexes of later versions."""
