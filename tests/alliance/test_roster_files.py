@@ -1,6 +1,7 @@
 """Faults and timestamps of the files in `rosters/` change neither the versions nor their sessions."""
 
 import errno
+import json
 import os
 import shutil
 import signal
@@ -13,8 +14,8 @@ from peermean.membership.roster_directory import get_roster_path
 from peermean.node.roster_watcher import RosterWatcher
 from peermean.testing.simulator import create_members
 from tests.alliance.support import run_alliance
-from tests.alliance.test_live_changes import open_directory, wait_for_version
-from tests.node.support import wait_until
+from tests.alliance.test_live_changes import kill_nodes, open_directory, wait_for_version
+from tests.node.support import archive_sessions, wait_until
 from tests.node.test_recovery import stop_node
 
 
@@ -97,3 +98,23 @@ def test_result_that_was_fetched_without_its_roster_file_gives_way_to_the_own_re
         assert client.get_session(session_id).has_input != is_state_lost
         assert client.get_result(session_id) == result
         assert client.fetch_earlier_results().sessions == []
+
+
+def test_pages_list_each_archived_session_once_beside_its_fetched_copy(tmp_path):
+    with run_alliance(tmp_path, late_indexes=[5]) as alliance:
+        client, session_ids = alliance.clients[5], [alliance.announce_session(topic) for topic in "abc"]
+        for session_id in session_ids:
+            alliance.submit_costs(session_id)
+            alliance.finish_session(session_id, index=5)
+        alliance.install_version(alliance.assemble_amendment("share_earlier_results=true"))
+        kill_nodes(alliance.late_nodes)
+        archive_sessions(alliance.cluster, alliance.nodes[5])
+        get_roster_path(tmp_path / "late-rosters", 1).unlink()
+        alliance.start_nodes()
+        assert client.fetch_earlier_results().fetched_count == len(session_ids)
+        pages, query = [], {"limit": 1}
+        for _ in session_ids:
+            pages.append(json.loads(client._request_bytes("GET", "/v1/sessions", query=query)))
+            query["cursor"] = pages[-1]["next_cursor"]
+        assert [item["id"] for page in reversed(pages) for item in page["sessions"]] == session_ids
+        assert query["cursor"] is None

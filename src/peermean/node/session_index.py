@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Iterable
 from contextlib import suppress
+from dataclasses import replace
 
 import msgspec
 
@@ -70,7 +71,7 @@ class SessionIndex:
 
     def find_rows(self, query: SessionFilter) -> list[SessionRow]:
         """Return the matches, oldest first."""
-        rows = {row.id: row for row in self._store.archive.select_sessions(query)}
+        rows = {row.id: row for row in self._select_archived_rows(query)}
         rows |= {row.id: row for row in self._list_recent_rows() if query.is_match(row)}
         matches = query.sort_and_limit(list(rows.values()))
         is_one_period = query.normalized_name and query == SessionFilter(
@@ -94,6 +95,21 @@ class SessionIndex:
             for row in self._list_recent_rows()
             if not archive.select_sessions(SessionFilter(id_prefix=row.id.hex()))
         )
+
+    def _select_archived_rows(self, query: SessionFilter) -> list[SessionRow]:
+        """Omit the own row of a session that only a fetched copy serves, because their positions differ."""
+        running_versions = {item.roster.version for item in self._engines.versions}
+        rows = self._store.archive.select_sessions(query)
+        visible_rows = [
+            row
+            for row in rows
+            if row.roster_version in running_versions
+            or row.announced_at == row.finished_at  # The copy's row.
+            or self._store.read(SESSION_PREFIX + row.id.hex()) is None
+        ]
+        if len(visible_rows) < len(rows) and len(rows) == query.limit:
+            return query.sort_and_limit(self._select_archived_rows(replace(query, limit=None)))
+        return visible_rows
 
     def _sort_by_announcement(self, rows: list[SessionRow]) -> list[SessionRow]:
         prefixes = {item.roster.version: get_key_prefix(item.roster) for item in self._engines.versions}
