@@ -8,6 +8,6 @@
 
 **Fix.** `core/uplink.py` adds what running and just ended instances may still send. The deadline, the stall timers and `Context.is_down` allow for that sum.
 
-**Cost.** A member that pauses during a large batch is noticed later by that time: about 3 s for a full batch, and 7 s more directly after another.
+**Cost.** A member that pauses during a large batch is noticed later by that time: about 3 s for a full batch, and [more](bug-lane-shares-fill-uplink.md) directly after another.
 
 **Tests.** `test_burst_on_supported_uplinks_needs_no_retry_and_excludes_nobody`, and `tests/node/test_office_uplinks.py` on node processes.

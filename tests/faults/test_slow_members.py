@@ -187,3 +187,15 @@ def test_view_timeout_doubles_on_every_member_although_only_the_first_timers_exp
     session.close()
     assert wait_for_status(session, timeout_seconds=90).status == "done"
     assert max(views) == 2
+
+
+def test_third_batch_on_supported_uplinks_awaits_the_lane_shares_of_the_earlier_ones():
+    simulation = create_simulation(resources=Resources(uplink_bits_per_second=1e9))
+    fields = {"mode": "protected", "objective": {"type": "quadratic"}, "max_volume": 500}
+    sessions = [
+        FreightSession(simulation, number, lane_count=2000, closes_at=UNIX_EPOCH_SECONDS + 90, **fields)
+        for number in range(74)
+    ]
+    for uplink in simulation._uplinks:
+        uplink._seconds_per_byte = 8 / 20e6
+    assert [member for session in sessions for member in wait_for_exclusions(session)] == []

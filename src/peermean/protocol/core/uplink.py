@@ -8,8 +8,8 @@ from peermean.protocol.core import timeouts
 from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.certificates import ROLE_COUNT
 
-OPENING_VECTOR_COUNT = 14
-"""After the manifest, a member sends about this many vectors: a claim and a state to each of 7 replicas."""
+OPENING_VECTOR_COUNT = 35
+"""After the manifest, a member's queued claims, states and lane shares take up to about this many vectors."""
 
 
 def compute_slow_member_seconds(member_count: int) -> float:
