@@ -3,11 +3,15 @@
 import numpy as np
 import pytest
 
+from peermean.crypto.field import encode_vector
 from peermean.statistics.spec import Constraint, Objective
+from peermean.statistics.version2.session import FinishedSession
 from peermean.testing.topic import Topic
 from tests.statistics import test_distant_corners as corners
 from tests.statistics.curve_markets import generate_market
 from tests.statistics.support import create_spec, create_submissions
+from tests.statistics.test_weighted_influence import check_influence_of_ten_liars
+from tests.statistics.test_withheld_constraints import PriceSession, create_budget, create_price_spec
 
 RANGE = (400, 6000)
 BUDGET = Objective("quadratic", constraints=(Constraint({"L0": 1, "L1": 1}, max=3000),))
@@ -63,3 +67,18 @@ def test_sums_do_not_show_the_lanes_of_the_only_member_with_a_flat_side():
     (opened,) = session.plan.layout.open_classes(session.totals.total, session.totals.opened_groups)
     has_flat_side = opened.sums.slopes[-1, 0] < opened.sums.counts
     assert np.mean(has_flat_side == submissions[9].present) <= 0.7
+
+
+@expect_failure("a member's part of the weights' shift on a folded grid is an estimate")
+def test_influence_on_a_folded_grid_covers_one_of_ten_liars():
+    check_influence_of_ten_liars(1000)
+
+
+@expect_failure("a history of outcome format 2 has no prices")
+def test_price_of_release_0_2_is_a_substitute():
+    spec = create_price_spec()
+    total, opened_groups = PriceSession(spec, ()).sums
+    passes = [(encode_vector(total), np.packbits(opened_groups).tobytes())]
+    history = FinishedSession(spec, 1000, 5, b"", passes, 0).summarize_history()
+    session = PriceSession(create_price_spec(constraints=create_budget(6000)), history=history)
+    assert session.protections.substitute_prices == pytest.approx({"L2": 2500})

@@ -102,3 +102,8 @@ def test_functions_and_points_locate_a_flat_bottom_alike(low, high, expected):
 )
 def test_rounding_does_not_make_a_convex_curve_invalid(curve):
     assert tabulate_curves(SPEC, {SPEC.lane_names[0]: curve}).present[0]
+
+
+def test_points_given_as_text_are_ordered_by_their_numeric_price():
+    points = [("400", "600"), ("1000", "0"), ("6000", "5000")]
+    assert tabulate_curves(SPEC, {SPEC.lane_names[0]: points}).costs[0] == 100_000

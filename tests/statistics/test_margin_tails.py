@@ -56,3 +56,15 @@ def test_margin_covers_a_minority_far_below_the_band(minimum, low_cost, share, l
         errors = np.abs(session.get_column("mean") - costs.mean(axis=0) / 100)
         coverages.append(np.mean(errors <= session.get_column("margin"), where=~np.isnan(errors)))
     assert np.mean(coverages[1:]) >= 0.92, coverages
+
+
+@pytest.mark.parametrize(("last_center", "outlier"), [(142_500, 590_000), (250_000, 40_000)])
+def test_margin_of_a_folded_band_covers_outliers_opposite_to_a_move(last_center, outlier):
+    spec, topic = create_spec([(400, 6000)] * 1000, mode="protected"), Topic()
+    generator = np.random.default_rng(1)
+    for center in (190_000, 190_000, last_center):
+        costs = np.rint(center * generator.lognormal(0, 0.15, (20, 1000)))
+        costs[generator.random(costs.shape) < 0.05] = outlier
+        session = topic.run_session(spec, create_submissions(costs))
+    errors = np.abs(session.get_column("mean") - costs.mean(axis=0) / 100)
+    assert np.mean(errors <= session.get_column("margin")) >= 0.93

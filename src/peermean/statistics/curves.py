@@ -115,7 +115,7 @@ def _tabulate_points(
     """
     if len(points) < 2:
         raise InvalidInputError(f"lane {lane.lane!r}: a curve needs at least 2 points, not {len(points)}")
-    prices, costs = np.array(sorted(map(tuple, points)), np.float64).T
+    prices, costs = np.array(sorted(tuple(map(float, point)) for point in points)).T
     if not (np.isfinite(prices).all() and np.isfinite(costs).all()):
         raise InvalidInputError(f"lane {lane.lane!r}: a price or cost of the curve is not finite")
     for price in prices[1:][np.diff(prices) == 0][:1]:

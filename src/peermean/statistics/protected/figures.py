@@ -27,8 +27,8 @@ _DEVIATION_COUNT, _MOVE_SHARE = 1.85, 0.02
 # Without any change it needs more, because rounding and omissions hide some outliers.
 _MIN_DEVIATION_COUNT = 2.2
 # It also has this share of the interval that folding leaves for the plain mean.
-_BAND_FOLDING_SHARE, _GRID_FOLDING_SHARE = 0.6, 0.3
-# A cost beyond an outermost knot of a band is taken to exceed it by this share.
+_LEGACY_BAND_FOLDING_SHARE, _GRID_FOLDING_SHARE = 0.6, 0.3
+# In outcome format 3, a cost beyond an outermost knot of a band is taken to exceed it by this share.
 _OUTERMOST_EXCESS = 0.15
 # A cost beyond the highest knot may exceed it by the fourth power of the others' spread over this one.
 _DOUBLING_SPREAD = 0.33
@@ -142,18 +142,19 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
     changes, (lower, upper) = sums.plain_means - means, sums.segment_bounds
     if encoding.spec.noise and not lane_class.format.is_legacy:
         changes = _remove_noise_bias(encoding, sums.plain_means) - means
+    folding_share = _LEGACY_BAND_FOLDING_SHARE if encoding.has_band else _GRID_FOLDING_SHARE
     if encoding.has_band:
-        lowest, highest = lane_class.compute_magnitudes(lane_class.knots[[0, -1]])
-        changes += (
-            _OUTERMOST_EXCESS * (sums.segments[-1] * highest - (counts - sums.segments[0]) * lowest) / counts
-        )
         if lane_class.format.is_legacy:
+            lowest, highest = lane_class.compute_magnitudes(lane_class.knots[[0, -1]])
+            excesses = sums.segments[-1] * highest - (counts - sums.segments[0]) * lowest
+            changes += _OUTERMOST_EXCESS * excesses / counts
             tail_excesses = np.maximum(_estimate_tail_lengths(sums) - _OUTERMOST_EXCESS * highest, 0)
             changes = np.maximum(-changes, changes + tail_excesses * upper[-1] / counts)
-        else:
-            guesses = _OUTERMOST_EXCESS * np.stack([lowest, highest]) * sums.outermost_counts
-            below, above = np.maximum(_bound_tail_sums(sums) - guesses, 0) / counts
-            changes = np.maximum(below - changes, above + changes)
+        else:  # Every member that can be at an outermost knot counts as far beyond it as it can be.
+            below, above = _bound_tail_sums(sums)
+            below += add_rows((sums.segments - lower) * lane_class.widths)
+            above += add_rows((upper - sums.segments) * lane_class.widths)
+            changes, folding_share = np.maximum(below / counts - changes, above / counts + changes), 0
         # If most costs are beyond an outermost knot, their mean can be anywhere up to the end of the range.
         has_majority = sums.outermost_counts > MAX_OUTERMOST_SHARE * counts
         changes += add_rows(np.abs(lane_class.bounds - means) * has_majority)
@@ -162,11 +163,7 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
     changes = np.abs(changes) + np.maximum(
         0.4 * deviations - np.abs(lane_class.bounds - means).min(axis=0) / 8, 0
     )
-    changes += (
-        (_BAND_FOLDING_SHARE if encoding.has_band else _GRID_FOLDING_SHARE)
-        * add_rows((upper - lower) * lane_class.widths)
-        / counts
-    )
+    changes += folding_share * add_rows((upper - lower) * lane_class.widths) / counts
     errors = np.sqrt(variances) / counts
     margins: FloatArray = np.maximum(_DEVIATION_COUNT * errors + changes, _MIN_DEVIATION_COUNT * errors)
     return margins + encoding.has_band * _MOVE_SHARE * np.abs(means - encoding.centers)

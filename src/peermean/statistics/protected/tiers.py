@@ -65,26 +65,48 @@ class TierEstimate:
         ]
         tier_sums = np.concatenate([[[counts, *unweighted]], tier_sums])
         fills = np.minimum.accumulate(tier_sums[:, 0] / counts)
-        excesses = fills[:-1] - compute_target_fills(counts)
-        tiers = add_rows(np.clip(excesses / np.maximum(fills[:-1] - fills[1:], 1e-9), 0, 1))
-        shares = np.maximum(1 - np.abs(tiers - np.arange(len(fills))[:, np.newaxis]), 0)
-        selected = add_rows(shares[:, np.newaxis] * tier_sums)
-        (cosines, sines), (weighted_cosines, weighted_sines) = (
-            sums[1:] / (sums[0] * WAVE_AMPLITUDE) - 1 for sums in (tier_sums[0], selected)
-        )
-        lengths = np.maximum(np.sqrt(np.square(cosines) + np.square(sines)), _MIN_WAVE_LENGTH)
-        angles = (cosines * weighted_sines - sines * weighted_cosines) / lengths
         costs_per_radian = _compute_costs_per_radian(lane_class, means)
         lowest, highest = (
             lane_class.integrate_shares(rule(segments / counts)) for rule in (np.floor, np.ceil)
         )
-        shifts = np.clip(angles * costs_per_radian, lowest - means, highest - means)
+
+        def compute_shifts(selected: FloatArray) -> FloatArray:
+            angles = _compute_angles(tier_sums[0], selected)
+            return np.clip(angles * costs_per_radian, lowest - means, highest - means)
+
+        tiers, selected = _select_tiers(tier_sums, fills, counts)
+        shifts = compute_shifts(selected)
         influences = costs_per_radian / selected[0]
         if not lane_class.format.is_legacy:
             quartiles = (lane_class.estimate_quantiles(segments / counts, share) for share in (0.25, 0.75))
             scales = np.maximum(*(_compute_costs_per_radian(lane_class, costs) for costs in quartiles))
             influences += 2 * (1 - _ALIASED_WEIGHT) * distant_shares * scales
+            # A member without weight, or with the largest, also changes which tier has the intended fill.
+            other_counts, changes = np.maximum(counts - 1, 1), []
+            for weight in (0, 1):
+                _, other = _select_tiers(tier_sums, (fills * counts - weight) / other_counts, other_counts)
+                changes.append(np.abs(compute_shifts(other) - shifts))
+            influences += np.maximum(*changes)
         return cls(tiers, selected[0] / counts, shifts, influences)
+
+
+def _select_tiers(
+    tier_sums: FloatArray, fills: FloatArray, counts: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return the fractional tiers with the intended fill, and the sums at those."""
+    excesses = fills[:-1] - compute_target_fills(counts)
+    tiers = add_rows(np.clip(excesses / np.maximum(fills[:-1] - fills[1:], 1e-9), 0, 1))
+    shares = np.maximum(1 - np.abs(tiers - np.arange(len(fills))[:, np.newaxis]), 0)
+    return tiers, add_rows(shares[:, np.newaxis] * tier_sums)
+
+
+def _compute_angles(unweighted: FloatArray, weighted: FloatArray) -> FloatArray:
+    (cosines, sines), (weighted_cosines, weighted_sines) = (
+        sums[1:] / (sums[0] * WAVE_AMPLITUDE) - 1 for sums in (unweighted, weighted)
+    )
+    lengths = np.maximum(np.sqrt(np.square(cosines) + np.square(sines)), _MIN_WAVE_LENGTH)
+    angles: FloatArray = (cosines * weighted_sines - sines * weighted_cosines) / lengths
+    return angles
 
 
 def _find_rows(lane_class: LaneClass, costs: FloatArray) -> IntegerArray:
