@@ -63,7 +63,13 @@ def test_price_of_conflicting_curves_is_withheld_with_a_reason(market, repeat_co
 
 @pytest.mark.parametrize("repeat_count", [1, 17])
 @pytest.mark.parametrize(
-    "market", [(([0.3], [-0.01, 0.01]), FLOOR, 7), (([2], [-0.01, 0.01]), ([0.4], [0, 1]), 7)]
+    "market",
+    [
+        (([0.3], [-0.01, 0.01]), FLOOR, 7),
+        (([2], [-0.01, 0.01]), ([0.4], [0, 1]), 7),
+        (([1], [0.02, 1]), SYMMETRIC, 9),
+        (([1], [-1, -0.02]), SYMMETRIC, 9),
+    ],
 )
 def test_tolerance_covers_the_optimum_of_a_distant_steeper_group(market, repeat_count):
     for session in run_periods(market, repeat_count):

@@ -333,8 +333,8 @@ def test_the_owner_sees_which_values_are_limited():
     [
         (3, 9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "2e3b2a7b9f0b7d30"),
         (3, 600, {"objective": Objective("quadratic")}, "9e740ce622cdbc91"),
-        (4, 9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "90352658a90eea30"),
-        (4, 600, {"objective": Objective("quadratic")}, "248bc8bcb1b98123"),
+        (4, 9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "8f2bc483ef6c4930"),
+        (4, 600, {"objective": Objective("quadratic")}, "6abb54882ba37438"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(format_version, lane_count, fields, expected):

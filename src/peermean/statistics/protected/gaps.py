@@ -18,8 +18,13 @@ _MIN_GAP, _MIN_CONFLICT_GAP, _MAX_END_DISTANCE = 0.34, 0.45, 0.2
 
 
 def find_gaps(sums: ClassSums) -> BooleanArray:
+    """Also return the lanes whose majority has no minimizer inside the range: any other curve may decide."""
     gaps = [_compute_distances(sums, *_locate_gaps(sums, percentage)) for percentage in _LOWER_PERCENTAGES]
-    lanes: BooleanArray = np.max(gaps, axis=0) > _MIN_GAP
+    (starts, stops), (minimums, maximums) = _locate_gaps(sums, _TOTAL_PERCENTAGE // 2), sums.lane_class.bounds
+    distances = np.minimum(
+        _compute_distances(sums, minimums, stops), _compute_distances(sums, starts, maximums)
+    )
+    lanes: BooleanArray = (np.max(gaps, axis=0) > _MIN_GAP) | (distances <= _MAX_END_DISTANCE)
     return lanes
 
 
