@@ -6,7 +6,7 @@
 
 **Cause.** The slopes at the knots located the minimizer without the rounding of the level, which is most of a grid's fresh noise.
 
-**Fix.** A [shape](bug-liar-steers-curve-price.md) has no location. Only the levels have one, with all of their noise.
+**Fix.** A [shape](bug-liar-steers-curve-price.md) has no location. Only the level has one, with all of its noise.
 
 **Cost.** That of the shapes.
 

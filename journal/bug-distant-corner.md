@@ -2,25 +2,19 @@
 
 **Found by** a model that retested [shapes](bug-liar-steers-curve-price.md).
 
-**Symptom.** With half the members on a floor and half on a ceiling that rises slightly, the price was 70% low, and one liar moved it by 150%. For floors, wide bottoms and slopes of 10 to 1, `price_tolerance` missed the true optimum on a third of the lanes.
+**Symptom.** With half the members on a floor and half on a ceiling that rises slightly, the price was 70% low, and one liar moved it by 150%. Slopes of -0.01, 0.01 and 1 gave 30% to 60%.
 
-**Cause.** A curve was sent only as its slopes within 30% of its minimizer. The tolerance took them to be constant beyond that, and took a corner to be as round as a shape.
+**Cause.** A curve is sent only as its slopes within 30% of its minimizer, and weights are capped. Between two distant groups, the sums do not show which is steeper. Omissions then decided which half was winsorized.
 
-**Fix.** A curve has two more levels, at which its falling part ends and its rising part starts, and a constant slope, the tilt. That is exact for three linear pieces. Both levels are winsorized and limited like a minimizer, and equal it for an ordinary curve. A distant corner follows the minimizer's rounding before it gets its own noise, so it is no second sample of the minimizer.
-Two bits say how a curve grows beyond its shape. If one has a corner there, the tolerance reaches from the lowest to the highest minimizer, which holds for any convex curves.
+**Fix.** The existing histogram of the minimizers shows such a gap. It widens `price_tolerance` to all minimizers. Between two halves, or beside a majority without a minimizer in the range, it withholds the price as `conflicting_curves`. In the markets above, that happens on over 90% of the lanes. The tolerance also allows for the corner that a shape rounds off.
 
-| 20 members, first period | Error before, after | One liar before, after |
-|---|---|---|
-| Slopes 0.01 and 1, beside floors | 68%, 1.8% | 150%, 3.0% |
-| No curve has a minimizer | 189%, 3.3% | 1.2%, 3.1% |
-| Flat bottoms that meet | 20%, 2.0% | 29%, 4.1% |
-| A flat bottom up to twice the cost | 9.2%, 0 | 2.9%, 1.7% |
-| 30% with slopes 1 and 100, beside symmetric curves | 4.1%, 7.9% | 4.3%, 3.6% |
+**Failed attempts.**
 
-**Failed attempt.** Winsorizing each corner only among its own kind dropped the near corners of a minority, and gave 6.8% beside wide bottoms. A minority of over 20% now counts within the limits of the opposite corners.
+- Sending the corners was accurate to 2% to 8%, but [revealed members' costs](bug-corner-reveals-member.md).
+- Even that design could not tell slopes of -0.01, 0.01 and 1 from -1, 1 and 100, which is the same curve in another unit. Sending that corner at 3, 9 or 33 times the other slopes left errors of 60%, 47% and 16% with 70% such members. It raised those of curves with a barrier from 1% to 7%, 20% and 35%.
 
-**Open.** Slopes of -0.01, 0.01 and 1 need the corner. Slopes of -1, 1 and 100 are the same curve in another unit, and need the minimizer. Only the others' steepness tells them apart, and the member does not know it. The cap does not help, because it follows the flatter half of a lane. The minimizer is sent, and likewise for slopes of 0, 0.01 and 1. Beside floors, such a price is 30% to 60% low and one liar moves it by up to 45%. The tolerance covers the error.
+**Open.** With 60% to 90% flat curves and distant steep ones, the price is 60% to 70% off. Six steep members among 20 send what six liars send. Following them lets six liars triple a price, and withholding lets them withhold any. The tolerance covers the optimum on 98% of the lanes if the minority is 30%. With a barrier near the flat side of asymmetric curves, it covers 85%. If every curve has a flat bottom up to twice its cost, the price is 9% low.
 
-**Cost.** For 2,000 lanes, the vector has 90,680 elements with history and 86,734 without, instead of 44,700 and 60,706. Catalogs of over 9,230 lanes, or with over 1,289 members, can get coarser grids. A barrier anywhere in one curve widens the lane's tolerance to about 45%.
+**Cost.** Folding cancelled distant groups, so grids for curves are unfolded: 82,720 instead of 60,706 elements for 2,000 lanes. Ten liars get the price withheld on lanes with up to 14 carriers, and on 14% of those with 16. Without liars, a lane with 7 carriers loses its price in up to 3% of the periods at a spread of 30%, and 10% at 50%.
 
-**Tests.** `tests/statistics/test_distant_corners.py`, `tests/statistics/test_flat_curves.py`.
+**Tests.** `tests/statistics/test_conflicting_curves.py`, `test_distant_corners.py` and `test_flat_curves.py`; `tests/open_bugs/test_statistics.py`.

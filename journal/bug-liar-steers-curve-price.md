@@ -10,7 +10,7 @@
 
 **Follow-up.** A model that retested it gave half the members only a floor and half only a ceiling. A ceiling's minimizer was the range's minimum, so its corner was never sent: prices were 30% low, and a liar halved them. A flat bottom is now located at its only corner, or at its middle if it is narrow. The middle of a wide one made prices up to 37% too high beside V-shaped curves.
 
-[Distant corners](bug-distant-corner.md) are sent as further levels. The limits now start from the unweighted median, which lowers one liar's gain from up to 4.5% to at most 3.4% in the 12th period.
+[Distant corners](bug-distant-corner.md) are not sent. The limits now start from the unweighted median, which lowers one liar's gain from up to 4.5% to at most 3.4% in the 12th period.
 
 **Open.** Honest curves with slopes of 10 to 1, or only a floor, give prices 5% to 10% below the optimum, which lies near the most extreme member. `price_tolerance` covers that on at least 95% of the lanes.
 

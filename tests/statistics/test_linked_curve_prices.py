@@ -35,7 +35,18 @@ def create_budget_case(shape, ratio, factor):
 
 @pytest.mark.parametrize(
     ("shape", "factor", "max_error"),
-    [("quadratic", 0.5, 8), ("quadratic", 0.7, 4), ("quadratic", 1.5, 4), ("linear", 1.5, 4)],
+    [
+        ("quadratic", 0.5, 8),
+        ("quadratic", 0.7, 4),
+        ("quadratic", 1.5, 4),
+        ("linear", 1.5, 4),
+        pytest.param(
+            "smooth",
+            0.5,
+            8,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="distant slopes are not sent"),
+        ),
+    ],
 )
 @pytest.mark.parametrize("ratio", [1, 3])
 def test_linked_prices_are_near_the_optimum(shape, ratio, factor, max_error):
