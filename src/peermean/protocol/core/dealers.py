@@ -1,12 +1,14 @@
 """Dealer IDs, and the members that take part in the dealing of each.
 
 A member deals at its own vertex under its index. One whose dealing is blocked also deals as a *guest* at the
-vertex of a neighbor, its parent. A guest ID exceeds every index, and encodes the member, the parent and a
+vertex of one of its parents. A guest ID exceeds every index, and encodes the member, the parent and a
 nonce. Every hash, key and signature of a dealing covers the ID. A restarted guest has another nonce, so it
 shares no secret with its earlier process, and needs no witness against a rollback.
 """
 
-from peermean.membership.roster import Roster
+from functools import lru_cache
+
+from peermean.membership.roster import FAULT_BOUND, Roster
 
 GUEST_ID_LIMIT = 2**63
 
@@ -42,12 +44,36 @@ def get_vertex(roster: Roster, dealer: int) -> int:
     return (dealer // roster.member_count - 1) % roster.member_count if is_guest(roster, dealer) else dealer
 
 
+def get_parents(roster: Roster, member: int) -> tuple[int, ...]:
+    """Return the `degree` vertices at which `member` may deal as a guest."""
+    return roster.neighbors[member] if roster.members[member].address else _select_parents(roster, member)
+
+
+@lru_cache(maxsize=1024)
+def _select_parents(roster: Roster, member: int) -> tuple[int, ...]:
+    """Replace each neighbor of the outbound-only `member` around which under 2F + 1 holders have an address.
+
+    The replacements are other outbound-only members, because their neighbors accept connections.
+    """
+    neighbors, members = set(roster.neighbors[member]), roster.members
+
+    def rank_parent(parent: int) -> tuple[bool, bool, int, int]:
+        holders = roster.neighbors[parent]
+        is_unusable = sum(members[holder].address is not None for holder in holders) <= 2 * FAULT_BOUND
+        offset = (parent - member) % roster.member_count
+        return is_unusable, parent not in neighbors, len(neighbors.intersection(holders)), offset
+
+    candidates = neighbors | {index for index, item in enumerate(members) if item.address is None}
+    return tuple(sorted(candidates - {member}, key=rank_parent)[: len(neighbors)])
+
+
 def get_holders(roster: Roster, dealer: int) -> tuple[int, ...]:
     """Return the members whose receipts count for `dealer`. They share a neighbor. An invalid ID has none."""
     if not is_guest(roster, dealer):
         return roster.neighbors[dealer] if dealer >= 0 else ()
-    member, neighbors = get_member(roster, dealer), roster.neighbors[get_vertex(roster, dealer)]
-    return tuple(holder for holder in neighbors if holder != member) if member in neighbors else ()
+    member, parent = get_member(roster, dealer), get_vertex(roster, dealer)
+    neighbors = roster.neighbors[parent] if parent in get_parents(roster, member) else ()
+    return tuple(holder for holder in neighbors if holder != member)
 
 
 def get_mask_issuers(roster: Roster, dealer: int) -> tuple[int, ...]:

@@ -17,6 +17,7 @@ import math
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain.replica import Chain
 from peermean.protocol.chain.slot import Slot
+from peermean.protocol.core.dealers import get_parents
 from peermean.protocol.core.frames import HeadAnswer, HeadQuery, encode
 from peermean.protocol.core.step import Callback
 from peermean.protocol.instance.context import Services
@@ -45,7 +46,7 @@ class GuestCheck:
                 for peer in roster.neighbors[parent]
                 if peer != own_index and (roster.members[own_index].address or roster.members[peer].address)
             }
-            for parent in services.neighbors
+            for parent in get_parents(roster, own_index)
         ]
         self._awaited_peers = set[int]().union(*self._holder_groups)
         self._answers: dict[int, HeadAnswer] = {}

@@ -1,6 +1,6 @@
-"""A member whose dealing is blocked also deals as a guest, to the other neighbors of a neighbor, its parent.
+"""A member whose dealing is blocked also deals as a guest, to the other neighbors of one of `get_parents`.
 
-It asks the members at distance 2 who is running and has a spare mask, and takes the best neighborhood. If
+It asks all those neighbors who is running and has a spare mask, and takes the best neighborhood. If
 that dealing is blocked too, it takes the next. The parent has no part in this, and may be absent.
 
 A member's dealings share no secret and no mask, and the manifest opens at most one of their pads. So a
@@ -14,7 +14,7 @@ from collections.abc import Callable
 
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
-from peermean.protocol.core.dealers import create_guest_id
+from peermean.protocol.core.dealers import create_guest_id, get_parents
 from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.step import Callback, Context, Handlers, Step
 from peermean.protocol.core.timeouts import STALL_HEDGES
@@ -86,8 +86,8 @@ class GuestSearch(Step):
         if not self._is_needed():
             return
         if self._parents is None:
-            neighbors = context.roster.neighbors
-            self._parents = {peer: set(neighbors[peer]) - {context.own_index} for peer in context.neighbors}
+            neighbors, parents = context.roster.neighbors, get_parents(context.roster, context.own_index)
+            self._parents = {peer: set(neighbors[peer]) - {context.own_index} for peer in parents}
             context.multicast(sorted(set().union(*self._parents.values())), HolderQuery())
             context.call_when_vote_witnessed(self._handle_witnesses)
             self._are_replies_due = True

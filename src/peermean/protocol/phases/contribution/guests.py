@@ -10,7 +10,7 @@ from typing import Any, cast
 import msgspec
 
 from peermean.decoding import decode_peer_data
-from peermean.protocol.core.dealers import get_holders, get_member, is_guest, remove_nonce
+from peermean.protocol.core.dealers import get_holders, get_member, get_parents, is_guest, remove_nonce
 from peermean.protocol.core.step import (
     Context,
     Handlers,
@@ -102,7 +102,7 @@ class GuestRouter(Step):
             self.context.send(member, HolderReply(self._own_dealer.has_spare_mask))
 
     def _handle_query(self, sender: int, _message: HolderQuery) -> None:
-        if set(self.context.neighbors).isdisjoint(self.context.roster.neighbors[sender]):
+        if set(self.context.neighbors).isdisjoint(get_parents(self.context.roster, sender)):
             raise ProtocolViolationError(f"this member has no part in a dealing of member {sender}")
         if sender not in self._querying_members:
             self._querying_members.add(sender)
