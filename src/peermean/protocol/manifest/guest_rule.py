@@ -4,10 +4,19 @@ A guest issues no mask, so no other entry relies on it for the privacy rule. Its
 neighborhood, and F + 1 of them join it to an honest entry.
 """
 
-from peermean.membership.roster import FAULT_BOUND
+from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.certificates import Entry
-from peermean.protocol.core.dealers import get_member
+from peermean.protocol.core.dealers import get_holders, get_member
 from peermean.protocol.manifest.model import Manifest
+
+
+def is_replaceable(roster: Roster, entry: Entry) -> bool:
+    """Return whether a coordinator may have the member of `entry` deal again as a guest.
+
+    It must lack the masks of more than F holders, so that cheaters alone cannot make a member a guest.
+    """
+    holder_count = len(get_holders(roster, entry.member))
+    return sum(not digest for digest in entry.used_dealings[:holder_count]) > FAULT_BOUND
 
 
 def find_guest_violation(manifest: Manifest, entry: Entry) -> str | None:

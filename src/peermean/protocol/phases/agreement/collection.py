@@ -36,6 +36,7 @@ from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViol
 from peermean.protocol.core.timeouts import FETCH_ROUND_TRIPS, REPORT_ROUND_TRIPS, REQUEST_ROUND_TRIPS
 from peermean.protocol.delivery.collector import Collector
 from peermean.protocol.delivery.fetcher import MessageFetcher, create_message_fetcher
+from peermean.protocol.manifest.guest_rule import is_replaceable
 from peermean.protocol.manifest.model import AbsenceCause, Accusation, Manifest, find_dealings_without_entry
 from peermean.protocol.manifest.planning import RETRY_ABSENT_SHARE
 from peermean.protocol.phases.agreement.attestation import UnverifiedEntries
@@ -44,6 +45,7 @@ from peermean.protocol.phases.agreement.evidence import CertificateStore, check_
 from peermean.protocol.phases.agreement.messages import (
     CertificateRequest,
     CertificateSet,
+    EntryRejection,
     Report,
 )
 
@@ -94,6 +96,7 @@ class ReportCollector(Step):
         self._is_reported_absent = self._is_finished.copy()
         self._reported_dealings: dict[int, tuple[DealingCertificate, ...]] = {}
         """By sender. They are verified only if their dealer gets no entry."""
+        self._rejected_dealers: set[int] = set()
         self._grace_end_seconds = 0.0
         self._max_awaited_downtime_seconds = 0.0
         self._complaints: defaultdict[int, dict[int, Receipt]] = defaultdict(dict)
@@ -116,6 +119,17 @@ class ReportCollector(Step):
             partial(self._handle_round_trip, attempt), partial(self._evaluate_attempt, attempt)
         )
         self.queue_evaluation()
+
+    def reject_entries(self, manifest: Manifest, entries: list[Entry]) -> bool:
+        """Request a guest entry for each of `entries` that `manifest` omits. Return whether there is any."""
+        roster, dealers = self.context.roster, set()
+        for entry in () if manifest.is_retry else entries:
+            member = get_member(roster, entry.member)
+            if not manifest.input_mask[member] and is_replaceable(roster, entry):
+                dealers.add(entry.member)
+                self.context.send_to_collector(member, EntryRejection(entry.member))
+        self._rejected_dealers |= dealers
+        return bool(dealers)
 
     def cancel(self) -> None:
         if self._attempt is not None:
@@ -248,7 +262,9 @@ class ReportCollector(Step):
         is_awaited = (is_certifiable | may_be_guest) & ~self._is_finished
         if self._max_awaited_downtime_seconds:
             is_awaited = ~self._has_certificate
-        certified_members = {get_member(roster, dealer) for dealer in self._store.entries}
+        is_awaited[[get_member(roster, dealer) for dealer in self._rejected_dealers]] = True
+        dealers = self._store.entries.keys() - self._rejected_dealers
+        certified_members = {get_member(roster, dealer) for dealer in dealers}
         return [
             member
             for member in np.flatnonzero(is_awaited).tolist()

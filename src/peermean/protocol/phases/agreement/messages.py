@@ -40,9 +40,16 @@ class Report(Message, tag=49, frozen=True):
     """Those that may be live; see `Context.list_busy_neighbors`."""
 
 
+class EntryRejection(Message, tag=118, frozen=True):
+    """From a coordinator to a member whose entry under the ID `dealer` fails the privacy rule."""
+
+    dealer: int
+
+
 MESSAGE_TYPES: tuple[type[Message], ...] = (
     *consensus_messages.MESSAGE_TYPES,
     CertificateSet,
     CertificateRequest,
     Report,
+    EntryRejection,
 )

@@ -2,7 +2,8 @@
 
 Members report to the coordinator (`reporter`), which collects certified entries (`collection`) and plans a
 manifest (`planning`). It plans a retry if it finds no valid one, or if a retry, with its ring and spare
-masks, would count many more. Voters check the entries as `validation` and `objections` describe. The slot's
+masks, would count many more. Otherwise it asks the members whose entries fail the privacy rule to deal as
+guests, and collects once more. Voters check the entries as `validation` and `objections` describe. The slot's
 `subject` connects this to the consensus.
 """
 
@@ -74,11 +75,17 @@ class ManifestAgreement:
     def plan_manifest(self, on_manifest: Callable[[Manifest], None]) -> None:
         """As the coordinator, collect the reports and call `on_manifest`, unless the view changes first."""
 
-        def start_planning(entries: list[Entry], accusations: list[Accusation]) -> None:
-            self._plan = self.create_plan(entries, accusations)
-            self.context.call_soon(partial(self._advance_plan, self._plan, on_manifest))
+        def start_planning(is_final: bool, entries: list[Entry], accusations: list[Accusation]) -> None:
+            def handle_manifest(manifest: Manifest) -> None:
+                if not is_final and self.collector.reject_entries(manifest, entries):
+                    self.collector.collect_reports(partial(start_planning, True))
+                else:
+                    on_manifest(manifest)
 
-        self.collector.collect_reports(start_planning)
+            self._plan = self.create_plan(entries, accusations)
+            self.context.call_soon(partial(self._advance_plan, self._plan, handle_manifest))
+
+        self.collector.collect_reports(partial(start_planning, False))
 
     def create_plan(self, entries: list[Entry], accusations: list[Accusation]) -> Plan:
         context, absences = self.context, self.collector.explain_absences(entries)

@@ -12,7 +12,7 @@ from peermean.protocol.core.step import Callback, Context, Handlers, Step
 from peermean.protocol.core.uplink import compute_busy_seconds
 from peermean.protocol.phases.agreement.attestation import compute_attestation
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
-from peermean.protocol.phases.agreement.messages import CertificateSet, Report
+from peermean.protocol.phases.agreement.messages import CertificateSet, EntryRejection, Report
 from peermean.protocol.phases.agreement.objections import Objections
 from peermean.protocol.phases.contribution.messages import EntryCertified, GuestMessage
 
@@ -44,7 +44,10 @@ class Reporter(Step):
         """A summary of the parts of the last report that can change, other than the attestations."""
 
     def get_handlers(self) -> Handlers:
-        return dict.fromkeys((EntryCertified, GuestMessage), lambda *_: self.send_report())
+        return {
+            **dict.fromkeys((EntryCertified, GuestMessage), lambda *_: self.send_report()),
+            EntryRejection: self._handle_rejection,
+        }
 
     def handle_peer_change(self) -> None:
         self.send_report()
@@ -139,6 +142,10 @@ class Reporter(Step):
             contribution.is_in_progress,
             tuple(context.list_busy_neighbors()),
         )
+
+    def _handle_rejection(self, sender: int, message: EntryRejection) -> None:
+        if sender == self._leader:
+            self._contribution.reject_entry(message.dealer)
 
     def _list_entries(self, neighbors: Iterable[int]) -> list[Entry]:
         """Return the certified entries of `neighbors`, and those of guests."""

@@ -119,7 +119,7 @@ class Dealer(Step):
         """The issuers of those masks, unless they have abstained since, and so may get no entry."""
         self._has_entry = False
         self.is_in_progress = False
-        self.is_abandoned = False
+        self.is_abandoned = self.is_rejected = False
         self._is_issuing = False
         self._has_reported = False
         self._is_stopped = False
@@ -148,11 +148,8 @@ class Dealer(Step):
     @property
     def is_blocked(self) -> bool:
         """Whether absent or silent peers now keep this dealing from an entry with F + 1 masks."""
-        return (
-            self._mask_count <= FAULT_BOUND
-            or self._progress.is_overdue
-            or not (self._has_entry or self.may_finish)
-        )
+        lacks_masks = self.is_rejected or self._mask_count <= FAULT_BOUND
+        return lacks_masks or self._progress.is_overdue or not (self._has_entry or self.may_finish)
 
     @property
     def has_spare_mask(self) -> bool:

@@ -6,6 +6,7 @@ from peermean.protocol.core.certificates import DealingCertificate, EntryCertifi
 from peermean.protocol.core.dealers import get_member, is_guest
 from peermean.protocol.core.step import Callback, Context, Step
 from peermean.protocol.dealing.records import DealingStore, OwnEntry
+from peermean.protocol.manifest.guest_rule import is_replaceable
 from peermean.protocol.phases.contribution.backups import RoleBackups
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.directory import CertificateDirectory
@@ -61,6 +62,14 @@ class Contribution:
 
     def set_suspended(self, is_suspended: bool) -> None:
         self.dealer.suspension.set_active(is_suspended)
+
+    def reject_entry(self, dealer_id: int) -> None:
+        """Deal as a guest, because the coordinator cannot count this member's entry under `dealer_id`."""
+        dealer = self.dealer if dealer_id == self._own_index else self.search.dealers.get(dealer_id)
+        certificate = self.get_entry_certificate(dealer_id)
+        if dealer and certificate and is_replaceable(self._context.roster, certificate.entry):
+            dealer.is_rejected = True
+            self.search.update_search()
 
     def stop(self) -> None:
         """Free what is useless once the manifest is final."""
