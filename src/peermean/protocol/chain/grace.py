@@ -8,12 +8,16 @@ A member can appear absent for `max_absence_seconds`, which is the period plus t
 | Later                              | Went down within that time, and has been down for less than it        |
 | Within `recovery_seconds`          | Is up, or had an entry in an earlier attempt                          |
 | Within the period's *extension*    | Is up, and has not been missed while up in an earlier such attempt    |
+|                                    | Or has been down for less than `max_absence_seconds`                  |
 
-Cheaters can use up only the extension. Each coordinator applies this by its own monotonic clock, and voters
-accept any deferral.
+If absences overlap, every short attempt lacks someone. So from `recovery_seconds` on, an attempt stays open
+for the members of the last row, while no other session waits for a slot.
+
+Cheaters can use up only the extension and two such waits. Each coordinator applies this by its own monotonic
+clock, and voters accept any deferral.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -81,13 +85,21 @@ class GracePeriod:
             < self.extension_end_seconds
         )
 
+    @property
+    def return_timeout_seconds(self) -> float:
+        """How long the latest attempt may stay open for absent members."""
+        if self.duration_seconds <= MAX_IN_SLOT_GRACE_SECONDS or self.attempt_seconds < self.recovery_seconds:
+            return 0.0
+        last_start_seconds = self.extension_end_seconds + self.max_absence_seconds
+        return self.max_absence_seconds if self.attempt_seconds < last_start_seconds else 0.0
+
     def get_closed_seconds(self) -> float:
         return self.host.get_monotonic_seconds() - self.closed_at_seconds
 
     def start_attempt(self, duration_seconds: float) -> None:
         self.duration_seconds, self.attempt_seconds = duration_seconds, self.get_closed_seconds()
 
-    def should_defer(self, manifest: Manifest, downtimes: Iterable[float]) -> bool:
+    def should_defer(self, manifest: Manifest, downtimes: Collection[float]) -> bool:
         """`downtimes` has the seconds for which each unaccused member without an entry has been down."""
         if self.duration_seconds <= MAX_IN_SLOT_GRACE_SECONDS:
             return False
@@ -95,6 +107,8 @@ class GracePeriod:
             members = self.present_members - {item.accused for item in manifest.columns.accusations}
             if find_missed_members(manifest) or not manifest.input_mask[list(members)].all():
                 return True
+        if self.is_extended and any(0 < seconds < self.max_absence_seconds for seconds in downtimes):
+            return True
         return any(map(self._is_absence_covered, downtimes)) or (
             self.is_extended and not find_missed_members(manifest) <= self.missed_members
         )

@@ -6,7 +6,7 @@ during a slot's dealing share the next slot, so batches grow with the load.
 
 import itertools
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.checkpoint import ChainRecord
@@ -86,6 +86,12 @@ class SessionQueue:
             if record.signed_cancellation is not None:
                 self._cancellation_times.setdefault(session_id, self._host.get_monotonic_seconds())
         return any(self._iterate_waiting_records(eligibility)) or bool(eligibility.list_cancellations())
+
+    def has_other_work(self, eligibility: Eligibility, session_ids: Collection[bytes]) -> bool:
+        """Return whether a cancellation, or a session outside `session_ids`, waits for a slot."""
+        records = self._iterate_waiting_records(eligibility)
+        has_other_session = any(record.session_id not in session_ids for record in records)
+        return has_other_session or bool(eligibility.list_cancellations())
 
     def choose_composition(self, eligibility: Eligibility) -> Composition | None:
         """Return what to propose, or None while further closes may follow."""

@@ -222,6 +222,10 @@ class Slot(Endpoint):
         # An attempt in the extension may be the last, so it also awaits slow members that appear down.
         closed_seconds = min(0.0 if period.is_extended else period.attempt_seconds for period in periods)
         instance.agreement.collector.start_grace_period(grace_seconds, closed_seconds)
+        instance.agreement.collector.await_returning_members(
+            min(period.return_timeout_seconds for period in periods),
+            partial(self._environment.queue.has_other_work, self._eligibility, self.rules.grace_periods),
+        )
 
     def _contribute_once(self) -> None:
         """Deal once the disk and the period locks have been checked. A stored entry needs no check."""

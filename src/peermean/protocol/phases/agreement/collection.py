@@ -5,6 +5,7 @@
    A silent member is not absent while an upload or a long round trip could explain its silence.
    The deadline grows with the share of the members that it would exclude. It is never before a slow member
    can have dealt, also one that returns at the end of the grace period. No other timeout excludes a member.
+   It does not run during `await_returning_members`.
 3. It fetches the certificate of each used dealing that no entry certificate implies, and drops the users of
    those that nobody supplies. An honest user always has them, and so does a neighbor that would object to its
    omission. It also fetches each attested entry certificate that it lacks, for the same objections.
@@ -12,7 +13,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -97,6 +98,9 @@ class ReportCollector(Step):
         self._reported_dealings: dict[int, tuple[DealingCertificate, ...]] = {}
         """By sender. They are verified only if their dealer gets no entry."""
         self._rejected_dealers: set[int] = set()
+        self._report_times: dict[int, float] = {}
+        self._return_timeout_seconds = 0.0
+        self._has_other_work: Callable[[], bool] = lambda: True
         self._grace_end_seconds = 0.0
         self._max_awaited_downtime_seconds = 0.0
         self._complaints: defaultdict[int, dict[int, Receipt]] = defaultdict(dict)
@@ -108,6 +112,10 @@ class ReportCollector(Step):
         """Until `grace_seconds` after the close, also await the members that went down recently."""
         if grace_seconds > closed_seconds:
             self._await_absent_members(grace_seconds - closed_seconds, 2 * grace_seconds)
+
+    def await_returning_members(self, timeout_seconds: float, has_other_work: Callable[[], bool]) -> None:
+        """For `timeout_seconds`, await the members with a shorter downtime, unless `has_other_work()`."""
+        self._return_timeout_seconds, self._has_other_work = timeout_seconds, has_other_work
 
     def collect_reports(self, on_complete: CollectionCallback) -> None:
         """Call `on_complete(entries, accusations)` once, never synchronously, unless cancelled."""
@@ -170,7 +178,7 @@ class ReportCollector(Step):
         """Return the seconds for which each unaccused member without an entry has been down."""
         accused_members = {accusation.accused for accusation in manifest.columns.accusations}
         members = set(np.flatnonzero(~manifest.input_mask).tolist()) - accused_members
-        return list(map(self._get_downtime_seconds, members))
+        return [math.ceil(self._compute_current_downtime(member)) for member in members]
 
     def list_isolated_members(self) -> list[int]:
         """Return the members without an entry that lack the neighbors for a dealing but could be guests.
@@ -240,16 +248,26 @@ class ReportCollector(Step):
         self._is_isolated[sender] = len(neighbors) - len(downtimes) < RECEIPT_THRESHOLD
         self._has_certificate[sender] |= report.certificate is not None
         self._is_finished[sender] = self._has_certificate[sender] or not report.is_dealing
+        self._report_times[sender] = self.context.get_monotonic_seconds()
         self._reports.record_answer(sender)
         self.queue_evaluation()
 
-    def _get_downtime_seconds(self, member: int) -> int:
-        """Return the longest downtime that F + 1 neighbors of `member` have reported, or 0.
+    def _compute_current_downtime(self, member: int) -> float:
+        """Add the age of each report, because a neighbor reports again only if its suspects change."""
+        now_seconds, claims = self.context.get_monotonic_seconds(), self._downtimes[member].items()
+        return _select_downtime(seconds + now_seconds - self._report_times[peer] for peer, seconds in claims)
 
-        A shorter one that F + 1 others report takes precedence, because the former may have broken links.
-        """
-        claims = sorted(self._downtimes[member].values(), reverse=True)
-        return min(claims[FAULT_BOUND], claims[-FAULT_BOUND - 1]) if len(claims) > FAULT_BOUND else 0
+    def _is_awaiting_return(self) -> bool:
+        if self._timer.get_elapsed_seconds() >= self._return_timeout_seconds:
+            return False
+        members = set(np.flatnonzero(self._is_suspected & ~self._has_certificate).tolist())
+        members -= {get_member(self.context.roster, dealer) for dealer in self._store.entries}
+        may_return = any(
+            len(self._complaints[member]) <= FAULT_BOUND
+            and self._compute_current_downtime(member) < self._return_timeout_seconds
+            for member in members
+        )
+        return may_return and not self._has_other_work()
 
     def _list_awaited_members(self) -> list[int]:
         roster = self.context.roster
@@ -277,7 +295,7 @@ class ReportCollector(Step):
         vouching_count = len(self._list_reported_neighbors(member)) - len(self._absence_reporters[member])
         return len(self._complaints[member]) > FAULT_BOUND or (
             vouching_count <= FAULT_BOUND
-            and self._get_downtime_seconds(member) >= self._max_awaited_downtime_seconds
+            and _select_downtime(self._downtimes[member].values()) >= self._max_awaited_downtime_seconds
         )
 
     def _handle_round_trip(self, attempt: _Attempt) -> None:
@@ -342,6 +360,10 @@ class ReportCollector(Step):
             attempt.had_outage = False
             self._await_absent_members(self._timer.get_hedge_seconds(), math.inf)
         if attempt.fetch_round_trips is None:
+            if self._is_awaiting_return():
+                self._grace_end_seconds = max(self._grace_end_seconds, self._timer.get_elapsed_seconds())
+                attempt.deadline = ReportDeadline(self.context, self._timer, self.queue_evaluation)
+                return
             awaited_members = self._list_awaited_members() or self._list_members_without_holders()
             if awaited_members and not attempt.deadline.is_expired:
                 attempt.deadline.update_deadline(len(awaited_members), self._grace_end_seconds)
@@ -389,3 +411,12 @@ class ReportCollector(Step):
             for accused, complaints in self._complaints.items()
             if len(complaints) > FAULT_BOUND and accused not in entries
         ]
+
+
+def _select_downtime(reported_seconds: Iterable[float]) -> float:
+    """Return the longest downtime that F + 1 neighbors of a member have reported, or 0.
+
+    A shorter one that F + 1 others report takes precedence, because the former may have broken links.
+    """
+    claims = sorted(reported_seconds, reverse=True)
+    return min(claims[FAULT_BOUND], claims[-FAULT_BOUND - 1]) if len(claims) > FAULT_BOUND else 0
