@@ -9,6 +9,7 @@ from tests.open_bugs.support import (
     wait_for_exclusions,
     wait_for_status,
 )
+from tests.protocol.test_overlapping_absences import close_during_pauses
 
 
 @parametrize_trigger("absent_count", 2, 3, "a member that restarts with 3 neighbors down is excluded")
@@ -41,3 +42,12 @@ def test_session_with_just_enough_inputs_awaits_an_absent_submitter(pause_second
     pause_member(simulation, MEMBER, pause_seconds)
     session.close()
     assert wait_for_status(session).status == "done"
+
+
+@parametrize_trigger("other_count", 0, 30, "an attempt stays open only while no other session waits")
+def test_members_that_pause_in_turn_are_counted_while_other_sessions_close(other_count):
+    simulation = create_simulation(16)
+    other_sessions = [FreightSession(simulation, number + 1) for number in range(other_count)]
+    for index, other_session in enumerate(other_sessions):
+        simulation.call_later(2 * index, other_session.close)
+    assert wait_for_exclusions(close_during_pauses(simulation)) == {}

@@ -92,3 +92,14 @@ def test_member_on_a_saturated_host_is_counted(process_count):
         simulation.nodes[MEMBER].machine.wake_member(lambda: TIME_SLICE_SECONDS)
     session.close()
     assert MEMBER not in wait_for_exclusions(session)
+
+
+@parametrize_trigger("absent_count", 4, 7, "no parent of an outbound-only member has 5 reachable holders")
+def test_outbound_only_member_is_counted_with_a_quarter_absent(absent_count):
+    simulation = create_simulation(28, roster_seed=3, resources=Resources(outbound_only_share=0.25))
+    session = FreightSession(simulation)
+    for member in [9, 15, 16, 17, 18, 19, 20][:absent_count]:
+        simulation.crash(member)
+    simulation.run_for(6)
+    session.close()
+    assert 26 not in wait_for_exclusions(session)

@@ -73,6 +73,9 @@ class TableContribution:
     def get_entry_certificate(self, member):
         return self.entries.get(member)
 
+    def reject_entry(self, dealer_id):
+        """The table is fixed, so no guest entry follows."""
+
     def set_suspended(self, is_suspended):
         pass
 
