@@ -4,7 +4,7 @@ A guest's dealing may not be witnessed by its neighbors, so after any start the 
 close that preceded it. A correction or withdrawal is acknowledged only once one of these holds for the slot
 that has consumed its session, or else for the head:
 
-1. Of each neighbor's other neighbors, all but F have told this process that they had not passed that slot,
+1. Of each parent's other neighbors, all but F have told this process that they had not passed that slot,
    nor had the session in it. A guest entry needs 2F + 1 such holders, of which one would have said otherwise.
 2. This process has an entry in that slot or an earlier one. No earlier process can have reached a later one.
 3. This member's entry in that slot is not a guest's, so the disk check covers it. Or it is not counted.
