@@ -17,6 +17,39 @@
 | Keep a secret until the manifest is final | Any counted member that stops, or cheats, blocks the batch for good |
 | Fresh noise in each attempt | The attacker still reads a noisy input, and averages several. Exact sessions have no noise |
 | Never use that neighbor's mask in later attempts | The promise's condition then fails, and the input is as exposed as before |
-| Require a used mask from beyond the neighbors | Sound, and not built. Ring masks exist only in retries and for half of the members. Every member would need a second neighborhood of issuers, with its own conditions on absence |
+| Require a used mask from beyond the neighbors | Built; see below. It was called sound on paper, but is not enough by itself |
+
+## A second path, with three keys
+
+The model that built the prototype found it in the simulator. The member itself pauses after it has sent its dealing. Its batch has two sessions: one is deferred for its grace period, and the other is opened without the member.
+The opening releases the seeds of the masks that the member received, and those cover both sessions. The member is later counted with all 8 masks.
+With 64 members, the recording and the keys of 3 neighbors, ephemeral ones included, gave its input in 5 of 5 runs. With 2 keys, one session or no pause, they did in none.
+
+## Attempt
+
+Each step includes the earlier ones. Together they add 80 lines. The fault sweep has 100 seeds with 9 to 16 members, which all pass without the prototype.
+
+| Step | Commit | Result |
+|---|---|---|
+| 1. Each member gets masks from up to 8 *remote issuers*: non-neighbors with at most 2 common neighbors. If it lacks the mask of a neighbor that the promise covers, it sends its difference and its entry only with a remote mask | `c196fe0` | The test passes. The second path still gives the input in 5 of 5 runs |
+| 2. A manifest that defers a session opens none. The other sessions run again in the next slot | `3b4fbe8` | The second path gives it in 0 of 3. But seeds 3 and 97 of the sweep fail. In seed 3, six sessions never finish, as already after step 1. With 16 members, one invalid dealing costs an honest member its entry |
+| 3. Members with fewer than 8 remote issuers deal as before | `802fe27` | The sweep passes. The exempt members leak as before |
+
+Small rosters lack remote issuers. Of the members that the promise covers, in 20 graphs per size:
+
+| Members | 16 | 20 | 24 | 28 | 32, 40, 64 |
+|---|---|---|---|---|---|
+| No remote issuer | 95% | 4% | 0 | 0 | 0 |
+| Fewer than 8 | 100% | 100% | 65% | 0.5% | 0 |
+
+**From 32 members on, step 3 has not failed.** It stops both attacks at 64 members. With 25% of 40 absent, all 20 sessions finish and count every live member, and so do 2 with 30% of 200.
+None of 385 tests of dealing, agreement and absence fails. It was not run with 1,000 members, on real processes or against the whole suite, and nobody else has attacked it.
+
+It is not in the product, because it weakens promises within the model of 2 cheating neighbors:
+
+- A cheater chooses among 8 more masks after its challenge. The computed union bound on soundness falls from 96 to 88 bits, and with ring masks from 80 to 72. A limit on the masks per entry might restore it, and was not built.
+- A grace period must delay no other session, but now those of its batch are dealt twice: 3.35 virtual seconds instead of 3.1 in one run with 40 members. So are those that share a batch with a session that waits for more inputs.
+
+A member also issues about 17 masks instead of 9 in every first attempt.
 
 - **Test.** Open: `test_counted_member_with_one_uncompromised_neighbor_stays_private` in `tests/open_bugs/test_compromised_neighbors.py`.
