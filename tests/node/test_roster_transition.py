@@ -15,6 +15,7 @@ from peermean.testing.simulator import Simulation
 from tests.faults.test_recovery import replace_disk
 
 OBSERVER = 5
+CLOCK_ERROR_SECONDS = 30 * 86_400
 
 
 def amend_roster(roster, change):
@@ -153,3 +154,56 @@ def test_endorsement_survives_a_restart_while_its_key_is_authorized(later_change
     roster = amend_roster(roster, later_change) if later_change else roster
     scenario.transition = RosterTransition(simulation.nodes[OBSERVER].engine, roster, 0)
     assert scenario.accepts_input(is_standing=False) == (later_change is None)
+
+
+@pytest.mark.parametrize("delay_seconds", [-1, 1])
+def test_start_with_a_slow_clock_has_no_lasting_effect(monkeypatch, delay_seconds):
+    scenario = Scenario("remove member", delay_seconds)
+    for offset_seconds in (-CLOCK_ERROR_SECONDS, CLOCK_ERROR_SECONDS):
+        scenario.advance_wall_clock(monkeypatch, offset_seconds)
+        scenario.transition = RosterTransition(scenario.engine, scenario.latest_roster, 0)
+        assert not scenario.transition.has_ended
+    assert (scenario.accepts_input(False), scenario.accepts_input(True)) == (True, delay_seconds < 0)
+    assert scenario.transition.update_state()
+
+
+def announce_with_clock_error(simulation, monkeypatch, offset_seconds):
+    host = simulation.nodes[OBSERVER].engine.services.host
+    get_unix_seconds = type(host).get_unix_seconds
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            type(host),
+            "get_unix_seconds",
+            lambda self: get_unix_seconds(self) + offset_seconds * (self is host),
+        )
+        return FreightSession(simulation)
+
+
+def test_fast_clock_at_the_announcement_makes_no_session_late(monkeypatch):
+    simulation = Simulation(10, seed=1)
+    session = announce_with_clock_error(simulation, monkeypatch, CLOCK_ERROR_SECONDS)
+    engine, roster = simulation.nodes[OBSERVER].engine, amend_roster(simulation.roster, "remove member")
+    now_seconds = engine.services.host.get_unix_seconds()
+    transition = RosterTransition(engine, roster, now_seconds, has_run_successor=False)
+    transition.check_input_allowed(session.id, is_standing=True)
+    assert transition.update_state()
+
+
+@pytest.mark.parametrize("offset_seconds", [-CLOCK_ERROR_SECONDS, CLOCK_ERROR_SECONDS])
+@pytest.mark.parametrize("age_seconds", [0, TRANSITION_SECONDS])
+def test_clock_error_at_a_late_announcement_changes_no_restriction(monkeypatch, offset_seconds, age_seconds):
+    simulation = Simulation(10, seed=1)
+    engine, roster = simulation.nodes[OBSERVER].engine, amend_roster(simulation.roster, "remove member")
+    transition = RosterTransition(engine, roster, engine.services.host.get_unix_seconds() - age_seconds)
+    session = announce_with_clock_error(simulation, monkeypatch, offset_seconds)
+    with pytest.raises(ConflictError, match="announce it again" if age_seconds else "submit yourself"):
+        transition.check_input_allowed(session.id, is_standing=True)
+    assert transition.update_state() == (age_seconds == 0)
+
+
+def test_transition_ends_on_time_after_an_installation_with_a_fast_clock(monkeypatch):
+    scenario = Scenario("remove organizer", delay_seconds=-1)
+    scenario.advance_wall_clock(monkeypatch, -CLOCK_ERROR_SECONDS)
+    assert scenario.transition.update_state()
+    scenario.advance_wall_clock(monkeypatch, TRANSITION_SECONDS)
+    assert not RosterTransition(scenario.engine, scenario.latest_roster, 0).update_state()

@@ -285,7 +285,12 @@ class EngineGroup:
                 version.transition is None or version.transition.latest_roster is not latest_roster
             ):
                 installed_at = self._install_times[version.roster.version + 1]
-                version.transition = RosterTransition(version.engine, latest_roster, installed_at)
+                successors = (
+                    item for item in self.installed_rosters if item.version > version.roster.version
+                )
+                version.transition = RosterTransition(
+                    version.engine, latest_roster, installed_at, any(map(self._has_started, successors))
+                )
         running_versions = [(version.engine.services, version.transition) for version in self.versions]
         self._admission.update_members(self.installed_rosters, running_versions)
 

@@ -2,7 +2,8 @@
 
 Honest nodes install a version at different times, so a node accepts every valid announcement of an older
 version, and runs every slot. It only withholds its own input, and disconnects removed members. A session is
-*late* if its announcement arrived after the node had installed the next version.
+*late* if its announcement arrived after the node had installed the next version. The node records that order
+at the installation, so no clock error changes it.
 
 | In the newest version                           | An older session gets new input                         |
 |-------------------------------------------------|---------------------------------------------------------|
@@ -25,6 +26,10 @@ from peermean.statistics.policy import check_policy
 
 TRANSITION_SECONDS = 7 * 86_400
 SUPERSEDED_AT_KEY = "node/superseded-at"
+_SET_BACK_AT_KEY = "node/set-back-at"
+"""The clock readings that preceded every stored start of the transition, separated by spaces."""
+_TIMELY_KEY = "node/timely-sessions"
+"""The IDs of the sessions that were unfinished at the installation, separated by spaces."""
 _CHECKED_KEY = "node/drained"
 """Present once the engine has been ready while superseded, so that its disk check needs no removed member."""
 _IDLE_SINCE_KEY = "node/idle-since"
@@ -48,9 +53,18 @@ def list_stricter_settings(policy: Policy, latest_policy: Policy) -> list[str]:
 
 
 class RosterTransition:
-    """`successor_installed_at` is the Unix time at which the version after that of `engine` was installed."""
+    """`successor_installed_at` is the Unix time at which the version after that of `engine` was installed.
 
-    def __init__(self, engine: Engine, latest_roster: Roster, successor_installed_at: float) -> None:
+    It decides which sessions are late only if an earlier release `has_run_successor` and recorded no order.
+    """
+
+    def __init__(
+        self,
+        engine: Engine,
+        latest_roster: Roster,
+        successor_installed_at: float,
+        has_run_successor: bool = True,
+    ) -> None:
         self.latest_roster = latest_roster
         self._engine = engine
         self._host = engine.services.host
@@ -63,15 +77,22 @@ class RosterTransition:
         }
         # The first time stands, because a roster file that is copied again can have any time.
         stored_time = self._host.read(SUPERSEDED_AT_KEY)
-        installed_at = float(stored_time) if stored_time else successor_installed_at
-        self._superseded_at = min(installed_at, self._host.get_unix_seconds())
-        if not stored_time or self._superseded_at < installed_at:
+        now_seconds = self._host.get_unix_seconds()
+        self._superseded_at = float(stored_time) if stored_time else min(successor_installed_at, now_seconds)
+        if not stored_time:
             self._host.write(SUPERSEDED_AT_KEY, repr(self._superseded_at).encode())
-        self._ends_at = self._superseded_at + TRANSITION_SECONDS
+        if (timely_ids := self._host.read(_TIMELY_KEY)) is None:
+            timely_ids = " ".join(
+                session_id.hex()
+                for session_id, record in self._registry.unfinished.items()
+                if not has_run_successor or record.announced_at < successor_installed_at
+            ).encode()
+            self._host.write(_TIMELY_KEY, timely_ids)
+        self._timely_ids = set(timely_ids.decode().split())
 
     @property
     def has_ended(self) -> bool:
-        return self._host.get_unix_seconds() >= self._ends_at
+        return self._host.get_unix_seconds() >= self._select_start_time() + TRANSITION_SECONDS
 
     def check_input_allowed(self, session_id: str, is_standing: bool) -> None:
         """Raise ConflictError if this node must give no new input to the session."""
@@ -137,14 +158,14 @@ class RosterTransition:
         except InvalidInputError as error:
             return f"does not allow it: {error}"
         if self._removed_indexes and self._is_late(record):
-            if record.announced_at >= self._ends_at:
+            if self._is_after_transition(record):
                 return f"has removed members that could read its result; {hint}"
             if is_standing:
                 return "has removed members that could read its result; submit yourself if you accept that"
         return None
 
     def _needs_all_members(self, record: SessionRecord) -> bool:
-        if record.announced_at >= self._ends_at:
+        if self._is_after_transition(record):
             return False
         if record.organizer not in self._removed_indexes and not self._lacks_endorsement(record):
             return True
@@ -159,7 +180,26 @@ class RosterTransition:
         return endorsing_key is None or endorsing_key != self._find_key(record.organizer)
 
     def _is_late(self, record: SessionRecord) -> bool:
-        return record.announced_at >= self._superseded_at
+        return record.session_id.hex() not in self._timely_ids
+
+    def _is_after_transition(self, record: SessionRecord) -> bool:
+        """A late session's time before the start is wrong, unless it is that of a skipped sequence number."""
+        if not (self._is_late(record) and self.has_ended):
+            return False
+        delay_seconds = record.announced_at - self._select_start_time()
+        return delay_seconds >= TRANSITION_SECONDS or (delay_seconds < 0 and not record.is_backfilled)
+
+    def _select_start_time(self) -> float:
+        """Return the latest stored start that has passed. If none has, store the current time as another.
+
+        The clock is then slow, or was fast at the installation, so neither reading may replace the other.
+        """
+        now_seconds, stored = self._host.get_unix_seconds(), self._host.read(_SET_BACK_AT_KEY) or b""
+        start_times = (self._superseded_at, *map(float, stored.split()))
+        if past_times := [seconds for seconds in start_times if seconds <= now_seconds]:
+            return max(past_times)
+        self._host.write(_SET_BACK_AT_KEY, b"%b %r" % (stored, now_seconds))
+        return now_seconds
 
     def _is_authorized(self, organizer: int) -> bool:
         return self._find_key(organizer) == self._roster.members[organizer].signing_key
