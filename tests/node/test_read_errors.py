@@ -309,3 +309,17 @@ def test_backup_command_fails_if_its_copy_lacks_a_value(tmp_path, monkeypatch):
     assert "submission/1" in output
     with contextlib.closing(open_database(tmp_path)) as opened:
         assert (opened.lost_keys, opened.read("submission/2")) == (["submission/1"], bytes(9000))
+
+
+@pytest.mark.parametrize("failure_rate", [0.2, 0.3, 0.5])
+def test_random_read_errors_at_the_start_lose_no_single_copy(tmp_path, disk, failure_rate):
+    with contextlib.closing(Database(tmp_path)) as opened:
+        opened.stage_transaction({f"k/outcome/{index}": bytes(3000) for index in range(300)})
+        opened.commit()
+        generator = random.Random(1)
+        disk.should_fail = lambda *_: generator.random() < failure_rate
+        verdicts = []
+        for key in 50 * opened.list_keys():
+            with contextlib.suppress(StorageError):
+                verdicts.append(opened._is_value_lost(key))
+    assert set(verdicts) == {False}

@@ -59,6 +59,8 @@ MAX_WRITE_BUFFER_BYTES = 2**20
 """Adjacent values share a write up to this size. Only one write's ciphertext is in memory."""
 READ_ATTEMPT_COUNT = 5
 READ_RETRY_DELAY_SECONDS = 0.1
+CONTROL_READ_COUNT = 256
+"""Per failed attempt. Independent errors of any rate then pass for a bad sector once in 1e14 values."""
 
 _LargeValue = tuple[str, bytes, ValueLocation]
 _Write = tuple[int, bytes | list[_LargeValue]]
@@ -222,7 +224,11 @@ class Database:
         return header, log.index
 
     def _is_value_lost(self, key: str) -> bool:
-        """A bad sector must not prevent every start, so a replaceable value that stays unreadable is lost."""
+        """A bad sector must not prevent every start, so a replaceable value that stays unreadable is lost.
+
+        Raise StorageError instead if each copy of the header fails a read meanwhile, as on a failing disk.
+        """
+        readable_extents = HEADER_EXTENT.split_copies()
         for _ in range(READ_ATTEMPT_COUNT):
             try:
                 self.read(key)
@@ -233,8 +239,17 @@ class Database:
                 if not is_replaceable(key) or not isinstance(error.__cause__, OSError):
                     raise
             time.sleep(READ_RETRY_DELAY_SECONDS)
-            read_headers(self._descriptor)  # It raises StorageError if the whole disk fails.
+            readable_extents = list(filter(self._is_always_readable, readable_extents))
+        if not readable_extents:
+            raise StorageError(f"reads of the value of key {key!r} and of the header fail")
         return True
+
+    def _is_always_readable(self, extent: Extent) -> bool:
+        with suppress(OSError):
+            for _ in range(CONTROL_READ_COUNT):
+                os.pread(self._descriptor, extent.size, extent.offset)
+            return True
+        return False
 
     def _encode_values(self, values: Mapping[str, Entry | None]) -> tuple[Changes, list[_Write]]:
         """Return the entries of `values`, and one write for each run of adjacent large values."""
