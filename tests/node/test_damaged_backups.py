@@ -12,6 +12,7 @@ from peermean.storage.backup import back_up_store
 from peermean.storage.database import DATABASE_FILE_NAME, quarantine_database
 from peermean.storage.store_format import ARCHIVE_FILE_NAMES, CorruptionError, StorageError
 from tests.node.test_archive import generate_values, read_values, write_archived_values
+from tests.node.test_database_damage import flip_bit
 
 VALUES = {key: value for key, value in generate_values().items() if "outcome" not in key}
 
@@ -73,3 +74,28 @@ def test_second_quarantine_keeps_the_first(tmp_path):
         (tmp_path / DATABASE_FILE_NAME).write_bytes(content)
         destination = quarantine_database(tmp_path)
     assert {path.read_bytes() for path in destination.iterdir()} == {b"first", b"second"}
+
+
+@pytest.mark.parametrize("names", [ARCHIVE_FILE_NAMES[:1], ARCHIVE_FILE_NAMES[1:], ARCHIVE_FILE_NAMES])
+def test_backup_reports_what_missing_archive_files_held(tmp_path, names):
+    write_archived_values(directory := tmp_path / "state", values := generate_values())
+    for name in names:
+        (directory / name).unlink()
+    if names == ARCHIVE_FILE_NAMES:
+        with pytest.raises(StorageError, match="could not be restored"):
+            back_up_store(directory, tmp_path / "backup")
+    else:
+        expected = sorted(values.keys() - VALUES.keys()) if names == ARCHIVE_FILE_NAMES[:1] else []
+        assert back_up_store(directory, tmp_path / "backup") == expected
+
+
+@pytest.mark.parametrize(
+    ("key", "file_count", "is_lost"),
+    [("k/outcome/3", 1, True), ("k/submission/3", 1, False), ("k/submission/3", 2, True)],
+)
+def test_backup_reports_a_damaged_archived_value(tmp_path, key, file_count, is_lost):
+    write_archived_values(directory := tmp_path / "state", values := generate_values())
+    for name in ARCHIVE_FILE_NAMES[:file_count]:
+        flip_bit(directory / name, (directory / name).read_bytes().index(values[key][:16]))
+    assert back_up_store(directory, tmp_path / DATABASE_FILE_NAME) == [key] * is_lost
+    assert read_values(tmp_path, is_verified=True)[1] == [key] * is_lost

@@ -10,10 +10,12 @@ from pathlib import Path
 
 from peermean.documents import sync_directory
 from peermean.storage.archive_file import ArchiveFile, has_write_ahead_log, remove_file
+from peermean.storage.archive_repair import ArchiveFiles
 from peermean.storage.database import DATABASE_FILE_NAME, Database, translate_os_errors
 from peermean.storage.restore_marks import mark_as_backup
 from peermean.storage.store_format import (
     ARCHIVE_FILE_NAMES,
+    GENERATION_KEY,
     LOST_VALUE,
     Changes,
     CorruptionError,
@@ -36,7 +38,7 @@ def back_up_store(directory: Path, output_file: Path) -> list[str]:
     """Write a tar file with the log and the archive. `open_database` unpacks one that is named like the log.
 
     The log is copied first, so a value that moves meanwhile is in the copy of the archive. Return the keys
-    of the log whose values the copy lacks.
+    whose values the copy lacks.
     """
     with translate_os_errors(), tempfile.TemporaryDirectory(dir=output_file.parent) as temporary_directory:
         member_path = Path(temporary_directory, DATABASE_FILE_NAME)
@@ -47,15 +49,11 @@ def back_up_store(directory: Path, output_file: Path) -> list[str]:
                 lost_keys = back_up_database(directory, member_path)
                 mark_as_backup(member_path.parent)
                 backup.add(member_path, DATABASE_FILE_NAME)
-                names, damaged_count = [name for name in ARCHIVE_FILE_NAMES if (directory / name).exists()], 0
-                for name in names:
-                    member_path.unlink()
-                    damaged_count += not _copy_archive_file(directory / name, member_path)
-                    backup.add(member_path, name)
-                if names and damaged_count == len(names):
-                    raise StorageError(
-                        f"cannot open {' or '.join(names)}, so the backup could not be restored"
-                    )
+                for name in ARCHIVE_FILE_NAMES:
+                    if (directory / name).exists():
+                        _copy_archive_file(directory / name, member_path.with_name(name))
+                        backup.add(member_path.with_name(name), name)
+                lost_keys += _find_lost_archived_keys(member_path.parent)
             output.flush()
             os.fsync(output.fileno())
         tar_path.replace(output_file)
@@ -63,31 +61,34 @@ def back_up_store(directory: Path, output_file: Path) -> list[str]:
     return lost_keys
 
 
-def _copy_archive_file(path: Path, output_file: Path) -> bool:
-    """Return False if the file seems damaged. It is still copied, and a restore repairs it from the other."""
+def _copy_archive_file(path: Path, output_file: Path) -> None:
+    """A damaged file is still copied, and a restore repairs it from the other."""
     try:
         with closing(ArchiveFile(path, is_mirror=False)) as file:
             file.copy_to(output_file)
-        return True
-    except StorageError as error:  # SQLite also fails on a full disk, where it cannot create its index.
+    except StorageError:  # SQLite also fails on a full disk, where it cannot create its index.
         modified_at = path.stat().st_mtime_ns
         remove_file(output_file)
         shutil.copy(path, output_file)
         if has_write_ahead_log(path) or path.stat().st_mtime_ns != modified_at:
             raise
-        if is_damaged := isinstance(error, CorruptionError) and not _can_open_archive(output_file):
-            logger.warning("%s may be damaged; restart the node to repair it, and check the disk", path)
-        return not is_damaged
 
 
-def _can_open_archive(path: Path) -> bool:
-    """SQLite reports a read error of the source like damage, so only the copy tells them apart."""
+def _find_lost_archived_keys(copy_directory: Path) -> list[str]:
+    """Verify and repair the archive in `copy_directory` as a restore would, and return the lost keys."""
+    with closing(Database(copy_directory)) as database:
+        generation, log_keys = int(database.read(GENERATION_KEY) or 0), database.list_keys()
+    if not generation:
+        return []
     try:
-        with closing(ArchiveFile.open_immutable(path, is_mirror=False)) as file:
-            file.read_generation()
-    except CorruptionError:
-        return False
-    return True
+        with closing(ArchiveFiles(copy_directory, generation)) as files:
+            files.verify_files()
+            for name in sorted(files.damaged_names):
+                logger.warning("%s may be damaged; restart the node to repair it, and check the disk", name)
+            files.rebuild_files()
+            return files.find_lost_keys(files.unreadable_keys.difference(log_keys))
+    except CorruptionError as error:
+        raise StorageError(f"{error}, so the backup could not be restored") from error
 
 
 def back_up_database(directory: Path, output_file: Path) -> list[str]:
