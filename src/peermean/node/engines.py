@@ -16,7 +16,7 @@ from functools import partial
 from peermean.decoding import ProtocolViolationError
 from peermean.errors import UnavailableError
 from peermean.membership.identity import Identity
-from peermean.membership.roster import Roster
+from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.network.rotating_transport import RotatingTransport
 from peermean.node.admission import Admission
 from peermean.node.batches import Batch, Batcher, decode_batch, get_roster_tag
@@ -64,6 +64,14 @@ class RosterEngine:
     def has_passed_check(self) -> bool:
         detector = self.engine.services.rollback_detector
         return detector.is_ready and not (detector.is_unconfirmed or self.may_have_lost_state)
+
+    @property
+    def is_fetching_sessions(self) -> bool:
+        """A superseded version whose neighbors have left never catches up, so it does not count."""
+        owner = self.engine.owner
+        if self.transition is not None and len(self.list_live_neighbors()) <= 2 * FAULT_BOUND:
+            return False
+        return owner.skipped_session_count > 0 or not (owner.is_ready or self.engine.lifecycle.is_caught_up())
 
     def list_live_neighbors(self) -> set[str]:
         health = self.engine.owner.get_neighbor_health()

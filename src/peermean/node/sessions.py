@@ -100,6 +100,12 @@ class SessionService:
         """Announce `spec` under the newest roster and return its ID. See `InputRequest.check_current`."""
         self._check_loaded()
         if (version := self._engines.current) is None:
+            roster = self._engines.latest_roster
+            if roster is not None and roster.find_index(self._engines.own_name) is not None:
+                raise UnavailableError(
+                    f"roster version {roster.version} lists a key of this member that the node has not "
+                    "loaded; retry once key_file holds it"
+                )
             raise ForbiddenError("the newest roster does not list this member")
         owner = version.engine.owner
         encoded_spec, spec = await asyncio.to_thread(owner.check_announcement, spec)
@@ -205,6 +211,7 @@ class SessionService:
         return msgspec.structs.replace(preview, exposure=exposure)
 
     async def withdraw_input(self, session_id: str, request: InputRequest) -> None:
+        self._check_fetched(session_id)
         spec = self.get_spec(session_id)
         is_open = self.get_session(session_id).status == "open"
         owner = self._check_request_order(session_id, request)
@@ -230,11 +237,13 @@ class SessionService:
 
     async def close_session(self, session_id: str) -> None:
         self._check_storage()
+        self._check_fetched(session_id)
         self._find_version(session_id).engine.owner.close_session(session_id)
         await self._wait_until_replicated(session_id, "close")
 
     async def cancel_session(self, session_id: str) -> None:
         self._check_storage()
+        self._check_fetched(session_id)
         owner = self._find_version(session_id).engine.owner
         owner.cancel_session(session_id)
         await self._wait_until_replicated(session_id, "cancellation")
@@ -492,6 +501,17 @@ class SessionService:
         if self.earlier_results.find_session(session_id):
             raise NotFoundError(f"this node took no part in session {session_id}, and has only its result")
         raise NotFoundError(f"this node does not know session {session_id}")
+
+    def _check_fetched(self, session_id: str) -> None:
+        """Raise UnavailableError for an unknown session that a lost disk may have held."""
+        try:
+            self._find_version(session_id)
+        except NotFoundError:
+            if any(version.is_fetching_sessions for version in self._engines.versions):
+                raise UnavailableError(
+                    f"this node is still fetching sessions, and does not know {session_id[:80]!r} yet; retry"
+                ) from None
+            raise
 
     def _find_withdrawn_session(self, normalized_name: str) -> str | None:
         for row in self.find_rows(SessionFilter(normalized_name=normalized_name)):
