@@ -1,11 +1,12 @@
 """Follows the roster directory of a running node. A bad file is reported and never stops the node."""
 
 import logging
+import time
 from pathlib import Path
 
-from peermean.errors import PeermeanError
+from peermean.errors import NotFoundError, PeermeanError
 from peermean.membership.roster import Roster, load_roster, verify_succession
-from peermean.membership.roster_directory import list_roster_paths
+from peermean.membership.roster_directory import get_roster_path, list_roster_paths
 
 logger = logging.getLogger(__name__)
 
@@ -24,6 +25,15 @@ class RosterWatcher:
         self._file_states: dict[Path, tuple[int, int]] = {}
         self._accepted_files: set[Path] = set()
         self._has_read_error = False
+        self._versions_without_file: set[int] = set()
+
+    def restart_chain(self, roster: Roster) -> None:
+        """Trust `roster` even without its file, and accept only the versions that connect to it."""
+        self.rosters = [roster]
+        self.install_times.setdefault(roster.version, time.time())
+        self._versions_without_file = {roster.version}
+        self._file_states, self._accepted_files = {}, set()
+        self.refresh()
 
     def refresh(self) -> None:
         """Accept the versions that have appeared, or have become readable, since the last call."""
@@ -44,9 +54,14 @@ class RosterWatcher:
             try:
                 self._accept_roster(roster)
                 self._accepted_files.add(file)
+                self._versions_without_file.discard(roster.version)
                 self.install_times.setdefault(roster.version, file_states[file][0] / 1e9)
             except PeermeanError as error:
                 failures[file] = error
+        for version in self._versions_without_file:
+            failures.setdefault(
+                get_roster_path(self.path, version), NotFoundError("it is missing; install it again")
+            )
         self._has_read_error = any(isinstance(item.__cause__ or item, OSError) for item in failures.values())
         for file, failure in failures.items():
             if self.errors.get(file.name) != str(failure):
