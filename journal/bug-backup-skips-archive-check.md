@@ -1,0 +1,8 @@
+# `node backup` succeeded with a damaged or missing archive
+
+- **Found by** a model that tested the nodes, as a lead; the test below confirmed it.
+- **Symptom.** It exited with 0 although the copy lacked an archived value, or had no archive file and could not be restored.
+- **Cause.** It checked only that an archive file opens, if there was one.
+- **Fix.** It runs the node's verification and repair on its temporary copy, and reports the keys that those lose.
+- **Cost.** The backup reads the archive once more, at a tenth of a core, and keeps all three temporary files until then. The time on a large archive was not measured.
+- **Tests.** `test_backup_reports_*` in `tests/node/test_damaged_backups.py`.

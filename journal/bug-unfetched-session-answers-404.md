@@ -1,0 +1,8 @@
+# A close, cancellation or withdrawal answered 404 after a lost disk
+
+- **Found by** a model that tested the nodes, as a lead; the test below confirmed it.
+- **Symptom.** Until the announcement had been fetched again, the request got a final error.
+- **Cause.** The node took its empty store as complete.
+- **Fix.** These requests answer 503 for an unknown session while any roster version is catching up or has skipped sessions. A superseded version with under 5 live neighbors does not count, because it may never catch up.
+- **Cost.** A wrong ID gets 503 in that time.
+- **Test.** `test_session_is_unknown_only_once_the_node_has_caught_up` in `tests/node/test_temporary_refusals.py`.
