@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import time
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -17,6 +18,7 @@ from peermean.errors import ConflictError
 from peermean.membership.identity import Identity
 from peermean.membership.roster_directory import get_roster_path
 from peermean.storage.backup import back_up_database
+from peermean.storage.database import DATABASE_FILE_NAME, Database
 from peermean.storage.store import initialize_state_directory
 from tests.alliance.support import STANDING_TOPIC, create_document, create_file, run_alliance
 from tests.alliance.test_live_changes import (
@@ -305,12 +307,19 @@ def test_standing_rule_of_a_replaced_key_undoes_no_withdrawal(tmp_path, is_key_r
             assert bool(client.get_node().state_loss) == is_key_replaced
 
 
-def test_backup_that_is_restored_without_the_newest_roster_is_not_counted_twice(tmp_path):
+@pytest.mark.parametrize("has_roster_copy", [False, True])
+def test_backup_that_is_restored_without_the_newest_roster_is_not_counted_twice(tmp_path, has_roster_copy):
     with run_alliance(tmp_path, late_indexes=[5]) as alliance:
         earlier_id = alliance.announce_session("van", grace_seconds=1)
         alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
         alliance.submit_cost(alliance.announce_session("reefer"), 5)
         back_up_database(Path(alliance.nodes[5].state_directory), tmp_path / "backup.db")
+        if not has_roster_copy:  # As in a backup of release 0.3.0.
+            path = (tmp_path / "backup.db").rename(tmp_path / DATABASE_FILE_NAME)
+            with closing(Database(tmp_path)) as database:
+                database.stage_transaction({"node/newest-roster": None})
+                database.commit()
+            path.rename(tmp_path / "backup.db")
         alliance.submit_costs(first_id := alliance.announce_session("van"), range(6))
         alliance.finish_session(first_id)
         remove_version(alliance, 2)
