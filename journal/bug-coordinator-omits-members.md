@@ -18,13 +18,13 @@ A signature or receipt does not help, because only `S` and the cheater hold it. 
 
 ## Attempt: flooded objections
 
-Commit `469cfc0` adds about 100 lines. A neighbor floods a signed objection if the manifest needlessly omits an entry that it has reported, or had within half of the coordinator's earliest deadline.
+[A patch](prototypes/flooded-objections.patch) of commit 5b901c8 adds about 100 lines. In step 1, a neighbor floods a signed objection if the manifest needlessly omits an entry that it has reported, or had within half of the coordinator's earliest deadline.
 Three objections for one entry stop every honest vote. If a manifest lacks any member, each voter waits until that half has passed, and then for 6 round trips.
-That still let a coordinator omit a guest with 2 honest live neighbors, so in commit `cca2193` the guest's holders object.
+That still let a coordinator omit a guest with 2 honest live neighbors, so in step 2 the guest's holders object.
 
 The test passes. In the simulator, a coordinator omits one of 64 members, whose deadline is about 4 s. An honest coordinator counts the victim in every row. Omissions in 5 sessions:
 
-| Victim | Today | `469cfc0` | `cca2193` |
+| Victim | Today | Step 1 | Step 2 |
 |---|---|---|---|
 | Has no fault | 5 | 0 | 0 |
 | Has 3 absent and 2 cheating neighbors | 5 | 0 | 0 |
@@ -36,13 +36,13 @@ So it works against these attacks on prompt members. A member that needs over ha
 
 It is not in the product, because it is a partial fix and breaks the rule that an absent member is not awaited. A voter cannot tell an absent member from an omitted one, so every batch with an absent member waits:
 
-| Virtual seconds to the result, without cheaters | Today | `469cfc0` |
+| Virtual seconds to the result, without cheaters | Today | Step 1 |
 |---|---|---|
 | 64 members, none absent | 0.2 | 0.2 |
 | 64 members, one crashed earlier | 0.2 | 2.8 |
 | 40 members, 25% paused at the close: median and most of 20 sessions | 3.3, 4.6 | 4.4, 7.2 |
 
-All of those sessions finish, the last 20 with every live member, and both commits pass 100 seeds of the fault sweep. Of 385 tests of dealing, agreement and absence, 16 fail with `469cfc0`.
+All of those sessions finish, the last 20 with every live member, and both steps pass 100 seeds of the fault sweep. Of 385 tests of dealing, agreement and absence, 16 fail with step 1.
 Eight of them need an omission to succeed. The other eight limit the wait for absent or failing members, such as `test_absent_member_is_not_awaited` and `test_grace_period_of_600_seconds_delays_no_other_session`.
 
 **Not built:** a prepare certificate that needs `F + 1` neighbors of each omitted member. With a third of 1,000 absent, about 6 absent members have fewer live neighbors, so no certificate would be valid. A cheater could use any exception for those.

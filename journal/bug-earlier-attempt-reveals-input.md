@@ -27,13 +27,13 @@ With 64 members, the recording and the keys of 3 neighbors, ephemeral ones inclu
 
 ## Attempt
 
-Each step includes the earlier ones. Together they add 80 lines. The fault sweep has 100 seeds with 9 to 16 members, which all pass without the prototype.
+Each step includes the earlier ones. Together they add 80 lines, as [a patch](prototypes/remote-masks.patch) of commit 5b901c8. The fault sweep has 100 seeds with 9 to 16 members, which all pass without the prototype.
 
-| Step | Commit | Result |
-|---|---|---|
-| 1. Each member gets masks from up to 8 *remote issuers*: non-neighbors with at most 2 common neighbors. If it lacks the mask of a neighbor that the promise covers, it sends its difference and its entry only with a remote mask | `c196fe0` | The test passes. The second path still gives the input in 5 of 5 runs |
-| 2. A manifest that defers a session opens none. The other sessions run again in the next slot | `3b4fbe8` | The second path gives it in 0 of 3. But seeds 3 and 97 of the sweep fail. In seed 3, six sessions never finish, as already after step 1. With 16 members, one invalid dealing costs an honest member its entry |
-| 3. Members with fewer than 8 remote issuers deal as before | `802fe27` | The sweep passes. The exempt members leak as before |
+| Step | Result |
+|---|---|
+| 1. Each member gets masks from up to 8 *remote issuers*: non-neighbors with at most 2 common neighbors. If it lacks the mask of a neighbor that the promise covers, it sends its difference and its entry only with a remote mask | The test passes. The second path still gives the input in 5 of 5 runs |
+| 2. A manifest that defers a session opens none. The other sessions run again in the next slot | The second path gives it in 0 of 3. But seeds 3 and 97 of the sweep fail. In seed 3, six sessions never finish, as already after step 1. With 16 members, one invalid dealing costs an honest member its entry |
+| 3. Members with fewer than 8 remote issuers deal as before | The sweep passes. The exempt members leak as before |
 
 Small rosters lack remote issuers. Of the members that the promise covers, in 20 graphs per size:
 
@@ -52,4 +52,4 @@ It is not in the product, because it weakens promises within the model of 2 chea
 
 A member also issues about 17 masks instead of 9 in every first attempt.
 
-- **Test.** Open: `test_counted_member_with_one_uncompromised_neighbor_stays_private` in `tests/open_bugs/test_compromised_neighbors.py`.
+- **Test.** Open: `test_counted_member_with_one_uncompromised_neighbor_stays_private` in `tests/open_bugs/test_compromised_neighbors.py`, and `tests/open_bugs/test_partial_opening.py`.

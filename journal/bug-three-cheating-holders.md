@@ -17,7 +17,7 @@ None of these three was built.
 
 ## Attempt: fixed roles, and spare holders that check
 
-Commit `17584c8` adds 60 lines, for degree 8 only. Each of the 8 neighbors has its own role, by its index, so there are 28 blocks with 6 holders each. Any 5 certify a dealing, and the spare ones check their fingerprints too.
+[A patch](prototypes/fixed-roles.patch) of commit 5b901c8 adds 60 lines, for degree 8 only. Each of the 8 neighbors has its own role, by its index, so there are 28 blocks with 6 holders each. Any 5 certify a dealing, and the spare ones check their fingerprints too.
 Each report names the dealings that its sender has checked. The coordinator omits an entry for which 3 reporting neighbors lack a valid role.
 
 The test passes. But the attack returns with one paused neighbor. These are the shifted sums in 10 simulated sessions of 24 members:

@@ -9,8 +9,8 @@
 - **Failed attempt, case 1.** The backup went to all other holders, and the holder signed once 3 had stored it, of which one is honest. That ended the stall, but made every dealing depend on links between holders.
   A model that tested it cut two such links with 3 of 12 members down, and a live submitter was excluded in 8 of 8 trials; before, in 0 of 6. Signing after a timeout would bring the stall back.
   The change was undone: case 1 needs 3 faults in a neighborhood, and progress is promised for 2. Receipts that the dealer relays were not built.
-- **Open, case 2.** The block then exists only at cheaters, and its secrecy is the purpose of the scheme. The holder cannot wait for more copies: a dealing must succeed with 5 live holders, so it can count on 4, of which 2 may lie.
-  Waiting for those 4 would move the limit by one disk. This case has 4 faults in a neighborhood, and progress is promised for 2.
+- **Open, case 2.** The block then exists only at cheaters, and its secrecy is the purpose of the scheme. No holder could wait for enough copies: a dealing must succeed with 5 live holders, so it can count on 4, of which 2 may lie.
+  This case has 4 faults in a neighborhood, and progress is promised for 2.
 - **Open, case 3.** No rule can open that batch. With two roles or fewer, the others miss a block, because two holders could be cheaters. Without the difference, they have nothing that depends on the input. A sum without the member is no way out:
   in a second run, which the others cannot tell from the first, the member and its holders are only cut off, and their seeds have reached the cheaters. The two sums then differ by that member's input.
   A refusal would contradict a result that the cut-off members had completed. So the session waits, as the brief allows. [late-outage.md](late-outage.md) has the figures for more holders, which make it rarer.
