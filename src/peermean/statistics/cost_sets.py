@@ -102,7 +102,7 @@ class CostSetIndex:
             (close_counts >= MIN_CLOSE_LANE_COUNT) | (2 * close_counts > len(submitted))
         )
         use_counts = np.minimum(records["use_count"][indexes], self._use_counts[rows])
-        is_recurring = _find_majorities(lanes, is_close, np.ones_like(use_counts), MIN_CLOSE_SET_COUNT)
+        is_recurring = _find_majorities(lanes, is_close, np.sign(use_counts), MIN_CLOSE_SET_COUNT)
         is_recurring |= _find_majorities(lanes, is_close, use_counts, MIN_CLOSE_USE_COUNT)
         is_repeat = (
             is_match[rows] | (records["cost"][indexes] == submitted["cost"][lanes]) | is_recurring[lanes]

@@ -5,13 +5,13 @@ the contributions to protected sessions into cost sets, whatever their topic (jo
 
 - A contribution joins a matching set with about the same lanes, whose costs then follow it, so a slow drift
   earns no new budget. Otherwise it starts a set.
-- Before its costs move, a set leaves them in an anchor, unless one matches them. Each contribution belongs to
-  one anchor that it matches, so neither a drift nor a refunded contribution makes the ledger forget it.
+- A set with different contributions keeps the exact lanes and costs of each in an anchor. So a contribution
+  counts for every submission that repeats it, wherever its set has moved.
 - A lane's exposure is the number of its contributions in all sets that it repeats, or in all such anchors if
   that is higher. A submission's exposure is that of its most exposed lane.
 - Standing submissions may use only half of the budget, unless their owner allows more.
-- Beyond MAX_RECORD_COUNT lanes in all, the least recently used sets keep only a sample of theirs. Beyond
-  MAX_COST_SET_COUNT sets, the least frequently used one is evicted, with dynamic aging.
+- Beyond MAX_RECORD_COUNT lanes in all, anchors and then the least recently used sets keep only a sample.
+  Beyond MAX_COST_SET_COUNT of both, the least frequently used one is evicted, with dynamic aging.
 - A contribution that was lost with the disk is known only by its topic. Until it expires, it counts for all
   costs that go or have gone to that topic, and as a standing submission, which it may have been.
 """
@@ -19,6 +19,7 @@ the contributions to protected sessions into cost sets, whatever their topic (jo
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import cache
 from typing import NamedTuple
 
 import msgspec
@@ -50,8 +51,6 @@ MAX_EXCESS_USE_COUNT = 1000
 MAX_REPORTED_SET_COUNT = 100
 
 _MIN_JOINING_SHARE = 0.8
-_MIN_RETURNING_SHARE = 0.8
-"""A set moves back to an anchor with this share of its contributions. Any other would collect far costs."""
 _MAX_REPORTED_TOPIC_COUNT = 4
 _SET_PREFIX = f"{LOCK_PREFIX}exposure/set/"
 _LOST_PREFIX = f"{LOCK_PREFIX}exposure/lost/"
@@ -92,11 +91,11 @@ class _CostSet(msgspec.Struct, array_like=True):
     parent: tuple[int, int] | None = None
     """For an anchor, the row and ID of its set."""
     is_anchored: bool = False
-    """Whether an anchor matches the records."""
+    """Whether the contributions have anchors. Otherwise the records stand for all of them."""
     expired_uses: list[_Use] = []
     """They count again if the clock was wrong."""
     anchor_id: int = 0
-    """Of the contributions that match the records. It is unique within a set, and precedes the anchor."""
+    """For an anchor, the `anchor_id` of its contributions. It is unique within a set."""
 
     @property
     def records(self) -> Records:
@@ -113,7 +112,7 @@ class Assessment(NamedTuple):
     row: int | None
     """The set that the submission joins."""
     anchor_row: int | None
-    """An anchor of that set that matches the submission."""
+    """The anchor of that set that equals the submission."""
 
 
 _cost_set_decoder = msgspec.msgpack.Decoder(_CostSet)
@@ -137,47 +136,49 @@ class ExposureLedger:
         comparison = self._index.compare_submission(records)
         rows, positions = np.unique(comparison.rows, return_inverse=True)
         set_counts, anchor_counts = np.zeros((2, 2, len(rows)))
-        anchor_numbers, numbers_by_anchor = np.arange(len(rows)), dict[tuple[int, int], int]()
-        joined_row, returning_row, anchor_rows, topic_rows = None, None, {}, defaultdict(list)
+        sampled_counts = np.zeros((2, 1))
+        joined_row, anchor_rows, topic_rows = None, dict[int | None, int](), defaultdict(list)
+
+        @cache
+        def read_parent(row: int) -> tuple[_CostSet, dict[int, list[_Use]], list[str]]:
+            cost_set, uses_by_anchor = self._read_set(row, replaced), defaultdict(list)
+            for use in cost_set.uses:
+                uses_by_anchor[use.anchor_id].append(use)
+            return cost_set, uses_by_anchor, self._list_lost_keys(cost_set)
+
         for position, row in enumerate(rows.tolist()):
-            matched = self._read_set(row, replaced)
-            set_row, cost_set = row, matched
-            if matched.parent:
-                set_row, set_id = matched.parent
-                cost_set = self._read_set(set_row, replaced)
-                if cost_set.set_id != set_id or not matched.uses:
-                    continue
-            else:
-                set_counts[:, position] = _count_uses(cost_set.uses)
-            anchor_uses = [use for use in cost_set.uses if use.anchor_id == matched.anchor_id]
-            anchor_counts[:, position] = _count_uses(anchor_uses)
-            anchor_numbers[position] = numbers_by_anchor.setdefault((set_row, matched.anchor_id), position)
-            for lost_key in self._list_lost_keys(cost_set):
+            matched = self._read_set(row)
+            set_row, set_id = matched.parent or (row, matched.set_id)
+            cost_set, uses_by_anchor, lost_keys = read_parent(set_row)
+            if cost_set.set_id != set_id:
+                continue
+            for lost_key in lost_keys if matched.uses else ():
                 topic_rows[lost_key].append(row)
             lanes_per_record = max(1, matched.lane_count / self._index.sizes.item(row))
             shared_count = comparison.shared_counts.get(row, 0) * lanes_per_record
-            if shared_count < _MIN_JOINING_SHARE * max(matched.lane_count, len(records)):
-                continue
+            has_same_lanes = shared_count >= _MIN_JOINING_SHARE * max(matched.lane_count, len(records))
             if not matched.parent:
-                joined_row = row
-                continue
-            anchor_rows[set_row] = row
-            if len(anchor_uses) >= _MIN_RETURNING_SHARE * len(cost_set.uses):
-                returning_row = set_row
+                set_counts[:, position] = _count_uses(cost_set.uses)
+                joined_row = row if has_same_lanes else joined_row
+            elif matched.anchor_id and _equals_records(matched, records):  # Anchor 0 has fixed lane counts.
+                anchor_rows[set_row] = row
+            if matched.parent or not matched.is_anchored:
+                counts = _count_uses(uses_by_anchor[matched.anchor_id])
+                if has_same_lanes and lanes_per_record > 1:  # Samples differ, so they add up on no lane.
+                    sampled_counts[:, 0] += counts
+                else:
+                    anchor_counts[:, position] = counts
         lost_counts = np.full(max(1, len(records)), len(self._list_lost_days(_get_lost_key(topic))))
         for lost_key in topic_rows.keys() - {_get_lost_key(topic)}:
             lane_indexes = comparison.lane_indexes[np.isin(comparison.rows, topic_rows[lost_key])]
             lost_counts[lane_indexes] += len(self._list_lost_days(lost_key))
-        # Only a set's own records say how many contributions had the lane.
-        is_limited = (set_counts[0, positions] > 0) & (comparison.use_counts < MAX_USE_COUNT)
-        max_counts = np.where(is_limited, comparison.use_counts, np.inf)
+        max_counts = np.where(comparison.use_counts < MAX_USE_COUNT, comparison.use_counts, np.inf)
         set_sums, anchor_sums = (
-            _sum_by_lane(comparison, np.minimum(counts[:, positions], max_counts), groups, len(lost_counts))
-            for counts, groups in ((set_counts, positions), (anchor_counts, anchor_numbers[positions]))
+            _sum_by_lane(comparison, np.minimum(item[:, positions], max_counts), positions, len(lost_counts))
+            for item in (set_counts, anchor_counts)
         )
-        lane_counts = np.maximum(set_sums, anchor_sums)
+        lane_counts = np.maximum(set_sums, anchor_sums + sampled_counts)
         used_count, standing_count = map(int, (lane_counts + lost_counts).max(axis=1))
-        joined_row = returning_row if joined_row is None else joined_row
         return Assessment(topic, records, used_count, standing_count, joined_row, anchor_rows.get(joined_row))
 
     def check_budget(self, assessment: Assessment, standing: StandingRequest | None) -> None:
@@ -207,13 +208,10 @@ class ExposureLedger:
             cost_set = _CostSet(self._revision, priority, records.tobytes())
         else:
             cost_set = self._read_set(row)
-            # `merge_records` needs close costs, and the submission may match only an anchor.
-            moved = _replace_costs(cost_set.records, records)
-            is_moving = moved.tobytes() != cost_set.encoded_records
-            self._update_anchors(row, cost_set, assessment.anchor_row, use, is_moving)
-            use = msgspec.structs.replace(use, anchor_id=cost_set.anchor_id)
+            if cost_set.is_anchored or (cost_set.uses and not _equals_records(cost_set, records)):
+                use = self._anchor_use(row, cost_set, assessment, use)
             is_sampled = len(cost_set.records) < cost_set.lane_count
-            cost_set.encoded_records = merge_records(records, moved, is_sampled)
+            cost_set.encoded_records = merge_records(records, cost_set.records, is_sampled)
         cost_set.lane_count = len(records)
         cost_set.priority += 1
         cost_set.charged_revision = self._revision
@@ -247,28 +245,32 @@ class ExposureLedger:
         row = int(np.where(priorities, priorities + self._last_days.max(), self._last_days).argmin())
         return row, priorities.item(row)
 
-    def _update_anchors(
-        self, row: int, cost_set: _CostSet, anchor_row: int | None, use: _Use, is_moving: bool
-    ) -> None:
-        """Renew the anchor that `use` matches, and keep the costs of `cost_set` recognizable if they move."""
-        anchor_id = None if anchor_row is None else self._read_set(anchor_row).anchor_id
-        if anchor_row is not None and (anchor := self._read_set(anchor_row)).uses[-1:] != [use]:
-            anchor.uses, anchor.priority, anchor.charged_revision = [use], cost_set.priority, self._revision
-            anchor.expired_uses = []
-            self._write_set(anchor_row, anchor)
-        if not is_moving:
-            return
-        needs_anchor = bool(cost_set.uses) and not cost_set.is_anchored
-        if needs_anchor:
-            anchor = msgspec.structs.replace(
-                cost_set, set_id=self._revision, uses=[use], expired_uses=[], parent=(row, cost_set.set_id)
+    def _anchor_use(self, row: int, cost_set: _CostSet, assessment: Assessment, use: _Use) -> _Use:
+        """Return `use` with the ID of an anchor that equals the submission."""
+        if not cost_set.is_anchored:
+            self._add_anchor(row, cost_set, use)
+            cost_set.is_anchored = True
+        if assessment.anchor_row is None:
+            records = assessment.records.copy()
+            records["use_count"] = MAX_USE_COUNT
+            anchor = _CostSet(
+                cost_set.set_id, 0, records.tobytes(), len(records), uses=[use], anchor_id=self._revision
             )
-            self._write_set(self._select_evicted_row(row)[0], anchor)
-        cost_set.is_anchored = needs_anchor or anchor_row is not None
-        if anchor_id is not None:
-            cost_set.anchor_id = anchor_id
-        elif not needs_anchor:
-            cost_set.anchor_id = self._revision
+            self._add_anchor(row, anchor, use)
+        else:
+            anchor = self._read_set(assessment.anchor_row)
+            anchor.uses, anchor.expired_uses, anchor.priority = [use], [], anchor.priority + 1
+            self._write_set(assessment.anchor_row, anchor)
+        return msgspec.structs.replace(use, anchor_id=anchor.anchor_id)
+
+    def _add_anchor(self, set_row: int, source: _CostSet, use: _Use) -> None:
+        """Store the records of `source` as an anchor that expires with `use`."""
+        row, priority = self._select_evicted_row(set_row)
+        anchor = _CostSet(
+            self._revision, priority + len(source.uses), source.encoded_records, source.lane_count
+        )
+        anchor.uses, anchor.parent, anchor.anchor_id = [use], (set_row, source.set_id), source.anchor_id
+        self._write_set(row, anchor)
 
     def _list_use_days(self, cost_set: _CostSet) -> list[int]:
         days = [use.day for use in cost_set.uses]
@@ -370,14 +372,12 @@ def _sum_by_lane(
     return np.array([np.bincount(comparison.lane_indexes[items], row[items], lane_count) for row in counts])
 
 
-def _replace_costs(earlier: Records, records: Records) -> Records:
-    """Return `earlier` with the costs of `records` on the lanes that both have."""
-    _, earlier_indexes, indexes = np.intersect1d(
-        earlier["lane_key"], records["lane_key"], return_indices=True
+def _equals_records(cost_set: _CostSet, records: Records) -> bool:
+    """Whether the latest contribution of `cost_set`, or its sample, has the lanes and costs of `records`."""
+    latest = cost_set.records[: cost_set.lane_count]
+    return cost_set.lane_count == len(records) and all(
+        np.array_equal(latest[name], records[name][: len(latest)]) for name in ("lane_key", "cost")
     )
-    moved = earlier.copy()
-    moved["cost"][earlier_indexes] = records["cost"][indexes]
-    return moved
 
 
 def _get_lost_key(topic: str) -> str:
