@@ -5,6 +5,7 @@ import contextlib
 import pytest
 from playwright.sync_api import expect
 
+from peermean.node.standing import get_action_name
 from tests.dashboard.support import click_button, create_spec, get_rows, select_file, show_session
 from tests.dashboard.test_organizer import fill_fields, open_announcement
 from tests.node.support import wait_until
@@ -159,3 +160,20 @@ def test_failed_withdrawal_can_be_retried_in_a_new_tab(page, cluster, session_id
     accept_dialogs(new_page)
     click_button(new_page, "Withdraw")
     expect(new_page.get_by_role("button", name="Withdraw")).to_be_hidden()
+
+
+def test_pending_standing_submission_can_be_withdrawn(page, cluster, session_id):
+    def add_warning(route):
+        warnings = [f"{get_action_name(session_id)}: its rows wait for a later export"]
+        route.fulfill(json=route.fetch().json() | {"warnings": warnings})
+
+    cluster.nodes[0].create_client().withdraw_input(session_id)
+    card = page.get_by_role("region", name="Your submission")
+    expect(card).to_contain_text("You have submitted nothing")
+    expect(card.get_by_text("is pending")).to_be_hidden()
+    page.route("**/v1/node?*", add_warning)
+    expect(card.get_by_text("is pending")).to_be_visible()
+    accept_dialogs(page)
+    with page.expect_response(lambda response: response.request.method == "DELETE" and response.ok):
+        click_button(page, "Withdraw")
+    page.unroute_all(behavior="wait")

@@ -12,6 +12,10 @@ from peermean.files.options import ReadOptions
 from peermean.files.tables import Table
 
 
+class PeriodPassedError(InvalidInputError):
+    """No row is selected, and some have a date after the date range."""
+
+
 def list_filter_columns(options: ReadOptions) -> list[str]:
     return [column for column, _ in options.filters] + ([options.date_column] if options.date_column else [])
 
@@ -28,6 +32,7 @@ class RowFilter:
             self._values.setdefault(index, set()).add(value)
         self._unmatched = set(self._filters)
         self.seen_values: set[str] = set()
+        self._has_later_row = False
         self.date_index = date_index = indexes[options.date_column] if options.date_column else None
         self._date_range = _select_date_range(options, period)
         date_cells = (
@@ -57,9 +62,9 @@ class RowFilter:
         """Raise DateFormatError if the row's date cannot be read."""
         if self.date_index is None:
             return True
-        return (
-            self._date_range[0] <= self._date_parser.parse_cell(cells[self.date_index]) <= self._date_range[1]
-        )
+        row_date = self._date_parser.parse_cell(cells[self.date_index])
+        self._has_later_row |= row_date > self._date_range[1]
+        return self._date_range[0] <= row_date <= self._date_range[1]
 
     def create_no_match_error(self) -> InvalidInputError:
         """Name the condition that left no row."""
@@ -73,7 +78,8 @@ class RowFilter:
             conditions.append(
                 f"a date from {first_date} to {last_date} in column {self._options.date_column!r}"
             )
-        return InvalidInputError(f"no row has {' and '.join(conditions)}")
+        error_type = PeriodPassedError if self._has_later_row else InvalidInputError
+        return error_type(f"no row has {' and '.join(conditions)}")
 
 
 class FilterGapChecker:

@@ -32,6 +32,9 @@ class PendingExportStore:
         if self._store.read(_KEY_PREFIX + session_id) != value:
             self._store.write(_KEY_PREFIX + session_id, value)
 
+    def has_export(self, session_id: str) -> bool:
+        return self._store.read(_KEY_PREFIX + session_id) is not None
+
     def read_export(self, session_id: str, rule_digest: bytes) -> ParsedFile | None:
         if (stored := self._store.read(_KEY_PREFIX + session_id)) is None:
             return None

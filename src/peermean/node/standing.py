@@ -7,13 +7,15 @@ take its place once they are acceptable. Only a period above a week waits for a 
 because its session would otherwise have a result before the members' exports arrive.
 
 A cost is never replaced, so the rows of a period in progress wait for a later export or for `closes_at`.
-Meanwhile the session has no input, whatever the rows. The export with the most rows of the period counts.
+Meanwhile the session has no input, whatever the rows. The latest accepted export counts: the node stores its
+rows, and submits those in place of the file only once the file has moved on to later dates, or the wait ends.
 """
 
 import re
 import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterator, Sequence
+from copy import copy
 from datetime import UTC, datetime, timedelta
 from functools import partial
 from pathlib import Path
@@ -26,6 +28,7 @@ from peermean.api.documents import SessionInfo
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError, RepeatedDataError
 from peermean.files.dates import parse_period
+from peermean.files.filters import PeriodPassedError
 from peermean.files.options import ReadOptions, parse_read_options
 from peermean.files.submissions import ParsedFile
 from peermean.node.sessions import SessionService
@@ -77,18 +80,16 @@ def compute_submission_time(period: str, closes_at: float | None, exported_at: f
 
 
 def _compute_rule_digest(source: StandingSubmission, terms: SessionSpec) -> bytes:
-    return compute_digest("standing rule", msgspec.json.encode(source, enc_hook=str), encode_spec(terms))
-
-
-def _count_used_rows(parsed: ParsedFile) -> int:
-    return parsed.report.row_count - parsed.report.empty_row_count - parsed.report.skipped_row_count
+    """Cover only what selects and interprets the rows."""
+    selection = msgspec.json.encode([source.file, source.read_options], enc_hook=str, order="sorted")
+    return compute_digest("standing rule", selection, encode_spec(terms))
 
 
 class _Reading(NamedTuple):
-    """`key` covers the file and the terms. `result` is the message of a rejected file."""
+    """`key` covers the file and the terms. `result` is the error of a rejected file."""
 
     key: bytes
-    result: ParsedFile | str
+    result: ParsedFile | InvalidInputError
 
 
 class StandingSubmitter:
@@ -139,8 +140,14 @@ class StandingSubmitter:
         file = get_source_file(source, session.period)
         await self._sessions.request_endorsement(session.id)
         # An OSError after the approval's write would count as an incomplete job, so the read comes first.
-        exported_at = file.stat().st_mtime  # Before the read, so that it is not that of a later export.
-        if (data := self._read_complete_file(file)) is None:
+        try:
+            exported_at = file.stat().st_mtime  # Before the read, so that it is not that of a later export.
+            data = self._read_complete_file(file)
+        except OSError as error:
+            if await self._submit_stored_rows(session, error):
+                return
+            raise
+        if data is None:
             return
         selects_rows = bool(options.date_column) and not (options.date_from and options.date_to)
         selects_file = file != source.file and parse_period(session.period) is None
@@ -157,16 +164,26 @@ class StandingSubmitter:
                 "the file yourself if the session may be closed early"
             )
             try:
-                parsed, notice = await self._select_export(session, data, terms, options)
+                parsed = await self._parse_file(session.id, data, terms, options)
             except InvalidInputError as error:
-                raise InvalidInputError(f"{message}; so far, {error}") from error
+                has_rows = self._read_stored_rows(session, approved) is not None
+                detail = "the rows of an earlier export are stored, and now" if has_rows else "so far,"
+                raise InvalidInputError(f"{message}; {detail} {error}") from error
             self._sessions.pending_exports.save_export(
                 session.id, _compute_rule_digest(source, terms), parsed
             )
             await self._sessions.wait_until_durable()
-            raise InvalidInputError(f"{message}; {notice}" if notice else message)
+            raise InvalidInputError(message)
         try:
-            parsed, notice = await self._select_export(session, data, terms, options)
+            try:
+                parsed = await self._parse_file(session.id, data, terms, options)
+            except InvalidInputError as error:
+                if await self._submit_stored_rows(session, error):
+                    return
+                raise
+            stored, notice = self._read_stored_rows(session, approved), ""
+            if stored is not None and parsed.report.row_count < stored.report.row_count:
+                notice = "the latest export counts, although an earlier one had more rows of the period"
             await self._submit_parsed(session, approved, parsed, notice)
         except (InvalidInputError, RepeatedDataError) as error:
             if not needs_placeholder:
@@ -174,21 +191,25 @@ class StandingSubmitter:
             await self._submit_parsed(session, approved, ParsedFile(create_empty_submission(approved)))
             raise type(error)(f"the input has no lanes until this is resolved: {error}") from error
 
-    async def _select_export(
-        self, session: SessionInfo, data: bytes, terms: SessionSpec, options: ReadOptions
-    ) -> tuple[ParsedFile, str]:
-        """Return the reading of `data` and no message, or a pending export and why it takes precedence."""
+    def _read_stored_rows(self, session: SessionInfo, approved: SessionSpec) -> ParsedFile | None:
+        terms = msgspec.structs.replace(approved, period=session.period, closes_at=None)
         rule_digest = _compute_rule_digest(self._sources[session.topic], terms)
-        pending = self._sessions.pending_exports.read_export(session.id, rule_digest)
-        try:
-            parsed = await self._parse_file(session.id, data, terms, options)
-        except InvalidInputError as error:
-            if pending is None:
-                raise
-            return pending, f"an earlier export counts, because the latest is rejected: {error}"
-        if pending is not None and _count_used_rows(parsed) < _count_used_rows(pending):
-            return pending, "an earlier export counts, because the latest has fewer rows of the period"
-        return parsed, ""
+        return self._sessions.pending_exports.read_export(session.id, rule_digest)
+
+    async def _submit_stored_rows(self, session: SessionInfo, file_error: Exception) -> bool:
+        """Return False if there are none, or if the export that raised `file_error` may yet be corrected."""
+        if not self._sessions.pending_exports.has_export(session.id):
+            return False
+        closes_at = self._sessions.get_spec(session.id).closes_at
+        is_waiting = time.time() < compute_submission_time(session.period, closes_at, exported_at=0)
+        if is_waiting and not isinstance(file_error, PeriodPassedError):
+            return False
+        approved = self._sessions.select_standing_terms(session.id, True)
+        if (stored := self._read_stored_rows(session, approved)) is None:
+            return False
+        notice = f"an earlier export counts, because the latest is rejected: {file_error}"
+        await self._submit_parsed(session, approved, stored, notice)
+        return True
 
     async def _submit_parsed(
         self, session: SessionInfo, approved: SessionSpec, parsed: ParsedFile, notice: str = ""
@@ -207,10 +228,10 @@ class StandingSubmitter:
                     key, await self._sessions.uploads.parse_upload(data, terms, options, terms.catalog.bounds)
                 )
             except InvalidInputError as error:
-                reading = _Reading(key, str(error))
+                reading = _Reading(key, copy(error))  # A copy has no traceback, which would hold `data`.
         self._readings[session_id] = reading
-        if isinstance(reading.result, str):
-            raise InvalidInputError(reading.result)
+        if isinstance(reading.result, InvalidInputError):
+            raise copy(reading.result)
         return reading.result
 
     def _read_complete_file(self, file: Path) -> bytes | None:

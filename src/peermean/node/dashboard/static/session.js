@@ -149,6 +149,7 @@ export function createSessionView(sessionId) {
       body.replaceChildren(createAsyncContainer(() => createBody(session, node)));
     renderedSession = session;
     submission.setOpen(session.status === "open");
+    submission.setWarnings(node.warnings);
     renderRejection();
     poll();
   }

@@ -25,9 +25,9 @@ export function createLaneTable(spec, lanes) {
 }
 
 /**
- * Return the element, `setOpen(isOpen)`, `poll()`, and `refresh()`, which resolves to whether the node holds
- * a submission, or to undefined if it did not say. `onChange` is called when a submission that the card has
- * shown, or its absence, is outdated.
+ * Return the element, `setOpen(isOpen)`, `setWarnings(nodeWarnings)`, `poll()`, and `refresh()`, which
+ * resolves to whether the node holds a submission, or to undefined if it did not say. `onChange` is called
+ * when a submission that the card has shown, or its absence, is outdated.
  */
 export function createSubmissionCard(session, onChange) {
   const path = `/sessions/${session.id}/input`;
@@ -41,6 +41,9 @@ export function createSubmissionCard(session, onChange) {
     subject,
   });
   const toolbar = createToolbar(withdrawButton);
+  const standingNote = createNote("Your standing submission is pending. Withdraw to stop it for this period.");
+  standingNote.hidden = true;
+  let isStandingPending = false;
   let etag; // Undefined before the first answer, and null without a submission.
   let showsError = false;
   let pendingLoad = null;
@@ -57,8 +60,20 @@ export function createSubmissionCard(session, onChange) {
   function showVersion(newEtag, element) {
     if (etag !== undefined && etag !== newEtag) onChange();
     [etag, showsError] = [newEtag, false];
-    withdrawButton.hidden = etag === null && localStorage.getItem(unconfirmedWithdrawalKey) === null;
+    updateControls();
     content.replaceChildren(element);
+  }
+
+  function updateControls() {
+    const isUnconfirmed = localStorage.getItem(unconfirmedWithdrawalKey) !== null;
+    withdrawButton.hidden = etag == null && !isUnconfirmed && !isStandingPending;
+    standingNote.hidden = etag !== null || !isStandingPending;
+  }
+
+  /** The node has a warning for each standing submission that it will retry. */
+  function setWarnings(warnings) {
+    isStandingPending = warnings.some((text) => text.startsWith(`standing submission to session ${session.id}`));
+    updateControls();
   }
 
   async function loadSubmission() {
@@ -85,5 +100,6 @@ export function createSubmissionCard(session, onChange) {
   }
 
   const setOpen = (isOpen) => (toolbar.hidden = !isOpen);
-  return { element: createCard("Your submission", content, toolbar, output), setOpen, poll, refresh };
+  const element = createCard("Your submission", content, standingNote, toolbar, output);
+  return { element, setOpen, setWarnings, poll, refresh };
 }
