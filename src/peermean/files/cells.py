@@ -114,7 +114,7 @@ class Record(msgspec.Struct, gc=False):
     """The text in a column such as `Charge code`, or empty."""
     cost_parts: tuple[Decimal, ...]
     part_units: tuple[str | None, ...]
-    """For each of `cost_parts`, its unit if it is a rate. Empty unless a format displays such a unit."""
+    """For each of `cost_parts`, its unit or None. Empty unless a format displays a unit."""
     is_merged_copy: bool
 
 

@@ -40,6 +40,7 @@ _LABEL_COLUMN = re.compile(
     r"|charge|fee|item|accessorial|description|type|kostenart"
 )
 _CREDIT_REMARK_COLUMN = re.compile(rf"{NOTE_COLUMN.pattern}|.*(?:pay|terms).*")
+_FLAT_SUFFIX = re.compile(rf"{UNIT_PATTERNS['flat_rate']}|{_PER}(?:[fl]?tl|[fl]cl)")
 _PERCENTAGE_COLUMN = re.compile(r"%|\b(?:pct|percent|percentage)\b")
 
 
@@ -95,11 +96,11 @@ class ChargeColumns:
     def find_part_units(self, cells: Sequence[Cell]) -> tuple[str | None, ...]:
         """Return `Record.part_units`."""
         indexes = self._cost_indexes if self._has_several_costs else ()
-        units = [_find_unit(get_format_suffix(cells[index])) for index in indexes]
-        if not any(map(is_unit_rate, units)):
+        units = [_find_displayed_unit(get_format_suffix(cells[index])) for index in indexes]
+        if not any(units):
             return ()
         column_unit = self._column_marks.unit if is_unit_rate(self._column_marks.unit) else None
-        return tuple(unit if is_unit_rate(unit) else column_unit for unit in units)
+        return tuple(unit or column_unit for unit in units)
 
     def get_charge_label(self, texts: Sequence[str]) -> str:
         return texts[self._label_indexes[0]] if self._label_indexes else ""
@@ -148,6 +149,13 @@ class ChargeColumns:
         if len(indexes) != 1 or not _LANE_DISTANCE_COLUMN.fullmatch(names[indexes[0]]):
             return None
         return None if self._table.has_group_name(indexes[0]) else indexes[0]
+
+
+@lru_cache(maxsize=1024)
+def _find_displayed_unit(suffix: str) -> str | None:
+    """Return the key of UNIT_PATTERNS for a format's `suffix`, or `suffix` itself for an unknown unit."""
+    unit = "flat_rate" if _FLAT_SUFFIX.search(suffix) else _find_unit(suffix)
+    return suffix if unit == "unknown" else unit
 
 
 @lru_cache(maxsize=1024)

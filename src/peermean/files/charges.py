@@ -28,6 +28,12 @@ _LANE_EVIDENCE_WEIGHT, _FILE_EVIDENCE_WEIGHT = 4, 2
 """A quarter of a word's rows must be small for their lane, or half for the file, which has longer lanes."""
 _NONZERO_DIGIT = re.compile("[1-9]")
 _LETTER_AFTER_DIGIT = re.compile("[0-9][A-Za-z]")
+_LOAD_KIND = re.compile(
+    r"(?:(?:[fl]?tl|[fl]cl|full|partial|truckload|one[ -]?way|round[ -]?trip|dry|van|reefer|flatbed"
+    r"|[0-9]{2} ?(?:ft|'))[ ,/-]*){1,4}",
+    re.I,
+)
+"""A column named `Load` or `Trip` may hold these in place of load numbers."""
 _ROUNDED_NUMBER = re.compile(r"[0-9](?:[.,][0-9]+)?[eE]\+[0-9]+")
 
 
@@ -36,20 +42,22 @@ def combine_charges(
 ) -> None:
     """Add up the records of each load in `lanes` if `load_column` is set. Reject other parts of loads."""
     numbers = {row.load_id for rows in lanes.values() for row in rows if _NONZERO_DIGIT.search(row.load_id)}
-    if numbers or options.load_column:  # Otherwise a column named `Load` may hold a kind of load, as `FTL`.
-        _reject_merged_costs(lanes, spec, findings)
+    if options.merged_costs != "keep":
+        _reject_merged_costs(lanes, spec, bool(options.load_column), findings)
     if options.outliers != "keep":
         for index, record, problem in _find_partial_costs(lanes, bool(options.load_column)):
             findings.reject_records([record], spec.lane_names[index], problem)
             lanes.pop(index, None)
     if not options.load_column:
         return
-    code_lengths = {len(number) for number in numbers if _is_random_code(number)}
+    codes = [number for number in numbers if any(map(str.isalpha, number))]
+    code_lengths = dict.fromkeys(map(len, codes), False) | {
+        len(code): True for code in codes if _is_random_code(code)
+    }
     for index, records in list(lanes.items()):
         loads = []
         for rows in _group_by_load(records):
-            excluded_rows, load_id = findings.rows_outside_dates, rows[0].load_id
-            excluded_row = excluded_rows.get((index, load_id)) or excluded_rows.get((None, load_id))
+            excluded_row = _find_excluded_charge(index, rows, options, findings)
             load_problem = _find_load_problem(rows, bool(numbers), code_lengths, excluded_row, options)
             if load_problem:
                 findings.reject_records(rows, spec.lane_names[index], load_problem)
@@ -65,6 +73,18 @@ def combine_charges(
         findings.reject_records([record], spec.lane_names[index], problem)
 
 
+def _find_excluded_charge(
+    lane_index: int, records: list[Record], options: ReadOptions, findings: Findings
+) -> str | None:
+    """Return a row outside the date range that adds to the load of `records`, and is not just its total."""
+    may_have_total = options.total_rows == "skip" and not any(record.label for record in records)
+    for key in ((lane_index, records[0].load_id), (None, records[0].load_id)):
+        for total, row in findings.rows_outside_dates.get(key, {}).items():
+            if not may_have_total or total != sum(record.cost for record in records):
+                return row
+    return None
+
+
 def _is_random_code(load_id: str) -> bool:
     """Whether letters replace digits in `load_id`, unlike in a serial number such as `L10001` or `10001A`."""
     return bool(_LETTER_AFTER_DIGIT.search(load_id)) and 2 * sum(map(str.isalpha, load_id)) >= len(load_id)
@@ -77,7 +97,9 @@ def _group_by_load(records: list[Record]) -> list[list[Record]]:
     return list(loads.values())
 
 
-def _reject_merged_costs(lanes: dict[int, list[Record]], spec: SessionSpec, findings: Findings) -> None:
+def _reject_merged_costs(
+    lanes: dict[int, list[Record]], spec: SessionSpec, adds_loads: bool, findings: Findings
+) -> None:
     """A cost that is merged over the stops or legs of one load would count once for each row."""
     if not any(record.is_merged_copy for records in lanes.values() for record in records):
         return
@@ -86,25 +108,28 @@ def _reject_merged_costs(lanes: dict[int, list[Record]], spec: SessionSpec, find
     load_id = ""
     for index, record in sorted(rows, key=lambda row: (row[1].sheet or "", row[1].row_number)):
         load_id = record.load_id or (load_id if record.is_merged_copy else "")
-        if load_id and not is_placeholder(load_id):
+        if load_id and not is_placeholder(load_id) and (adds_loads or not _LOAD_KIND.fullmatch(load_id)):
             loads[record.sheet, load_id].append((index, record))
     for items in loads.values():
         records = [record for _, record in items]
         if len(records) > 1 and any(record.is_merged_copy for record in records):
-            problem = "the rows of one load share a merged cost; give each row its own amount, or filter them"
+            problem = (
+                "the rows of one load share a merged cost; give each row its own amount, filter them, or "
+                "set merged_costs to keep if it is the cost of each row"
+            )
             findings.reject_records(records, spec.lane_names[items[0][0]], problem)
 
 
 def _find_load_problem(
     records: list[Record],
     has_load_numbers: bool,
-    code_lengths: set[int],
+    code_lengths: dict[int, bool],
     excluded_row: str | None,
     options: ReadOptions,
 ) -> str | None:
     """Return why `records`, which share a cell in `load_column`, cannot be added up.
 
-    `code_lengths` are those of the file's random codes, one of which may lack digits by chance.
+    `code_lengths` says for each length of the file's codes whether they are random, and may lack digits.
     `excluded_row` has the same cell, the same lane or none, and a date outside the selected range.
     """
     load_id = records[0].load_id
@@ -117,7 +142,8 @@ def _find_load_problem(
     if is_placeholder(load_id) or (is_unnumbered and not may_be_code) or _ROUNDED_NUMBER.fullmatch(load_id):
         problem = f"{load_id[:40]!r} in load_column does not identify one load; give each load its own number"
         return problem if len(records) > 1 else None
-    if is_unnumbered and options.outliers != "keep" and _count_main_charges(records) > 1:
+    may_be_word = is_unnumbered and (not code_lengths[len(load_id)] or _count_main_charges(records) > 1)
+    if may_be_word and options.outliers != "keep":
         return (
             f"{load_id[:40]!r} in load_column does not identify one load if it is a word, and its rows may "
             "be whole loads; give each load its own number, or set outliers to keep to add them up"
@@ -125,7 +151,7 @@ def _find_load_problem(
     if excluded_row:
         return (
             f"load {load_id[:40]!r} has another amount in row {excluded_row}, outside the date range; set "
-            "date_column to a date that the rows of a load share, or filter such rows out"
+            "date_column to a date that the rows of a load share, or filter_column to exclude such rows"
         )
     if any(record.quantity != records[0].quantity for record in records):
         return "the rows of one load have different volumes"

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Sequence
+from decimal import Decimal
 from typing import Any
 
 from peermean.errors import InvalidInputError
@@ -18,8 +19,9 @@ class Findings:
     def __init__(self) -> None:
         self.counts: Counter[str] = Counter()
         self.sheet: str | None = None
-        self.rows_outside_dates: dict[tuple[int | None, str], str] = {}
-        """By catalog index (None if empty) and load number, the first amount's row outside the dates."""
+        self.rows_outside_dates: dict[tuple[int | None, str], dict[Decimal | None, str]] = {}
+        """By catalog index (None if empty) and load number: the first row outside the dates for each amount
+        with a total's label, and under None the first with any other amount."""
         self._errors: list[str] = []
         self._skipped_rows: list[SkippedRow] = []
         self._outliers: list[Outlier] = []

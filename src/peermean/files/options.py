@@ -117,6 +117,10 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         Literal["skip", "keep"],
         Meta(description="Rule for total and subtotal rows that name a catalog lane."),
     ] = _mark_default("skip")
+    merged_costs: Annotated[
+        Literal["error", "keep"],
+        Meta(description="With keep, a cost that is merged over rows of one load applies to each row."),
+    ] = _mark_default("error")
     hidden_cells: Annotated[
         Literal["error", "skip", "keep"],
         Meta(description="Rule for a worksheet's hidden or filtered rows. Only keep reads a hidden column."),

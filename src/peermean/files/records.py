@@ -2,7 +2,9 @@
 
 import re
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from decimal import Decimal
+from itertools import compress
 from typing import cast
 
 from peermean.files import totals
@@ -35,6 +37,7 @@ from peermean.files.side_tables import SideTableChecker
 from peermean.statistics.spec import SessionSpec
 
 _NONZERO_DIGIT = re.compile("[1-9]")
+_PAYMENT = re.compile(r"payment(?: received| sent)?|remittance|zahlung", re.I)
 _NOTE = re.compile(
     r".*:$|(?:notes?|source|report|created|generated|printed|exported|page)(?::| [^-]*$)", re.I
 )
@@ -82,6 +85,8 @@ class RecordReader:
         )
         self._side_tables = SideTableChecker(source, spec, options, findings)
         self._points_without_cost: dict[int, int] = {}
+        self._load_id = ""
+        """The latest text in `load_column`. A row without one may continue that load."""
         self._cost_sum = Decimal(0)
         self._unit_quantity = Decimal(1)
 
@@ -120,6 +125,8 @@ class RecordReader:
         lane_index = self._lanes.find_lane(name)
         cost_cell = cells[self._cost_indexes[0]]
         self._side_tables.check_row(row_number, cells, lane_index)
+        load_id = texts[cast(int, self._charges.load_index)] if self._options.load_column else ""
+        self._load_id = load_id or self._load_id
         if lane_index is not None:
             self.named_lanes.add(lane_index)
             if self._other_header_error:
@@ -131,6 +138,9 @@ class RecordReader:
             return True
         elif reason := self._classify_other_row(cells, texts, name):
             self._findings.skip_row(row_number, row, reason)
+            with suppress(DateFormatError):
+                if load_id and self.filter.matches_values(cells) and not self.filter.matches_date(cells):
+                    self._add_row_outside_dates(row_number, None, cells, texts)
             return True
         if self._table.delimiter is not None and not self._check_alignment(row_number, row):
             return True
@@ -144,8 +154,8 @@ class RecordReader:
         label = totals.find_total_label([texts[index] for index in self._label_indexes])
         try:
             if not self.filter.matches_date(cells):
-                if self._options.load_column and (lane_index is not None or self._has_empty_lane(texts)):
-                    self._add_row_outside_dates(row_number, lane_index, texts)
+                if self._options.load_column:
+                    self._add_row_outside_dates(row_number, lane_index, cells, texts)
                 return False
         except DateFormatError as error:
             if cost_cell != "" and not is_placeholder(cost_cell):
@@ -168,16 +178,22 @@ class RecordReader:
             self._handle_unknown_lane(row_number, cells, name)
         return True
 
-    def _has_empty_lane(self, texts: list[str]) -> bool:
-        return not all(texts[index] for index in self._lane_indexes)
-
-    def _add_row_outside_dates(self, row_number: int, lane_index: int | None, texts: list[str]) -> None:
-        is_skipped = row_number in self._hidden.row_numbers and self._options.hidden_cells == "skip"
-        if not is_skipped and any(_NONZERO_DIGIT.search(texts[index]) for index in self._cost_indexes):
-            key = lane_index, texts[cast(int, self._charges.load_index)]
-            self._findings.rows_outside_dates.setdefault(
-                key, format_row_number(row_number, self._findings.sheet)
-            )
+    def _add_row_outside_dates(
+        self, row_number: int, lane_index: int | None, cells: Sequence[Cell], texts: list[str]
+    ) -> None:
+        """Record the row if it may be a charge of a load with other rows inside the date range."""
+        has_lane = all(texts[index] for index in self._lane_indexes)
+        if lane_index is None and (has_lane or any(map(_PAYMENT.fullmatch, texts))):
+            return
+        amounts = [cells[index] for index in self._cost_indexes if _NONZERO_DIGIT.search(texts[index])]
+        if not amounts or (row_number in self._hidden.row_numbers and self._options.hidden_cells == "skip"):
+            return
+        total = None
+        if totals.find_total_label(texts, allows_any_suffix=not has_lane):
+            with suppress(NumberFormatError):
+                total = sum(map(self._parser.parse_cell, amounts), Decimal(0))
+        rows = self._findings.rows_outside_dates.setdefault((lane_index, self._load_id), {})
+        rows.setdefault(total, format_row_number(row_number, self._findings.sheet))
 
     def _reject_missing_result(self, row_number: int, cells: Sequence[Cell], indexes: Iterable[int]) -> bool:
         """Return True, after adding an error, if a row with a cost has an uncalculated cell at `indexes`."""
@@ -317,7 +333,8 @@ class RecordReader:
         if values is None:
             return
         quantity = values.pop() if len(values) > len(self._cost_indexes) else self._unit_quantity
-        marks = self._charges.find_marks(texts, cells[self._cost_indexes[0]])
+        first_index = next(compress(self._cost_indexes, values), self._cost_indexes[0])  # 0 has no unit.
+        marks = self._charges.find_marks(texts, cells[first_index])
         record = Record(
             row_number,
             sum(values[1:], values[0]),

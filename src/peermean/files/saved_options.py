@@ -165,6 +165,7 @@ def create_saved_options(
     omitted = {
         "sheet",
         "hidden_cells",
+        "merged_costs",
         "saved_options",
         *(_DATE_OPTIONS if options.date_range == parse_period(period) else ()),
         *(["outliers"] if options.outliers == "keep" else []),  # It vouches for the rows of one file.

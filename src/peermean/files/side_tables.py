@@ -29,6 +29,8 @@ _MAX_COLUMN_COUNT = 200
 _WORD = re.compile(r"[^\W\d_]+|\d+")
 _LANE_WORDS = {"lane", "origin", "destination"}
 _END_WORDS = {"origin", "orig", "from", "destination", "dest", "to"}
+_SECOND_TABLE_WORD = re.compile(r"\d+|return|backhaul|inbound|outbound")
+_SUMMARY_WORDS = {"highest", "lowest", "cheapest", "average", "avg", "mean", "median", "max", "maximum"}
 _RANGE_WORDS = ({"min", "minimum"}, {"max", "maximum"})
 
 
@@ -47,8 +49,8 @@ class SideTableChecker:
         self._names: dict[int, str] = defaultdict(str, enumerate(table.names))
         self._spec = spec
         self._first_row: Row | None = None
-        self._cost_rows: dict[tuple[int, frozenset[Decimal]], Row] = {}
-        """By catalog index and the readings of an amount, the first row in which that may be a cost."""
+        self._cost_rows: dict[tuple[int, frozenset[Decimal], bool], Row] = {}
+        """The first row of a possible cost, by catalog index, its readings, and whether it is named so."""
 
     def check_row(self, row_number: int, cells: Sequence[Cell], lane_index: int | None) -> None:
         """`lane_index` is the row's own catalog lane."""
@@ -71,11 +73,14 @@ class SideTableChecker:
                         self._check_amount((row_number, cells), index, window, other_index)
 
     def report_suspects(self, records: Mapping[int, Sequence[Record]]) -> None:
-        """`records` were read from the table. An amount that repeats one of them is no further cost."""
-        lane_indexes = {lane_index for lane_index, _ in self._cost_rows}
+        """`records` were read from the table. An amount that repeats one of them may be a note.
+
+        One with a cost's name may be a further load, so it must equal all costs of its lane.
+        """
+        lane_indexes = {lane_index for lane_index, _, _ in self._cost_rows}
         costs = {index: {record.cost for record in records.get(index, ())} for index in lane_indexes}
-        for (lane_index, amounts), (row_number, cells) in self._cost_rows.items():
-            if not amounts & costs[lane_index]:
+        for (lane_index, amounts, has_cost_name), (row_number, cells) in self._cost_rows.items():
+            if not amounts & costs[lane_index] or (has_cost_name and len(costs[lane_index]) > 1):
                 option = "lane_column" if len(self._source.lane_indexes) == 1 else "origin_column"
                 self._findings.add_error(
                     f"row {row_number} ({quote_cells(cells[:10])}) has a lane and an amount of a second "
@@ -111,15 +116,21 @@ class SideTableChecker:
         has_cost_name = bool(COST_WORD.search(name) or _split_words(name) & self._cost_words) and not is_other
         has_same_layout = index == last and len(window) in (1, len(self._source.lane_indexes))
         is_cost = has_cost_name and _is_assigned(name, lane_words, has_same_layout)
-        if all(_has_name(self._table, other) for other in gap) and (has_other_locations or not is_cost):
+        is_adjacent = all(_has_name(self._table, other) for other in gap)
+        if is_adjacent and (has_other_locations or not is_cost):
             return
         amounts, lane = parse_possible_values(cells[index]), self._spec.lanes[lane_index]
         if has_same_layout and not has_other_locations and not is_other:
             is_cost = has_cost_name or not amounts or any(lane.min <= item <= lane.max for item in amounts)
+        elif is_adjacent:  # `Deadhead from, Deadhead to, Deadhead cost` describes the row's own load.
+            is_cost = any(map(_SECOND_TABLE_WORD.fullmatch, _split_words(name)))
         side_row = row_number, cells[first : last + 1]
         self._first_row = self._first_row or side_row
-        if is_cost and not self._is_selected and not PIVOT_COLUMN.match(name):
-            self._cost_rows.setdefault((lane_index, amounts), side_row)
+        label = "" if first == 0 or _has_name(self._table, first - 1) else str(cells[first - 1]).lower()
+        is_summary = PIVOT_COLUMN.match(name) or _split_words(label) & _SUMMARY_WORDS
+        if is_cost and not self._is_selected and not is_summary:
+            is_named = has_cost_name and not _split_words(name) & _SUMMARY_WORDS
+            self._cost_rows.setdefault((lane_index, amounts, is_named), side_row)
 
 
 def _is_assigned(name: str, lane_words: set[str], has_same_layout: bool) -> bool:

@@ -6,6 +6,7 @@ select the candidates, and one decision for all of them follows from the lanes' 
 
 import re
 from decimal import Decimal
+from itertools import compress
 from statistics import median_low
 
 import numpy as np
@@ -104,6 +105,8 @@ def _has_ambiguous_unit(record: Record, has_unit_cells: bool, max_rate: Decimal 
     marks, parts = record.marks, list(filter(None, record.cost_parts))
     if marks.unit in ("conflicting", "unknown") or (parts and max(parts) > parts[0]):
         return True
+    if "flat_rate" in compress(record.part_units, record.cost_parts):
+        return True
     if marks.has_unit_cell or not record.cost:
         return False
     is_large_surcharge = bool(marks.surcharge_words) and max_rate is not None and record.cost > max_rate
@@ -145,7 +148,7 @@ def _reject_mixed_units(
 
 def _displays_mixed_units(record: Record) -> bool:
     terms = [(part, unit) for part, unit in zip(record.cost_parts, record.part_units, strict=True) if part]
-    return len({unit for part, unit in terms if unit or abs(part) > _MAX_UNMARKED_RATE}) > 1
+    return len({unit or "flat_rate" for part, unit in terms if unit or abs(part) > _MAX_UNMARKED_RATE}) > 1
 
 
 def _get_max_rate(column_name: str) -> int:
