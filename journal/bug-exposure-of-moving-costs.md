@@ -23,4 +23,6 @@ Seeds of 30 in which the ledger stops 52 weekly files per topic:
 
 **Cost.** An anchor's ID per contribution, and up to 100 assessments per report. As in 0.3.0, a weekly standing rule with nearly stable costs can need `max_repeats`.
 
+**Superseded** by [exact anchors](bug-exposure-near-an-anchor.md).
+
 **Tests.** `tests/protocol/test_exposure_anchors.py`.

@@ -6,4 +6,5 @@
 - **Fix.** During the wait the session has no input, also if the file is rejected, so the turnout depends on no row. The node stores the accepted rows until it submits.
   They count if the latest export is rejected or has fewer rows of the period, and `peermean node status` says so.
 - **Cost.** A session that is closed early does not count the member, whose period stays free. A later export that only deletes a load looks like a rolling window, so the load counts, as in 0.3.0, until the owner submits.
+- **Superseded** in part: [the latest accepted export counts](bug-stored-rows-of-a-waiting-rule.md).
 - **Tests.** `tests/node/test_standing_periods.py`.
