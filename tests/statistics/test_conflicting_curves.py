@@ -98,3 +98,21 @@ def test_lane_without_a_price_enters_a_constraint_at_its_last_one():
         first, second, *_ = topic.run_session(spec, submissions).lanes
         assert first.withheld_reason == "conflicting_curves"
         assert second.price == pytest.approx(3300 - expected)
+
+
+@pytest.mark.parametrize("factor", [0.24, 2.9])
+def test_majority_with_minimizers_near_an_end_of_the_range_keeps_its_price(factor):
+    market = ([factor], [-1, 1]), SYMMETRIC, 7
+    for session in run_sessions(create_submissions(market)):
+        prices, lanes = session.get_column("price"), msgspec.to_builtins(session.lanes)
+        assert "conflicting_curves" not in [lane["withheld_reason"] for lane in lanes]
+        assert np.mean(np.abs(prices / find_nearest_optima(market, prices) - 1) <= 0.15) >= 0.9
+        by_lane = split_contributions(session.plan.layout, session.totals, session.list_contributions())
+        assert list(check_contributions(session.plan.spec, lanes, by_lane)) == []
+
+
+def test_one_liar_does_not_set_the_tolerance_of_a_price_near_an_end_of_the_range():
+    submissions = create_submissions((([2.8], [-1, 1]), FLOOR, 10))
+    liar = create_submissions((([0.22], [-1, 1]), FLOOR, 10))[0]
+    for session in run_sessions([*submissions, liar]):
+        assert np.median(session.get_column("price_tolerance") / session.get_column("price")) <= 0.2

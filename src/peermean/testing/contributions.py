@@ -73,7 +73,7 @@ class LaneContributions:
                 price = lane.compute_penalty_price(self.table_prices)
             if self.slope_prices is not None:
                 price = lane.compute_curve_price(self.slope_prices, self.shapes, self.steepness)
-                price = np.nan if lane.has_conflict(*self.bounds) else price
+                price = np.nan if lane.has_conflict(self.shapes, *self.bounds) else price
             figures |= {
                 "mean": lane.mean,
                 "weighted_mean": np.clip(

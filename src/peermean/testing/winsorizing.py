@@ -74,8 +74,8 @@ class WinsorizedLane:
         slopes = np.interp(offsets, (-0.3, -0.1, 0, 0.1, 0.3), np.insert(shape, 2, 0)) @ weights
         return float(np.clip(find_root(prices, slopes), *limits))
 
-    def has_conflict(self, minimum: float, maximum: float) -> bool:
-        """Return whether a gap separates two halves, or a majority at an end of the range from the others."""
+    def has_conflict(self, shapes: FloatArray, minimum: float, maximum: float) -> bool:
+        """Return whether a gap separates two halves, or a majority without minimizers from the others."""
         # Each member at a knot, in ascending order.
         costs = [self._knots[np.sum(np.rint(self._sums) >= rank)] for rank in range(self._count, 0, -1)]
 
@@ -86,7 +86,8 @@ class WinsorizedLane:
             low_count, high_count = (max(item * self._count // 20, 2) + 1 for item in (step, 16 - step))
             start, stop = costs[low_count - 1], costs[-high_count]
             end_distance = compute_distance(minimum, start) if step > 8 else compute_distance(stop, maximum)
-            if compute_distance(start, stop) > 0.45 and (step == 8 or end_distance <= 0.2):
+            is_flat = 5 * np.sum(shapes[:, 0 if step > 8 else -1] < 0.001) > 2 * self._count
+            if compute_distance(start, stop) > 0.45 and (step == 8 or (is_flat and end_distance <= 0.2)):
                 return True
         return False
 

@@ -21,24 +21,35 @@ def find_gaps(sums: ClassSums) -> BooleanArray:
     """Also return the lanes whose majority has no minimizer inside the range: any other curve may decide."""
     gaps = [_compute_distances(sums, *_locate_gaps(sums, percentage)) for percentage in _LOWER_PERCENTAGES]
     (starts, stops), (minimums, maximums) = _locate_gaps(sums, _TOTAL_PERCENTAGE // 2), sums.lane_class.bounds
-    distances = np.minimum(
-        _compute_distances(sums, minimums, stops), _compute_distances(sums, starts, maximums)
-    )
-    lanes: BooleanArray = (np.max(gaps, axis=0) > _MIN_GAP) | (distances <= _MAX_END_DISTANCE)
+    distances = _compute_distances(sums, np.array([minimums, starts]), np.array([stops, maximums]))
+    is_at_end = distances <= _MAX_END_DISTANCE * _find_flat_sides(sums)
+    lanes: BooleanArray = (np.max(gaps, axis=0) > _MIN_GAP) | is_at_end.any(axis=0)
     return lanes
 
 
 def find_conflicts(sums: ClassSums) -> BooleanArray:
     """Return the lanes with two halves, or whose larger group has no minimizer inside the range."""
     lanes, (minimums, maximums) = np.zeros(len(sums.counts), bool), sums.lane_class.bounds
+    is_flat_below, is_flat_above = _find_flat_sides(sums)
     for percentage in _LOWER_PERCENTAGES:
         starts, stops = _locate_gaps(sums, percentage)
         has_conflict = _compute_distances(sums, starts, stops) > _MIN_CONFLICT_GAP
-        if 2 * percentage != _TOTAL_PERCENTAGE:
-            ends = (minimums, starts) if 2 * percentage > _TOTAL_PERCENTAGE else (stops, maximums)
-            has_conflict &= _compute_distances(sums, *ends) <= _MAX_END_DISTANCE
+        if 2 * percentage > _TOTAL_PERCENTAGE:
+            has_conflict &= is_flat_below & (_compute_distances(sums, minimums, starts) <= _MAX_END_DISTANCE)
+        elif 2 * percentage < _TOTAL_PERCENTAGE:
+            has_conflict &= is_flat_above & (_compute_distances(sums, stops, maximums) <= _MAX_END_DISTANCE)
         lanes |= has_conflict
     return lanes
+
+
+def _find_flat_sides(sums: ClassSums) -> BooleanArray:
+    """Return whether over 40% of the shapes are flat below their minimizer, and in a second row above it.
+
+    A curve without a minimizer has such a shape. One that rises on both sides merely lies near the end.
+    """
+    flat_counts = sums.counts - sums.slopes[[0, -1], 0]
+    is_flat: BooleanArray = 200 * flat_counts > _TOTAL_PERCENTAGE * sums.counts
+    return is_flat
 
 
 def _locate_gaps(sums: ClassSums, lower_percentage: int) -> list[FloatArray]:
