@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from peermean.crypto.field import encode_vector
+from peermean.statistics.protected.history import append_prices
 from peermean.statistics.spec import Constraint, Objective
 from peermean.statistics.version2.session import FinishedSession
 from peermean.testing.topic import Topic
@@ -74,11 +75,36 @@ def test_influence_on_a_folded_grid_covers_one_of_ten_liars():
     check_influence_of_ten_liars(1000)
 
 
-@expect_failure("a history of outcome format 2 has no prices")
-def test_price_of_release_0_2_is_a_substitute():
-    spec = create_price_spec()
-    total, opened_groups = PriceSession(spec, ()).sums
-    passes = [(encode_vector(total), np.packbits(opened_groups).tobytes())]
-    history = FinishedSession(spec, 1000, 5, b"", passes, 0).summarize_history()
-    session = PriceSession(create_price_spec(constraints=create_budget(6000)), history=history)
+@expect_failure("only the topic's last outcome of format 2 supplies prices")
+def test_earlier_price_of_release_0_2_is_a_substitute():
+    spec, history = create_price_spec(), b""
+    for withheld_lanes in ((), (2,)):
+        total, opened_groups = PriceSession(spec, withheld_lanes).sums
+        passes = [(encode_vector(total), np.packbits(opened_groups).tobytes())]
+        released = FinishedSession(spec, 1000, 5, history, passes, 0)
+        history = released.summarize_history()
+    prices = {lane.lane: lane.price for lane in released.decode_lanes(2, b"") if lane.price}
+    spec = create_price_spec(constraints=create_budget(6000))
+    session = PriceSession(spec, history=append_prices(history, prices))
     assert session.protections.substitute_prices == pytest.approx({"L2": 2500})
+
+
+@expect_failure("the capped weights do not show that both halves are equally steep")
+def test_two_distant_halves_of_equal_curves_have_a_price():
+    submissions = corners.create_submissions((([0.35], [-1, 1]), corners.SYMMETRIC, 5))
+    assert not np.isnan(corners.run_sessions(submissions)[-1].get_column("price")).any()
+
+
+@expect_failure("a shape does not show whether a curve keeps its curvature")
+def test_tight_budget_gives_the_optimum_of_piecewise_linear_curves():
+    """Far below all corners, the lanes have equal slopes, so L1 takes the cut until its range ends."""
+    curve = [0.85, 1.15], [-1, 0, 1]
+    spec = corners.create_curve_spec(constraints=(Constraint({"L0": 1, "L1": 1.5}, max=1700),))
+    session = Topic().run_session(spec, corners.create_submissions((curve, curve, 0)))
+    assert session.get_column("price")[:2] == pytest.approx([1100, 400], rel=0.08)
+
+
+@expect_failure("only one corner of a flat bottom is sent")
+def test_price_of_flat_bottoms_that_meet_is_near_the_optimum():
+    market = ([0.27, 1], [-1, 0, 1]), ([1, 2.6], [-1, 0, 1]), 5
+    corners.test_price_is_near_the_optimum_and_one_liar_barely_moves_it(market)

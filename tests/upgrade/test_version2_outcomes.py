@@ -5,19 +5,28 @@ to one of those would alter announced results. Such a change needs a new format 
 """
 
 import tarfile
+from dataclasses import replace
+from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 
+from peermean.cli.results import VerificationError, _verify_history
 from peermean.membership.roster import load_roster
+from peermean.protocol.chain.parts import PartLoader
 from peermean.protocol.instance.session_part import create_plan
+from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.outcome import (
     compute_result,
     describe_omissions,
     render_result,
     verify_outcome,
 )
+from peermean.protocol.sessions.outcome_store import OutcomeStore
+from peermean.statistics.protected.history import append_prices
 from peermean.statistics.spec import decode_encoded_spec
+from tests.protocol.chain_support import create_simulation
 from tests.upgrade.generate_version2_outcomes import ARCHIVE_PATH
 
 
@@ -50,6 +59,40 @@ def test_histories_are_reproduced_and_give_bands_to_new_sessions(roster, tmp_pat
     centers = (bands.centers * bands.has_band / 100)[figures > 0]
     assert len(centers) > 15
     assert centers == pytest.approx(figures[figures > 0], rel=1e-4 if kind == "mean" else 0.15)
+
+
+@pytest.mark.parametrize("kind", ["weighted price", "penalty price", "curve price"])
+def test_prices_of_the_last_outcome_are_substitutes_in_the_next_session(roster, tmp_path, kind):
+    first, second = (
+        verify_outcome(roster, (tmp_path / f"{kind} {period}.outcome").read_bytes()) for period in (0, 1)
+    )
+    stores, record = [], first.summarize_history(roster)
+    for index in (0, 1):
+        host = create_simulation().nodes[index].host
+        stores.append(HistoryStore(host, 1, (), None, None, None))
+        stores[-1].add_history("topic", record)
+        OutcomeStore(roster, host, None, stores[-1]).write_whole_outcome(first)
+    proposer, voter = stores
+    session = SimpleNamespace(topic="topic", session_id=second.session_id)
+    (reference,) = PartLoader(roster, None, proposer).create_participant(session).list_histories()
+    history = voter.read_history("topic", *reference).summary
+    spec = decode_encoded_spec(second.decoded.announcement.encoded_spec)
+    prices = {lane.lane: lane.price for lane in compute_result(roster, first.encoded).lanes}
+    expected = np.array([prices.get(name) for name in spec.lane_names], float)
+    assert not np.isnan(expected).all()
+    substitutes = create_plan(roster, spec, history).layout.previous_prices / spec.scale
+    assert substitutes == pytest.approx(expected, nan_ok=True)
+    assert voter.read_history("topic", first.session_id) == record
+
+    def verify_history(summary):
+        progress = msgspec.structs.replace(second.decoded.progress, history=summary)
+        outcome = replace(second, decoded=msgspec.structs.replace(second.decoded, progress=progress))
+        _verify_history(outcome, [tmp_path / f"{kind} 0.outcome"], tmp_path / "roster.json")
+
+    verify_history(record.summary)
+    verify_history(history)
+    with pytest.raises(VerificationError, match="not the summary"):
+        verify_history(append_prices(record.summary, dict.fromkeys(prices, 1000.0)))
 
 
 @pytest.mark.parametrize("release", ["version2-omission"], indirect=True)

@@ -234,7 +234,8 @@ def _warn_about_limits(client: Client, session_id: str) -> None:
 
 def _verify_history(verified: "VerifiedOutcome", previous_files: list[Path], roster_path: Path) -> None:
     """Raise VerificationError unless the history of `verified` summarizes the outcomes `previous_files`."""
-    from peermean.protocol.sessions.history import merge_records
+    from peermean.protocol.sessions.history import HistoryRecord, merge_records
+    from peermean.protocol.sessions.outcome import add_version2_prices
 
     if verified.decoded is None or not verified.history_ids:
         raise VerificationError("the session has no history, so no earlier outcome determines its bands")
@@ -246,7 +247,10 @@ def _verify_history(verified: "VerifiedOutcome", previous_files: list[Path], ros
             raise VerificationError(
                 f"{description}, but {file} is the outcome of session {previous.session_id.hex()}"
             )
-        records[previous.session_id] = previous.summarize_history(roster)
+        record = previous.summarize_history(roster)
+        if record and previous.outcome is None and record.summary != verified.decoded.progress.history:
+            record = HistoryRecord(record.rank, add_version2_prices(roster, previous.encoded, record.summary))
+        records[previous.session_id] = record
     if records.keys() != set(verified.history_ids):
         raise VerificationError(f"{description}; pass each outcome with its own --previous")
     usable = [record for session_id in verified.history_ids if (record := records[session_id])]

@@ -78,7 +78,7 @@ class PartLoader:
     def create_participant(self, record: SessionRecord) -> Participant:
         """Return `record` with this member's latest histories."""
         history_ids = self._histories.list_latest_ids(record.topic)
-        summaries = (self._histories.read_history(record.topic, item).summary for item in history_ids)
+        summaries = (self._histories.read_complete_summary(record.topic, item) for item in history_ids)
         # A damaged record keeps its index until it is repaired. The others must not wait for it.
         digests = {
             history_id: compute_summary_digest(summary)

@@ -32,6 +32,7 @@ from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.delivery.uploader import Uploader
 from peermean.protocol.phases.composition.messages import MAX_HISTORY_COUNT
 from peermean.statistics.names import normalize_name
+from peermean.statistics.protected.history import is_version2_history
 from peermean.statistics.protected.history_merging import merge_histories
 
 MAX_OPEN_REQUESTS = 1024
@@ -91,6 +92,8 @@ class HistoryStore:
     ) -> None:
         self.listeners: list[Callable[[str], None]] = []
         """Each is called with the topic of a deferred record that has been written."""
+        self.add_prices: Callable[[HistoryRecord], bytes] = lambda record: record.summary
+        """Returns the summary of a record of outcome format 2, with the prices of that outcome."""
         self._host = host
         self._roster_version = roster_version
         self._neighbors = neighbors
@@ -127,6 +130,15 @@ class HistoryStore:
     def read_history(self, topic: str, session_id: bytes, summary_digest: bytes = b"") -> HistoryRecord:
         """Return the record of `session_id`, or an empty one. By default it is this member's own."""
         return self._read_record(compute_topic_digest(topic), session_id, summary_digest) or HistoryRecord()
+
+    def read_complete_summary(self, topic: str, session_id: bytes) -> bytes:
+        """Return the summary that this member proposes. Unlike a stored one of 0.2.0, it has the prices."""
+        return self._complete_record(self.read_history(topic, session_id)).summary
+
+    def _complete_record(self, record: HistoryRecord) -> HistoryRecord:
+        if record.rank.roster_version or not is_version2_history(record.summary):
+            return record
+        return HistoryRecord(record.rank, self.add_prices(record))
 
     def has_history(self, topic: str, session_id: bytes, summary_digest: bytes) -> bool:
         return self.read_history(topic, session_id, summary_digest).rank.session_id == session_id
@@ -278,8 +290,11 @@ class HistoryStore:
         for key_digest in dict.fromkeys((b"", summary_digest)) if session_id else ():
             if stored := self._host.read(_get_key(topic_digest, session_id, key_digest)):
                 record = msgspec.msgpack.decode(stored, type=HistoryRecord)
-                if not summary_digest or summary_digest == compute_summary_digest(record.summary):
-                    return record if record.rank.roster_version <= self._roster_version else None
+                if summary_digest and summary_digest != compute_summary_digest(record.summary):
+                    record = self._complete_record(record)
+                    if summary_digest != compute_summary_digest(record.summary):
+                        continue
+                return record if record.rank.roster_version <= self._roster_version else None
         return None
 
     def _list_latest_ranks(self, topic_digest: bytes) -> list[HistoryRank]:

@@ -24,6 +24,7 @@ from peermean.protocol.sessions.history import (
 )
 from peermean.protocol.sessions.omissions import list_proven_omissions
 from peermean.statistics.columns import LaneColumns
+from peermean.statistics.protected.history import append_prices
 from peermean.statistics.protected.low_turnout import restrict_summary
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import decode_encoded_spec
@@ -223,6 +224,13 @@ def compute_result(roster: Roster, data: bytes) -> SessionResult:
         history_session=progress.history_id.hex() or None,
         counted_in_earlier_passes=earlier_counted,
     )
+
+
+def add_version2_prices(roster: Roster, data: bytes, summary: bytes) -> bytes:
+    """Return the `summary` of the verified format 2 outcome `data` with its prices, which 0.2.0 omitted."""
+    lanes = compute_result(roster, data).lanes
+    prices = {lane.lane: lane.price for lane in lanes if isinstance(lane.price, float)}
+    return append_prices(summary, prices) if prices else summary
 
 
 def describe_omissions(roster: Roster, data: bytes) -> dict[str, str]:

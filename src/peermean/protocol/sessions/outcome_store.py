@@ -8,9 +8,10 @@ from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import Host
 from peermean.protocol.instance.results import SessionProgress
 from peermean.protocol.phases.certification.messages import ResultCertificate
-from peermean.protocol.sessions.history import HistoryStore
-from peermean.protocol.sessions.outcome import Outcome, VerifiedOutcome
+from peermean.protocol.sessions.history import HistoryRecord, HistoryStore
+from peermean.protocol.sessions.outcome import Outcome, VerifiedOutcome, add_version2_prices
 from peermean.protocol.sessions.registry import Registry, SessionRecord
+from peermean.statistics.protected.history import is_version2_history
 
 OUTCOME_PREFIX = "outcome/"
 _CHECKED_KEY = "outcomes-checked"
@@ -46,6 +47,14 @@ class OutcomeStore:
         """The sessions whose outcome could not be read, because its history is lost."""
         self.missing_ids = self._find_missing_ids()
         """The finished sessions whose outcome was never stored."""
+        self._complete_summaries: dict[bytes, bytes] = {}
+        histories.add_prices = self._add_prices
+
+    def _add_prices(self, history: HistoryRecord) -> bytes:
+        session_id, summaries = history.rank.session_id, self._complete_summaries
+        if session_id not in summaries and (outcome := self.read_outcome(session_id)):
+            summaries[session_id] = add_version2_prices(self._roster, outcome, history.summary)
+        return summaries.get(session_id, history.summary)
 
     def add_outcome(self, record: SessionRecord, verified: VerifiedOutcome) -> None:
         if (outcome := verified.outcome) is None:
@@ -54,6 +63,8 @@ class OutcomeStore:
         progress = outcome.progress
         history = self._histories.read_history(record.topic, progress.history_id)
         omits_history = bool(progress.history) and progress.history == history.summary
+        # A fetched summary of 0.2.0 has prices, and the one that its outcome writes later has none.
+        omits_history = omits_history and not is_version2_history(progress.history)
         compact = _CompactOutcome(
             outcome.format_version,
             replace(progress, history=b"") if omits_history else progress,

@@ -63,7 +63,7 @@ class History:
         self._name_keys = hash_names(spec.lane_names)
         self._keys = _hash_ranges(spec) ^ self._name_keys
         if stored.version != _VERSION:
-            stored = _decoder.decode(_convert_history(spec, encoded))
+            stored = _decoder.decode(_convert_history(spec, stored))
         # A blank entry at index -1 stands for the unknown lanes.
         self._entries = np.frombuffer(stored.entries + bytes(ENTRY_TYPE.itemsize), ENTRY_TYPE)
         self._prices = np.full(len(self._entries), np.nan)
@@ -143,10 +143,26 @@ def _hash_ranges(spec: SessionSpec) -> NDArray[np.uint64]:
     return np.frombuffer(_RANGE_CIPHER.encryptor().update(ranges), "<u8")[::2]
 
 
-def _convert_history(spec: SessionSpec, encoded: bytes) -> bytes:
+def is_version2_history(encoded: bytes) -> bool:
+    """Return whether `encoded` summarizes a session of outcome format 2."""
+    return encoded[1:2] == b"\x01"  # `version` follows the array's header.
+
+
+def append_prices(encoded: bytes, prices: dict[str, float]) -> bytes:
+    """Return a history of outcome format 2 with `prices`, which are by lane name and in units of cost."""
+    stored, origins = _decoder.decode(encoded), decode_origins(b"", len(prices), added_age=0)
+    origins["name_key"] = hash_names(tuple(prices))
+    stored.prices, stored.price_origins = np.array(list(prices.values()), "<f8").tobytes(), origins.tobytes()
+    return stored.to_bytes()
+
+
+def _convert_history(spec: SessionSpec, stored: EncodedHistory) -> bytes:
     """Return a history of outcome format 2 in the current version, for the lanes of `spec`."""
-    old = version2_history.History(spec, encoded).read_bands()
+    old = version2_history.History(spec, stored.to_bytes()).read_bands()
+    prices = np.append(np.frombuffer(stored.prices, "<f8"), np.nan) * spec.scale
+    origins = decode_origins(stored.price_origins, len(prices), added_age=0)
+    indexes = find_price_indexes(hash_names(spec.lane_names), prices, origins, np.full(spec.lane_count, -1))
     caps: dict[CapName, FloatArray] = dict(old.caps.items())
     # By default, a session serves as history if it counts half of the members.
-    bands = Bands(old.centers, old.counts, 2 * old.counts, caps, np.full(spec.lane_count, np.nan))
+    bands = Bands(old.centers, old.counts, 2 * old.counts, caps, prices[indexes], prices[indexes])
     return History(spec, b"").encode_update(bands, old.has_band)
