@@ -1,5 +1,6 @@
 """A damaged or missing roster file never makes an earlier version the newest again."""
 
+import shutil
 import signal
 
 import pytest
@@ -36,3 +37,46 @@ def test_node_keeps_its_newest_version(tmp_path, version, is_deleted):
         wait_until(lambda: any(item.id == earlier_id for item in client.list_sessions()))
         with pytest.raises(ConflictError, match="stricter exposure_budget"):
             alliance.submit_cost(earlier_id, 5)
+
+
+@pytest.mark.parametrize("lost_versions", [[2], [2, 3]])
+def test_sessions_below_a_lost_file_keep_their_results_and_withdrawals(tmp_path, lost_versions):
+    with run_alliance(tmp_path, late_indexes=[5]) as alliance:
+        client = alliance.clients[5]
+        alliance.submit_costs(finished_id := alliance.announce_session("van"))
+        alliance.finish_session(finished_id, 5)
+        alliance.submit_costs(open_id := alliance.announce_session("reefer"))
+        for budget in (61, 62):
+            alliance.install_version(alliance.assemble_amendment(f"exposure_budget={budget}"))
+        stop_node(alliance.nodes[5], signal.SIGTERM)
+        for version in lost_versions:
+            get_roster_path(tmp_path / "late-rosters", version).unlink()
+        alliance.start_nodes()
+        wait_until(lambda: client.get_node().ready)
+        assert client.get_session(finished_id).status == "done"
+        assert not wait_until(lambda: client.withdraw_input(open_id)).has_input
+        assert client.get_node().warnings == [
+            f"roster file roster-{version:06d}.json: it is missing; install it again"
+            for version in lost_versions
+        ]
+
+
+def test_copies_cover_earlier_versions_that_were_installed_later(tmp_path):
+    with run_alliance(tmp_path, late_indexes=[5]) as alliance:
+        node, client, directory = alliance.nodes[5], alliance.clients[5], tmp_path / "late-rosters"
+        stop_node(node, signal.SIGTERM)
+        for budget in (61, 62):
+            roster = alliance.assemble_amendment(f"exposure_budget={budget}")
+            alliance.install_version(roster, alliance.early_nodes)
+        get_roster_path(directory, 1).unlink()
+        shutil.copy(get_roster_path(tmp_path / "rosters", 3), directory)
+        alliance.start_nodes()
+        wait_for_version([node], 3)
+        for version in (2, 1):
+            shutil.copy(get_roster_path(tmp_path / "rosters", version), directory)
+        wait_until(lambda: len(client.get_node().rosters) == 3)
+        stop_node(node, signal.SIGTERM)
+        get_roster_path(directory, 2).unlink()
+        alliance.start_nodes()
+        wait_until(lambda: client.get_node().ready)
+        assert [item.version for item in client.get_node().rosters] == [1, 2, 3]

@@ -17,6 +17,7 @@ from peermean.cluster.plan import allocate_ports
 from peermean.errors import ConflictError
 from peermean.membership.identity import Identity
 from peermean.membership.roster_directory import get_roster_path
+from peermean.node.roster_copies import SUCCESSOR_PREFIX
 from peermean.storage.backup import back_up_database
 from peermean.storage.database import DATABASE_FILE_NAME, Database
 from peermean.storage.store import initialize_state_directory
@@ -317,7 +318,8 @@ def test_backup_that_is_restored_without_the_newest_roster_is_not_counted_twice(
         if not has_roster_copy:  # As in a backup of release 0.3.0.
             path = (tmp_path / "backup.db").rename(tmp_path / DATABASE_FILE_NAME)
             with closing(Database(tmp_path)) as database:
-                database.stage_transaction({"node/newest-roster": None})
+                (key,) = (key for key in database.list_keys() if key.startswith(SUCCESSOR_PREFIX))
+                database.stage_transaction({key: None})
                 database.commit()
             path.rename(tmp_path / "backup.db")
         alliance.submit_costs(first_id := alliance.announce_session("van"), range(6))

@@ -16,8 +16,8 @@ from peermean.node.automation import Automation
 from peermean.node.earlier_results import EarlierResultExchange
 from peermean.node.engines import EngineGroup
 from peermean.node.memory import InstanceReclaimer
-from peermean.node.newest_roster import NewestRosterStore
 from peermean.node.result_figures import FigureCache
+from peermean.node.roster_copies import RosterCopyStore
 from peermean.node.roster_watcher import RosterWatcher
 from peermean.node.schedules import ScheduleStore
 from peermean.node.sessions import SessionService
@@ -76,10 +76,10 @@ class Node:
 
     async def run_maintenance(self) -> None:
         """Install roster versions and run the owner's automation, until cancelled."""
-        newest_roster = NewestRosterStore(self.store)
+        roster_copies = RosterCopyStore(self.store)
         while True:
             self._roster_watcher.refresh()
-            newest_roster.synchronize_watcher(self._roster_watcher)
+            roster_copies.synchronize_watcher(self._roster_watcher)
             self.engines.set_installed_rosters(
                 self._roster_watcher.rosters, self._roster_watcher.install_times
             )

@@ -27,12 +27,12 @@ class RosterWatcher:
         self._has_read_error = False
         self._versions_without_file: set[int] = set()
 
-    def restart_chain(self, roster: Roster) -> None:
-        """Trust `roster` even without its file, and accept only the versions that connect to it."""
-        self.rosters = [roster]
+    def extend_chain(self, roster: Roster) -> None:
+        """Trust `roster` as the next version even without its file, and accept the files that follow it."""
+        self.rosters.append(roster)
         self.install_times.setdefault(roster.version, time.time())
-        self._versions_without_file = {roster.version}
-        self._file_states, self._accepted_files = {}, set()
+        self._versions_without_file.add(roster.version)
+        self._file_states = {}
         self.refresh()
 
     def refresh(self) -> None:
@@ -58,7 +58,7 @@ class RosterWatcher:
                 self.install_times.setdefault(roster.version, file_states[file][0] / 1e9)
             except PeermeanError as error:
                 failures[file] = error
-        for version in self._versions_without_file:
+        for version in sorted(self._versions_without_file):
             failures.setdefault(
                 get_roster_path(self.path, version), NotFoundError("it is missing; install it again")
             )
