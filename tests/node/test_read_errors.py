@@ -323,3 +323,14 @@ def test_random_read_errors_at_the_start_lose_no_single_copy(tmp_path, disk, fai
             with contextlib.suppress(StorageError):
                 verdicts.append(opened._is_value_lost(key))
     assert set(verdicts) == {False}
+
+
+@pytest.mark.parametrize("failure_rate", [0.005, 0.01])
+def test_bad_sector_prevents_no_start_if_other_reads_rarely_fail(tmp_path, disk, failure_rate):
+    with contextlib.closing(Database(tmp_path)) as opened:
+        opened.stage_transaction({f"k/outcome/{index}": bytes(3000) for index in range(300)})
+        opened.commit()
+    bad_offset, generator = read_index(tmp_path)["k/outcome/7"].offset, random.Random(1)
+    disk.should_fail = lambda _, offset: offset == bad_offset or generator.random() < failure_rate
+    with contextlib.closing(Database(tmp_path)) as opened:
+        assert opened.lost_keys == ["k/outcome/7"]

@@ -58,9 +58,10 @@ MAX_LOG_SLACK = 3
 MAX_WRITE_BUFFER_BYTES = 2**20
 """Adjacent values share a write up to this size. Only one write's ciphertext is in memory."""
 READ_ATTEMPT_COUNT = 5
+MAX_READ_ATTEMPT_COUNT = 20
 READ_RETRY_DELAY_SECONDS = 0.1
-CONTROL_READ_COUNT = 256
-"""Per failed attempt. Independent errors of any rate then pass for a bad sector once in 1e14 values."""
+CONTROL_READ_COUNT = 1024
+"""Per failed attempt. Independent errors of any rate pass for a bad sector under once in 1e14 values."""
 
 _LargeValue = tuple[str, bytes, ValueLocation]
 _Write = tuple[int, bytes | list[_LargeValue]]
@@ -226,10 +227,12 @@ class Database:
     def _is_value_lost(self, key: str) -> bool:
         """A bad sector must not prevent every start, so a replaceable value that stays unreadable is lost.
 
-        Raise StorageError instead if each copy of the header fails a read meanwhile, as on a failing disk.
+        Each failed attempt multiplies a header copy's score by its number of consecutive successful reads.
+        At error rate p that number averages under 1 / p, so an intact value reaches score s with probability
+        under 1 / s. Raise StorageError if no score suffices, as on a failing disk.
         """
-        readable_extents = HEADER_EXTENT.split_copies()
-        for _ in range(READ_ATTEMPT_COUNT):
+        scores = dict.fromkeys(HEADER_EXTENT.split_copies(), 1)
+        for _ in range(MAX_READ_ATTEMPT_COUNT):
             try:
                 self.read(key)
                 return False
@@ -239,17 +242,18 @@ class Database:
                 if not is_replaceable(key) or not isinstance(error.__cause__, OSError):
                     raise
             time.sleep(READ_RETRY_DELAY_SECONDS)
-            readable_extents = list(filter(self._is_always_readable, readable_extents))
-        if not readable_extents:
-            raise StorageError(f"reads of the value of key {key!r} and of the header fail")
-        return True
+            scores = {copy: score * self._count_consecutive_reads(copy) for copy, score in scores.items()}
+            if max(scores.values()) >= CONTROL_READ_COUNT**READ_ATTEMPT_COUNT:
+                return True
+        raise StorageError(f"reads of the value of key {key!r} and of the header fail")
 
-    def _is_always_readable(self, extent: Extent) -> bool:
-        with suppress(OSError):
-            for _ in range(CONTROL_READ_COUNT):
+    def _count_consecutive_reads(self, extent: Extent) -> int:
+        for read_count in range(CONTROL_READ_COUNT):
+            try:
                 os.pread(self._descriptor, extent.size, extent.offset)
-            return True
-        return False
+            except OSError:
+                return read_count
+        return CONTROL_READ_COUNT
 
     def _encode_values(self, values: Mapping[str, Entry | None]) -> tuple[Changes, list[_Write]]:
         """Return the entries of `values`, and one write for each run of adjacent large values."""
