@@ -7,12 +7,13 @@ from unittest.mock import AsyncMock, MagicMock
 import pytest
 
 from peermean.errors import ForbiddenError, NotFoundError, UnavailableError
+from peermean.files.options import ReadOptions
 from peermean.node.engines import RosterEngine
 from peermean.node.sessions import InputRequest, SessionService
 from peermean.statistics.spec import decode_spec
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
-from tests.alliance.support import create_document
+from tests.alliance.support import create_document, create_file
 from tests.faults.test_recovery import replace_disk
 from tests.node.test_roster_transition import amend_roster
 
@@ -63,3 +64,17 @@ def test_session_is_unknown_only_once_the_node_has_caught_up(method_name):
     simulation.run_until(lambda: version.engine.owner.is_ready)
     with pytest.raises(NotFoundError):
         asyncio.run(method("0" * 64, *arguments))
+
+
+def test_submission_to_an_unfetched_session_may_be_retried():
+    simulation = Simulation(10, seed=1)
+    session_id = FreightSession(simulation).id
+    replace_disk(simulation, 0, {})
+    version = RosterEngine(simulation.roster, simulation.nodes[0].engine)
+    service = create_service(MagicMock(current=version, versions=[version]))
+    arguments = create_file(2000), ReadOptions(), False, InputRequest(1, lambda: None)
+    with pytest.raises(UnavailableError):
+        asyncio.run(service.submit_file(session_id, *arguments))
+    simulation.run_until(lambda: version.engine.owner.is_ready)
+    with pytest.raises(NotFoundError):
+        asyncio.run(service.submit_file("0" * 64, *arguments))

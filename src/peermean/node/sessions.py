@@ -373,6 +373,7 @@ class SessionService:
         self, session_id: str, data: bytes, options: ReadOptions
     ) -> AsyncIterator[FirstRanges]:
         """Yield the result of `select_ranges`. Its record of `data` is durable before a rejection leaves."""
+        self._check_fetched(session_id)
         selection_digest = self.uploads.compute_selection_digest(self.get_spec(session_id).topic, options)
         ranges = self._consent.select_ranges(data, selection_digest, session_id, self.get_spec)
         try:
