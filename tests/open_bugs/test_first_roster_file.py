@@ -1,0 +1,29 @@
+"""No predecessor verifies the first roster file of a member that joined later."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from peermean.membership.roster import Roster, save_roster
+from peermean.membership.roster_directory import get_roster_path
+from peermean.node.roster_copies import RosterCopyStore
+from peermean.node.roster_watcher import RosterWatcher
+from tests.alliance.support import StaggeredAlliance
+from tests.node.test_archive import open_store
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-altered-first-roster.md")
+def test_changed_digit_in_the_first_file_does_not_replace_the_roster(tmp_path):
+    async def load_roster_id(file_roster):
+        save_roster(file_roster, get_roster_path(tmp_path, 2))
+        watcher = RosterWatcher(tmp_path)
+        watcher.refresh()
+        async with open_store(tmp_path / "state") as store:
+            RosterCopyStore(store).synchronize_watcher(watcher)
+        return watcher.rosters[-1].roster_id
+
+    roster = StaggeredAlliance(tmp_path / "cluster", 9, (), ()).assemble_amendment("exposure_budget=61")
+    draft = replace(roster.draft, policy=replace(roster.policy, minimum_inputs=7))
+    expected = asyncio.run(load_roster_id(roster))
+    assert asyncio.run(load_roster_id(Roster(replace(roster.document, draft=draft)))) == expected
