@@ -3,8 +3,11 @@
 import pytest
 
 from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.core import dealers
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
-from peermean.protocol.core.dealers import create_guest_id, get_holders, get_parents
+from peermean.protocol.core.dealers import create_guest_id, get_holders, get_parents, get_vertex
+from peermean.protocol.phases.contribution import guest_search
+from peermean.protocol.phases.contribution.guests import GuestRouter
 from peermean.testing.resources import Resources
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import create_members
@@ -31,10 +34,12 @@ def test_member_has_degree_parents_including_each_usable_neighbor(member_count):
     roster = create_members(member_count, 8, 0, outbound_only_count=member_count // 4)[1]
     members = range(member_count)
     for member in members:
-        parents = {
+        vertices = {
             item for item in members if get_holders(roster, create_guest_id(roster, member, item, b""))
         }
+        parents = set(get_parents(roster, member))
         assert len(parents) == 8
+        assert vertices == parents.union(roster.neighbors[member])
         for neighbor in set(roster.neighbors[member]) - parents:
             assert roster.members[member].address is None
             holders = [peer for peer in roster.neighbors[neighbor] if roster.members[peer].address]
@@ -69,3 +74,50 @@ def test_withdrawal_after_a_restart_awaits_the_holders_of_a_replacement_parent(m
     node.execute(node.host, withdraw_input)
     simulation.run_for(5)
     assert bool(acknowledgements) == (silent_count == FAULT_BOUND)
+
+
+def close_with_replaced_parent(simulation, monkeypatch):
+    """Return a closed session, and a member that deals in it only at a replaced parent, and that parent."""
+    roster, session = simulation.roster, FreightSession(simulation)
+    member, parent = next(
+        (member, parent)
+        for member in range(roster.member_count)
+        for parent in roster.neighbors[member]
+        if roster.members[member].address is None
+        and sum(bool(roster.members[peer].address) for peer in roster.neighbors[parent]) < RECEIPT_THRESHOLD
+    )
+    simulation._outbound_only_members.remove(member)  # As if a later roster version gave it an address.
+    for neighbor in sorted(set(roster.neighbors[member]) - {0, *roster.neighbors[parent]})[:4]:
+        simulation.crash(neighbor)
+    monkeypatch.setattr(guest_search, "get_parents", lambda _, index: (parent,) if index == member else ())
+    simulation.run_for(12)
+    session.close()
+    return session, member, parent
+
+
+def test_node_starts_with_a_stored_decision_that_has_a_guest_at_a_replaced_parent(monkeypatch):
+    simulation = create_simulation(28, resources=RESOURCES)
+    open_session = FreightSession(simulation, 1)
+    monkeypatch.setattr(dealers, "_select_parents", lambda roster, member: roster.neighbors[member])  # 0.3.0
+    session, member, parent = close_with_replaced_parent(simulation, monkeypatch)
+    exclusions = wait_for_exclusions(session)
+    manifest = simulation.nodes[0].engine.chain.find_slot(bytes.fromhex(session.id)).decided.manifest
+    assert [get_vertex(simulation.roster, guest_id) for guest_id in manifest.guests] == [parent]
+    assert member not in exclusions
+    simulation.run_for(2)
+    monkeypatch.undo()
+    for index in range(28):
+        simulation.restart(index)
+    simulation.run_for(12)
+    assert wait_for_exclusions(session) == exclusions
+    open_session.close()
+    assert wait_for_exclusions(open_session) == {}
+
+
+def test_holders_serve_no_guest_at_a_replaced_parent(monkeypatch):
+    simulation = create_simulation(28, resources=RESOURCES)
+    monkeypatch.setattr(
+        GuestRouter, "_handle_query", lambda router, sender, _: router._send_replies([sender])
+    )
+    session, member, _ = close_with_replaced_parent(simulation, monkeypatch)
+    assert member in wait_for_exclusions(session)

@@ -68,12 +68,16 @@ def _select_parents(roster: Roster, member: int) -> tuple[int, ...]:
 
 
 def get_holders(roster: Roster, dealer: int) -> tuple[int, ...]:
-    """Return the members whose receipts count for `dealer`. They share a neighbor. An invalid ID has none."""
+    """Return the members whose receipts count for `dealer`. They share a neighbor. An invalid ID has none.
+
+    The ID of a guest at a replaced parent is valid, because a decision that 0.3.0 has stored may contain it.
+    Honest holders serve no such guest.
+    """
     if not is_guest(roster, dealer):
         return roster.neighbors[dealer] if dealer >= 0 else ()
     member, parent = get_member(roster, dealer), get_vertex(roster, dealer)
-    neighbors = roster.neighbors[parent] if parent in get_parents(roster, member) else ()
-    return tuple(holder for holder in neighbors if holder != member)
+    is_valid = parent in roster.neighbors[member] or parent in get_parents(roster, member)
+    return tuple(holder for holder in roster.neighbors[parent] if holder != member) if is_valid else ()
 
 
 def get_mask_issuers(roster: Roster, dealer: int) -> tuple[int, ...]:

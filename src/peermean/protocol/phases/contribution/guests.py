@@ -10,7 +10,14 @@ from typing import Any, cast
 import msgspec
 
 from peermean.decoding import decode_peer_data
-from peermean.protocol.core.dealers import get_holders, get_member, get_parents, is_guest, remove_nonce
+from peermean.protocol.core.dealers import (
+    get_holders,
+    get_member,
+    get_parents,
+    get_vertex,
+    is_guest,
+    remove_nonce,
+)
 from peermean.protocol.core.step import (
     Context,
     Handlers,
@@ -117,8 +124,10 @@ class GuestRouter(Step):
 
     def _handle_guest_message(self, member: int, guest_id: int, body: bytes) -> None:
         roster, own_index = self.context.roster, self.context.own_index
-        holders = get_holders(roster, guest_id) if is_guest(roster, guest_id) else ()
-        if not holders or own_index not in holders + roster.neighbors[member]:
+        is_allowed = is_guest(roster, guest_id) and get_vertex(roster, guest_id) in get_parents(
+            roster, member
+        )
+        if not is_allowed or own_index not in get_holders(roster, guest_id) + roster.neighbors[member]:
             raise ProtocolViolationError(f"this member has no part in the dealing of guest {guest_id}")
         if self._guest_ids.setdefault(remove_nonce(roster, guest_id), guest_id) == guest_id:
             message = decode_peer_data(body, _from_guest_decoder, "message of a guest")
