@@ -5,7 +5,11 @@ from functools import partial
 import pytest
 
 from peermean.protocol.chain.grace import GracePeriod
-from peermean.protocol.core.timeouts import MAX_IN_SLOT_GRACE_SECONDS
+from peermean.protocol.core.timeouts import (
+    MAX_IN_SLOT_GRACE_SECONDS,
+    MIN_ROUND_TRIP_SECONDS,
+    VIEW_ROUND_TRIPS,
+)
 from peermean.testing.scenario import FreightSession
 from tests.open_bugs.support import create_simulation, get_status, pause_member, wait_for_exclusions
 from tests.protocol.chain_support import filter_frames
@@ -67,3 +71,36 @@ def test_members_that_never_deal_and_pause_in_turn_delay_a_session_for_a_bounded
     assert set(wait_for_exclusions(session)) == set(cheaters)
     elapsed_seconds = simulation.now_seconds - period.closed_at_seconds
     assert 0 < elapsed_seconds - period.extension_end_seconds < 3 * period.max_absence_seconds
+
+
+def start_long_wait(simulation):
+    """Return an open session, after an attempt of another one has awaited member 3 for over a minute."""
+    session = FreightSession(simulation, grace_seconds=120)
+    other_session = FreightSession(simulation, 1)
+    pause_member(simulation, 1, 117)
+    simulation.call_later(115, partial(pause_member, simulation, 2, 15))
+    simulation.call_later(128, partial(simulation.crash, 3))
+    session.close()
+    simulation.run_for(205)
+    assert get_status(session).phase != "queued"
+    assert not get_status(session).is_final
+    return other_session
+
+
+def test_wait_for_a_member_does_not_lengthen_the_timeout_of_a_silent_coordinator(monkeypatch):
+    simulation = create_simulation()
+    session = start_long_wait(simulation)
+    slot = simulation.nodes[0].engine.chain.head
+    consensus = simulation.nodes[slot.agreement.consensus.clock.leader].engine.chain.head.agreement.consensus
+    monkeypatch.setattr(consensus.proposer, "send_proposal", lambda _: None)
+    session.close()
+    simulation.run_for(1.5 * VIEW_ROUND_TRIPS * MIN_ROUND_TRIP_SECONDS)
+    assert get_status(session).status == "done"
+
+
+def test_session_that_closes_during_a_wait_for_a_member_is_not_reported_as_delayed():
+    simulation = create_simulation()
+    session = start_long_wait(simulation)
+    session.close()
+    status = get_status(session)
+    assert (status.status, status.reason) == ("running", None)

@@ -118,6 +118,13 @@ class Slot(Endpoint):
     def observations(self) -> list[Observation]:
         return [*self.context.observations, *(self.instance.context.observations if self.instance else ())]
 
+    def describe_delay(self) -> str | None:
+        """The composition's clock is overdue in every attempt that stays open for absent members."""
+        if not any(period.return_timeout_seconds for period in self.rules.grace_periods.values()):
+            return super().describe_delay()
+        reasons = (step.describe_delay() for step in self._steps if step is not self.exchange.clock)
+        return next(filter(None, reasons), None)
+
     def update_state(self) -> None:
         """Take every step that has become possible. It is idempotent."""
         if self.decided is not None:

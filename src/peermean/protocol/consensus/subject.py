@@ -35,6 +35,10 @@ class Subject(ABC, Generic[Value]):
         """React to a new view. Work on an earlier `build_proposal` or `validate_value` is now obsolete."""
         return
 
+    def may_delay_proposal(self) -> bool:
+        """Return whether an honest leader may now wait beyond the view timeout. It must become False."""
+        return False
+
     def count_awaited_vertices(self, value: Value, signers: MemberMask) -> int:
         """Count the vertices that `signers` leave uncovered and that further votes are likely to cover."""
         return 0

@@ -117,6 +117,9 @@ class ReportCollector(Step):
         """For `timeout_seconds`, await the members with a shorter downtime, unless `has_other_work()`."""
         self._return_timeout_seconds, self._has_other_work = timeout_seconds, has_other_work
 
+    def may_await_return(self) -> bool:
+        return self._timer.get_elapsed_seconds() < self._return_timeout_seconds and not self._has_other_work()
+
     def collect_reports(self, on_complete: CollectionCallback) -> None:
         """Call `on_complete(entries, accusations)` once, never synchronously, unless cancelled."""
         self.cancel()
@@ -258,16 +261,15 @@ class ReportCollector(Step):
         return _select_downtime(seconds + now_seconds - self._report_times[peer] for peer, seconds in claims)
 
     def _is_awaiting_return(self) -> bool:
-        if self._timer.get_elapsed_seconds() >= self._return_timeout_seconds:
+        if not self.may_await_return():
             return False
         members = set(np.flatnonzero(self._is_suspected & ~self._has_certificate).tolist())
         members -= {get_member(self.context.roster, dealer) for dealer in self._store.entries}
-        may_return = any(
+        return any(
             len(self._complaints[member]) <= FAULT_BOUND
             and self._compute_current_downtime(member) < self._return_timeout_seconds
             for member in members
         )
-        return may_return and not self._has_other_work()
 
     def _list_awaited_members(self) -> list[int]:
         roster = self.context.roster

@@ -94,6 +94,11 @@ class SlotAgreement(Subject[Manifest]):
         if self.agreement is not None:
             self.agreement.handle_view(leader)
 
+    def may_delay_proposal(self) -> bool:
+        if self.agreement is None or self.is_disputed or self._earlier_retry is not None:
+            return False
+        return self.agreement.collector.may_await_return()
+
     def build_proposal(self, view: int, propose: Callable[[bytes | None], None]) -> None:
         self._propose = propose
         self._start_proposal()
