@@ -8,7 +8,7 @@
 
 **Fix.** Each such neighbor is replaced as a parent by another outbound-only member, whose neighbors accept connections. The roster determines the choice.
 Holders still share a neighbor, so at most `F` cheat, and a cheater still has `degree` neighborhoods to choose from. The check before a correction's acknowledgement asks the new holders too.
-Every parent that an honest member could use before remains one.
+A replaced parent [stays valid in stored decisions](bug-replaced-parent-blocks-start.md).
 
 Of 6,000 random sets of a quarter absent, these left some live outbound-only member without holders (computed, including sets without a quorum):
 

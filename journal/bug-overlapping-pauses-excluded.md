@@ -24,7 +24,7 @@ No rule for votes changes.
 | 2 of 24 always paused for 30 to 110 s, period of 120 s | 2, now 0 | 164, now 260 |
 
 **Cost.** A member that leaves for good after the period delays the session by up to another period. No attempt stays open that begins over one period after the extension, so cheaters gain at most two periods.
-A wait that outlasts a view changes the coordinator and doubles the view timeout, which a silent cheater can then use up.
+At first, the wait also [doubled the view timeout](bug-grace-wait-doubles-view-timeout.md).
 
 **Tests.** `tests/protocol/test_overlapping_absences.py`.
 
