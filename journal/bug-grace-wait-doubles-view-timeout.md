@@ -13,6 +13,7 @@ The wait is bounded, so timeouts still double in the end. No rule for votes chan
 **Not built.** Views could change without doubling. The wait would then pass through 15 coordinators, and each that cheats or has restarted ends it.
 
 **Measured.** In 60 simulated runs with one or two members always paused or restarting, the time to the result stayed the same. One more run excluded a member, whose crash now fell into its dealing in the last attempt.
+Of 80 further runs with restarts only, 5 excluded a member before, and 2 now.
 
 **Cost.** A coordinator that answers probes but never proposes can use up the whole wait of such an attempt, while no other session waits.
 Members that restart during the attempt do not postpone their timers, so three in one neighborhood can still double a timeout.
