@@ -21,7 +21,7 @@ class Case(NamedTuple):
 MEAN, KEEP_MERGED = {"duplicates": "mean"}, {"merged_costs": "keep"}
 LOADS = MEAN | {"load_column": "Load"}
 BOTH = {"CHI-ATL": 1800, "DAL-LAX": 2500}
-MILE, LOAD, STOP = (f'"$"0.00"/{unit}"' for unit in ("mi", "load", "stop"))
+MILE, LOADED_MILE, LOAD, STOP = (f'"$"0.00"/{unit}"' for unit in ("mi", "loaded mi", "load", "stop"))
 KEEP_RATES, BY_LANE, KEEP_OUTLIERS = {"unit_rates": "keep"}, {"lane_column": "lane"}, {"outliers": "keep"}
 BY_MILES, BY_BOOKING = {"distance_column": "Miles"}, {"date_column": "Booked"}
 
@@ -76,6 +76,11 @@ CASES = {
         (2.5, 2), {"B2": MILE, "C2": LOAD}, BY_MILES, 4.5, KEEP_RATES | {"distance_column": None}
     ),
     "unit_flat_amounts": create_unit_case((1800, 75), {"C2": LOAD}, {}, 1875),
+    "unit_loaded_mile": create_unit_case((1800, 0.45), {"C2": LOADED_MILE}, {}, 1800.45, KEEP_RATES),
+    "unit_loaded_km": create_unit_case((1800, 0.45), {"C2": '0.00"/loaded km"'}, {}, 1800.45, KEEP_RATES),
+    "unit_loaded_miles": create_unit_case((2.5, 0.5), {"B2": LOADED_MILE, "C2": LOADED_MILE}, BY_MILES, 2100),
+    "unit_per_trailer": create_unit_case((1800, 75), {"B2": '0"/trailer"'}, {}, 1875),
+    "unit_per_move": create_unit_case((1800, 75), {"B2": '0" per move"'}, {}, 1875),
     "unit_per_stop": create_unit_case((1800, 75), {"C2": STOP}, {}, 1875, KEEP_RATES),
     "unit_zero_base": create_unit_case((0, 2.1), {"C2": MILE}, {}, 1470, BY_MILES),
     "split_label": create_split_case("101,CHI-ATL,400,Fuel lump sum", 1500, ONLY_LINEHAUL),

@@ -84,3 +84,9 @@ def test_export_with_a_credited_load_counts(node):
 def test_stored_rows_count_unless_the_rule_would_read_them_differently(node, fields, expected):
     node.change_rule(**fields)
     assert node.export_rows(["3,SEA-PDX,700"], "2027-01-11") == expected
+
+
+def test_stored_rows_count_after_a_start_from_another_working_directory(node):
+    (working_directory := node.file.with_name("logs")).mkdir()
+    node.change_rule(file=working_directory / ".." / node.file.name)
+    assert node.export_rows(["3,SEA-PDX,700"], "2027-01-11") == [2400]

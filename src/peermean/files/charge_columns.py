@@ -40,7 +40,7 @@ _LABEL_COLUMN = re.compile(
     r"|charge|fee|item|accessorial|description|type|kostenart"
 )
 _CREDIT_REMARK_COLUMN = re.compile(rf"{NOTE_COLUMN.pattern}|.*(?:pay|terms).*")
-_FLAT_SUFFIX = re.compile(rf"{UNIT_PATTERNS['flat_rate']}|{_PER}(?:[fl]?tl|[fl]cl)")
+_FLAT_SUFFIX = re.compile(rf"(?:{UNIT_PATTERNS['flat_rate']}|{_PER}(?:[fl]?tl|[fl]cl|trailer|move))(?!ed)")
 _PERCENTAGE_COLUMN = re.compile(r"%|\b(?:pct|percent|percentage)\b")
 
 

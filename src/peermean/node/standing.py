@@ -11,6 +11,7 @@ Meanwhile the session has no input, whatever the rows. The latest accepted expor
 rows, and submits those in place of the file only once the file has moved on to later dates, or the wait ends.
 """
 
+import os.path
 import re
 import time
 from collections import defaultdict
@@ -81,7 +82,8 @@ def compute_submission_time(period: str, closes_at: float | None, exported_at: f
 
 def _compute_rule_digest(source: StandingSubmission, terms: SessionSpec) -> bytes:
     """Cover only what selects and interprets the rows."""
-    selection = msgspec.json.encode([source.file, source.read_options], enc_hook=str, order="sorted")
+    file = os.path.normpath(source.file)  # It has `..` if the path of the configuration file does.
+    selection = msgspec.json.encode([file, source.read_options], enc_hook=str, order="sorted")
     return compute_digest("standing rule", selection, encode_spec(terms))
 
 
