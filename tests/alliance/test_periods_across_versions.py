@@ -14,7 +14,7 @@ from peermean.alliance.drafts import RosterChanges
 from peermean.alliance.member_directory import create_member
 from peermean.api.config import load_config
 from peermean.cluster.plan import allocate_ports
-from peermean.errors import ConflictError
+from peermean.errors import ConflictError, UnavailableError
 from peermean.membership.identity import Identity
 from peermean.membership.roster_directory import get_roster_path
 from peermean.node.roster_copies import SUCCESSOR_PREFIX
@@ -141,7 +141,14 @@ def remove_version(alliance, version):
     get_roster_path(alliance.cluster.directory / "late-rosters", version).unlink()
 
 
-@pytest.mark.parametrize("absent_count", [3, 4, 5])
+TOO_FEW_REPLIES = pytest.mark.xfail(
+    strict=True, raises=UnavailableError, reason="a node without the first roster version needs five replies"
+)
+
+
+@pytest.mark.parametrize(
+    "absent_count", [3, *(pytest.param(count, marks=TOO_FEW_REPLIES) for count in (4, 5))]
+)
 def test_member_without_the_first_version_takes_an_input_with_neighbors_down(tmp_path, absent_count):
     with run_alliance(tmp_path, node_count=9, late_indexes=[8]) as alliance:
         alliance.submit_costs(first_id := alliance.announce_session("van"))

@@ -1,12 +1,13 @@
 """Two lying neighbors can neither invent a session of another roster version nor hide one."""
 
 import asyncio
+from contextlib import nullcontext
 from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 from msgspec.structs import replace
 
-from peermean.errors import UnavailableError
+from peermean.errors import ConflictError, UnavailableError
 from peermean.node.period_evidence import fetch_counted_names, has_successor
 from peermean.node.period_lookup import PeriodLookup, PeriodSession, list_attested_sessions
 from peermean.protocol.core.frames import encode
@@ -71,13 +72,16 @@ def test_two_liars_hide_no_session_from_fewer_than_five_replies(honest_names):
 
 
 @pytest.mark.parametrize("last_reply", [None, (), (COUNTED,)])
-def test_three_replies_suffice_only_if_every_version_has_three_identical_ones(last_reply):
+def test_three_replies_of_every_version_do_not_suffice(last_reply):
     replies = dict.fromkeys("012ab", ()) | ({} if last_reply is None else {"c": last_reply})
-    if last_reply == ():
-        assert fetch_sessions(replies, "89abcdef", knows_all_versions=True) == []
-    else:
-        with pytest.raises(UnavailableError):
-            fetch_sessions(replies, "89abcdef", knows_all_versions=True)
+    with pytest.raises(UnavailableError):
+        fetch_sessions(replies, "89abcdef", knows_all_versions=True)
+
+
+@pytest.mark.parametrize("flag_count", [2, 3])
+def test_two_liars_cannot_exempt_an_open_session(flag_count):
+    replies = [[PeriodSession(bytes(32), 1, "open", index < flag_count)] for index in range(8)]
+    assert list_attested_sessions(replies) == [PeriodSession(bytes(32), 1, "open", flag_count == 3)]
 
 
 @pytest.mark.parametrize("forgery", [None, "period", "session", "outcome"])
@@ -101,3 +105,42 @@ def test_roster_without_approvals_proves_no_later_version():
     )
     requests = AsyncMock(**{"send_request.return_value": encode(replace(roster.document, draft=draft))})
     assert not asyncio.run(has_successor(requests, "peer", roster))
+
+
+def restore_locks(reply, has_input=False, mode="protected", **options):
+    """Return the neighbors whose request timed out, on a node with a lost disk. Neighbor `7` is silent."""
+    engines, version, timed_out_names = MagicMock(), MagicMock(), []
+    engines.versions, engines.installed_rosters, version.roster.version = [version], [version.roster], 2
+    version.list_live_neighbors.return_value = set("01234567")
+    version.engine.chain.is_session_closed.return_value = False
+    version.engine.owner.get_spec.return_value.mode = mode
+    record = MagicMock(topic="van", period="2027-01", has_input=has_input)
+    version.engine.lifecycle.registry.unfinished = {b"\1": record}
+
+    async def send_request(name, *_):
+        if name != "7":
+            return encode(reply)
+        for _ in range(100):
+            await asyncio.sleep(0)
+        timed_out_names.append(name)
+        return None
+
+    engines.peer_requests.send_request = send_request
+    lookup = PeriodLookup(engines, MagicMock(), MagicMock())
+    lookup.earlier_versions._first_attempt_event.set()
+    lookup.earlier_versions.list_neighbor_groups = dict
+    asyncio.run(lookup.restore_locks(version, "01", **options))
+    return timed_out_names
+
+
+@pytest.mark.parametrize("has_input", [False, True])
+def test_only_a_first_input_awaits_a_silent_neighbor(has_input):
+    assert restore_locks([], has_input) == ([] if has_input else ["7"])
+
+
+@pytest.mark.parametrize("mode", ["exact", "protected"])
+@pytest.mark.parametrize("allow_repeat", [False, True])
+def test_only_an_exact_repeat_overrides_an_open_session_of_a_previous_key(mode, allow_repeat):
+    is_allowed = allow_repeat and mode == "exact"
+    with nullcontext() if is_allowed else pytest.raises(ConflictError, match="is open"):
+        restore_locks([PeriodSession(bytes(32), 1, "open")], mode=mode, allow_repeat=allow_repeat)

@@ -50,3 +50,15 @@ def test_outcomes_that_are_fetched_after_a_lost_disk_rank_like_migrated_ones(sto
     for store, record in (additions[index] for index in order):
         store.add_history("topic", record)
     assert stores[1].list_latest_ids("topic") == [newest.rank.session_id, late.rank.session_id]
+
+
+@pytest.mark.parametrize("versions", list(permutations(range(3))))
+@pytest.mark.parametrize("order", list(permutations(range(3))))
+def test_newest_fetched_outcome_is_the_history_whatever_its_version(stores, versions, order):
+    records = [
+        HistoryRecord(HistoryRank(index + 1, 0, bytes([index]) * 32), b"summary") for index in range(3)
+    ]
+    for index in order:
+        stores[versions[index]].add_history("topic", records[index])
+    for store in stores[versions[-1] :]:
+        assert store.list_latest_ids("topic") == [records[-1].rank.session_id]

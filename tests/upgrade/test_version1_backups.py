@@ -1,19 +1,32 @@
 """A backup of 0.1.0 gets the restore mark, and the store that it was taken from does not.
 
-The fixture has two stores that release 0.1.0 wrote, each with the output of its `back_up_database`.
+The fixture has three stores that release 0.1.0 wrote, each with the output of its `back_up_database`, and
+with that backup after a restore and a further submission.
 """
 
 from contextlib import closing
+from itertools import product
 
 import pytest
 
 from peermean.protocol.liveness.rollback_detector import RESTORED_KEY
 from peermean.storage.migrations import open_database
 
+AMBIGUOUS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a backup of 0.1.0 can have the layout of a live store"
+)
+
 
 @pytest.mark.parametrize("release", ["version1-backups"], indirect=True)
-@pytest.mark.parametrize("content", ["large-values", "small-values"])
-@pytest.mark.parametrize("kind", ["backup", "store"])
+@pytest.mark.parametrize(
+    ("content", "kind"),
+    [
+        *product(["large-values", "small-values", "result"], ["store", "restored-store"]),
+        ("small-values", "backup"),
+        ("result", "backup"),
+        pytest.param("large-values", "backup", marks=AMBIGUOUS),
+    ],
+)
 def test_only_a_backup_gets_the_mark(release, content, kind):
     for _ in range(2):
         with closing(open_database(release / content / kind)) as database:

@@ -7,8 +7,8 @@ F + 1 of one version, of whom one is honest. It needs 2F + 1 answers from those 
 wants to act, and of each version that it cannot run, as far as they are still members. A node that has lost
 state or a roster file may lack the newest versions, so it always asks about those.
 
-F + 1 identical answers from every version that lists it suffice too, because one of each is honest. A report
-of fewer than F + 1 neighbors counts if `period_evidence` verifies it.
+Fewer answers do not suffice even if they are identical, because an honest neighbor may lack the version too.
+A report of fewer than F + 1 neighbors counts if `period_evidence` verifies it.
 """
 
 import asyncio
@@ -48,6 +48,8 @@ class PeriodSession(msgspec.Struct, array_like=True, frozen=True):
     roster_version: int
     state: Literal["open", "running", "refused", "counted", "not-counted"]
     """The last two say whether the result counts the requesting member."""
+    is_closable_only_by_requester: bool = False
+    """Whether it is open, has no `closes_at`, and has the requesting member as its organizer."""
 
 
 _reply_decoder = msgspec.msgpack.Decoder(list[PeriodSession])
@@ -66,10 +68,13 @@ class PeriodLookup:
         self._earlier_results = earlier_results
         engines.peer_requests.handlers[PeriodSessionsRequest] = self._answer_request
 
-    async def restore_locks(self, version: RosterEngine, session_id: str, is_standing: bool = False) -> None:
+    async def restore_locks(
+        self, version: RosterEngine, session_id: str, is_standing: bool = False, allow_repeat: bool = False
+    ) -> None:
         """Lock the session's period for each session of another version that counts this member.
 
         The locks of discarded inputs go first, because the lookup may find that one of them is counted.
+        A correction awaits no single neighbor, because its delay or rejection would keep the earlier input.
         """
         lifecycle = version.engine.lifecycle
         record = lifecycle.registry.unfinished.get(bytes.fromhex(session_id))
@@ -77,7 +82,10 @@ class PeriodLookup:
             return
         for other_version in self._engines.versions:
             other_version.engine.owner.release_discarded_locks(record.compute_period_digest(), is_standing)
-        sessions = await self._fetch_sessions(version, record.topic, record.period, verifies_reports=True)
+        is_correction = record.has_input
+        sessions = await self._fetch_sessions(
+            version, record.topic, record.period, verifies_reports=not is_correction
+        )
         counting_ids = {item.session_id for item in sessions if item.state == "counted"}
         for counting_id in counting_ids:
             lifecycle.submissions.restore_lock(
@@ -87,10 +95,10 @@ class PeriodLookup:
         ready_versions = {
             item.roster.version for item in self._engines.versions if item.engine.owner.is_ready
         }
-        running_versions = {item.roster.version for item in self._engines.versions}
         for item in () if counting_ids else sessions:
-            is_earlier = item.roster_version < self._engines.installed_rosters[-1].version
-            if item.state == "open" and is_earlier and item.roster_version not in running_versions:
+            if self._may_count_previous_key(item) and not (
+                is_correction or (allow_repeat and version.engine.owner.get_spec(session_id).mode == "exact")
+            ):
                 raise ConflictError(
                     f"session {item.session_id.hex()} is open for the same topic and period under roster "
                     f"version {item.roster_version}, which this node does not run, and may count an input "
@@ -99,6 +107,30 @@ class PeriodLookup:
             is_unchecked = item.state == "running" and item.roster_version not in ready_versions
             if is_unchecked and not self._is_closed_without_input(item.session_id):
                 raise _create_lagging_error(item)
+            if is_standing:
+                self._check_withdrawal_known(item)
+
+    def _may_count_previous_key(self, session: PeriodSession) -> bool:
+        """Exempt a session that only the previous key can end, which could as well announce another one."""
+        return (
+            session.state == "open"
+            and not session.is_closable_only_by_requester
+            and session.roster_version < self._engines.installed_rosters[-1].version
+            and self._find_running_version(session.roster_version) is None
+        )
+
+    def _check_withdrawal_known(self, session: PeriodSession) -> None:
+        """Raise unless this node has `session`, without which it cannot check for a withdrawal."""
+        if (version := self._find_running_version(session.roster_version)) is None:
+            raise ConflictError(
+                f"it is paused because this node does not run roster version {session.roster_version}, and "
+                f"the input to session {session.session_id.hex()} of this topic and period may have been "
+                "withdrawn; submit yourself to be counted"
+            )
+        _require_announcement(version, session)
+
+    def _find_running_version(self, roster_version: int) -> RosterEngine | None:
+        return next((item for item in self._engines.versions if item.roster.version == roster_version), None)
 
     def _is_closed_without_input(self, session_id: bytes) -> bool:
         records = (item.engine.lifecycle.registry.get_record(session_id) for item in self._engines.versions)
@@ -153,10 +185,7 @@ class PeriodLookup:
             for number, group in earlier_groups.items()
             if len(group) > FAULT_BOUND
         }
-        is_unanimous = self.earlier_versions.is_complete and all(
-            _are_unanimous([replies[name] for name in group & replies.keys()]) for group in groups.values()
-        )
-        for number, required_count in () if is_unanimous else required_counts.items():
+        for number, required_count in required_counts.items():
             _require_replies(number, len(groups[number] & replies.keys()), required_count)
         return sessions + self._list_fetched_sessions(normalized_name)
 
@@ -256,15 +285,20 @@ class PeriodLookup:
             return None  # An outcome is damaged.
 
     def _describe_session(self, row: SessionRow, requester_name: str) -> PeriodSession | None:
-        versions = (item for item in self._engines.versions if item.roster.version == row.roster_version)
-        version = next(versions, None)
+        version = self._find_running_version(row.roster_version)
         roster = version.roster if version else self._earlier_results.find_roster(row.roster_version)
         if roster is None or (requester_index := roster.find_index(requester_name)) is None:
             return None
         if row.status == "refused":
             return PeriodSession(row.id, roster.version, "refused")
+        if row.status == "open":
+            record = version.engine.lifecycle.registry.get_record(row.id) if version else None
+            needs_requester = bool(
+                record and record.organizer == requester_index and record.closes_at is None
+            )
+            return PeriodSession(row.id, roster.version, "open", needs_requester)
         if row.status != "done":
-            return PeriodSession(row.id, roster.version, "open" if row.status == "open" else "running")
+            return PeriodSession(row.id, roster.version, "running")
         read_outcome = version.engine.owner.get_outcome if version else self._earlier_results.read_outcome
         if (outcome := read_outcome(row.id.hex())) is None:
             raise UnavailableError(f"the outcome of session {row.id.hex()} is damaged")
@@ -293,10 +327,6 @@ def _require_announcement(version: RosterEngine, session: PeriodSession) -> None
         for neighbor in services.neighbors:
             version.engine.lifecycle.downloader.send_request(neighbor, ForkRequest(session.session_id))
         raise _create_lagging_error(session)
-
-
-def _are_unanimous(replies: list[list[PeriodSession]]) -> bool:
-    return len(replies) > FAULT_BOUND and len(set(map(frozenset, replies))) == 1
 
 
 def _require_replies(version: int, reply_count: int, required_count: int) -> None:
@@ -331,8 +361,11 @@ def list_attested_sessions(replies: list[list[PeriodSession]]) -> list[PeriodSes
         ]
         if final_items:
             sessions.append(final_items[0])
+        elif closed_counts.total() > FAULT_BOUND:
+            sessions.append(PeriodSession(*key, "running"))
         elif len(items) > FAULT_BOUND:
-            sessions.append(PeriodSession(*key, "running" if closed_counts.total() > FAULT_BOUND else "open"))
+            flag_count = sum(item.is_closable_only_by_requester for item in items)
+            sessions.append(PeriodSession(*key, "open", flag_count > FAULT_BOUND))
     return sessions
 
 

@@ -424,7 +424,9 @@ class SessionService:
     ) -> None:
         """While old sessions are being fetched, a new one takes inputs one round trip after it arrives."""
         await self.request_endorsement(session_id)
-        await self.periods.restore_locks(self._find_version(session_id), session_id, standing is not None)
+        await self.periods.restore_locks(
+            self._find_version(session_id), session_id, standing is not None, allow_repeat
+        )
         deadline = time.monotonic() + PERIOD_CHECK_TIMEOUT_SECONDS
         owner = self._find_version(session_id).engine.owner
         while owner.is_period_unchecked(session_id) and time.monotonic() < deadline:

@@ -31,10 +31,10 @@ def mark_as_backup(directory: Path) -> None:
 
 
 def is_version1_backup(descriptor: int) -> bool:
-    """Return whether the file of format version 1 is one checkpoint with all large values first.
+    """Return whether the file of format version 1 is provably a backup on which no node has run.
 
-    Release 0.1.0 copied them in that order, whereas a node starts its store with small values. A backup
-    without large values has had only one transaction.
+    Release 0.1.0 copied all large values first, and ended with a checkpoint. A restored store keeps that
+    order, so it proves nothing by itself. A backup without large values has had only one transaction.
     """
     header = read_headers(descriptor)[0]
     log = read_log(descriptor, header)
@@ -42,8 +42,23 @@ def is_version1_backup(descriptor: int) -> bool:
     return (
         log.content.count(header.marker) == 1
         and are_large == sorted(are_large, reverse=True)
-        and (any(are_large) or header.spare_log == _INITIAL_VERSION1_LOG)
+        and (header.spare_log == _INITIAL_VERSION1_LOG or _is_reordered_since_start(list(log.index)))
     )
+
+
+def _is_reordered_since_start(keys: list[str]) -> bool:
+    """Return whether a session that finished after the node's last start has its outcome before that start.
+
+    `keys` are in the order of their last writes. Each process of release 0.1.0 first rewrote `node/started`,
+    and wrote a session's `finished/` record only if it had also written the outcome.
+    """
+    indexes = {key: index for index, key in enumerate(keys)}
+    for key, index in indexes.items():
+        prefix, _, session_id = key.partition("/outcome/")
+        finish_index = indexes.get(f"{prefix}/finished/{session_id}", -1)
+        if index < indexes.get(f"{prefix}/node/started", -1) < finish_index:
+            return True
+    return False
 
 
 def is_version2_backup(descriptor: int) -> bool:

@@ -258,14 +258,31 @@ class HistoryStore:
         self._update_latest_ranks(topic_digest, record.rank)
 
     def _write_own_record(self, topic_digest: bytes, record: HistoryRecord) -> None:
-        """This version's newest result of release 0.3.0 gets the rank that `migrate_indexes` gives it."""
+        """As in `migrate_indexes`, only a topic's newest result of release 0.3.0 gets a roster version."""
+        is_newest = not record.rank.roster_version and self._demote_legacy_ranks(topic_digest, record.rank)
         self._write_record(topic_digest, record)
-        if (version := self._roster_version) > 1 and not record.rank.roster_version:
+        if (version := self._roster_version) > 1 and is_newest:
             stored = self._read_stored_ranks(topic_digest, version)
             parent_ids = tuple(item.session_id for item in stored if item.roster_version == version)
             rank = msgspec.structs.replace(record.rank, roster_version=version, parent_ids=parent_ids)
             if rank.sort_key > stored[0].sort_key:
                 self._update_latest_ranks(topic_digest, rank)
+
+    def _demote_legacy_ranks(self, topic_digest: bytes, rank: HistoryRank) -> bool:
+        """Return whether `rank` is the newest of release 0.3.0. If so, the others lose their version."""
+        prefix = _get_latest_key(topic_digest, 0)
+        versions = (int(key.removeprefix(prefix) or 0) for key in self._host.list_keys(prefix))
+        indexes = {version: self._read_stored_ranks(topic_digest, version) for version in versions}
+        session_ids = {item.session_id for ranks in indexes.values() for item in ranks} - {rank.session_id}
+        values = filter(None, (self._host.read(_get_key(topic_digest, item)) for item in session_ids))
+        records = (msgspec.msgpack.decode(value, type=HistoryRecord) for value in values)
+        legacy_ranks = {item.rank.session_id: item.rank for item in records if not item.rank.roster_version}
+        if any(item.sort_key > rank.sort_key for item in legacy_ranks.values()):
+            return False
+        for version, stored in indexes.items():
+            if version and (ranks := [legacy_ranks.get(item.session_id, item) for item in stored]) != stored:
+                self._host.write(_get_latest_key(topic_digest, version), encode(_select_latest_ranks(ranks)))
+        return True
 
     def _update_latest_ranks(self, topic_digest: bytes, rank: HistoryRank) -> None:
         """Add `rank` to the index of its roster version, and to the existing indexes of later versions."""
