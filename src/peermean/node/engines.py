@@ -234,6 +234,8 @@ class EngineGroup:
             for previous in self.versions[-1:]:  # Its check then exposes a disk from before this start.
                 previous.engine.services.rollback_detector.record_action(None)
         engine = self._engine_class(roster, identity, host)
+        if needs_genesis and self.versions and self.versions[-1].roster.version == roster.version - 1:
+            self.versions[-1].engine.services.vote_witnesses.hand_over(engine.services.vote_witnesses)
         engine.owner.add_status_listener(
             lambda key: self.session_log.log_change(engine.owner.get_status(key))
         )

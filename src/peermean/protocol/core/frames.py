@@ -282,6 +282,8 @@ class WitnessAnswer(_Frame, tag=19, frozen=True):
     """Whether the witness has `record` from the other witnesses, after losing its own."""
     is_restored: bool = False
     """Whether the witness was restored from a marked backup, and has had no record from the member since."""
+    is_first_epoch: bool = False
+    """Whether the witness knows that it has seen no other epoch of the member."""
 
 
 class RecordQuery(_Frame, tag=36, frozen=True):

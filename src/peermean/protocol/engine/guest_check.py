@@ -8,6 +8,7 @@ that has consumed its session, or else for the head:
    nor had the session in it. A guest entry needs 2F + 1 such holders, of which one would have said otherwise.
 2. This process has an entry in that slot or an earlier one. No earlier process can have reached a later one.
 3. This member's entry in that slot is not a guest's, so the disk check covers it. Or it is not counted.
+4. This process is the member's first in the roster version; see `vote_witnesses`.
 
 This covers processes that stopped before this one started, not a copy of the member that still runs.
 """
@@ -125,7 +126,7 @@ class GuestCheck:
             number, has_witnessed_entry = slot.number, self._has_witnessed_entry(slot)
         if number is None or not detector.is_ready or number <= detector.lost_slot_number:
             return False
-        if has_witnessed_entry or self._entry_slot_number <= number:
+        if has_witnessed_entry or self._entry_slot_number <= number or detector.is_first_process:
             return True
         uninvolved_peers = {
             peer

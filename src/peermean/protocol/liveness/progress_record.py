@@ -28,6 +28,8 @@ class Progress(msgspec.Struct, array_like=True):
     """The disk may lack an action in any slot up to this one."""
     epoch: bytes = b""
     """That of the last complete check. Records are ordered by it, and then by `counter`."""
+    may_have_handed_over: bool = False
+    """Whether any process of the member may have had the handover to the next roster version."""
 
     def is_later_than(self, other: Self) -> bool:
         return (self.epoch, self.counter) > (other.epoch, other.counter) or (

@@ -50,6 +50,8 @@ witness that answers refuses all lower ones from then on. Any record of a lower 
 thus precedes an honest answer. A process that is refused repeats its check in a higher epoch. Once it sees a
 record of a copy, it acts no more, and its node restarts it: the next check treats its disk as an old one.
 A witness that loses its disk forgets the epoch, so while copies run it counts as faulty.
+
+**A new roster version** needs only 2F + 1 answers after a *handover*; see `vote_witnesses`.
 """
 
 from collections import deque
@@ -127,6 +129,8 @@ class RollbackDetector:
         self.is_ready = False
         self.is_superseded = False
         """Whether a witness has shown a later record than this process has written."""
+        self.is_first_process = False
+        """Whether a handover and 2F + 1 answers prove that no lower epoch ever passes a check."""
         self.loss_cause: LossCause | None = None
         """Set by the check if the disk may lack something that this member has done."""
         self.is_start_confirmed = False
@@ -221,6 +225,22 @@ class RollbackDetector:
     def lost_slot_number(self) -> int:
         return self._progress.lost_slot_number
 
+    @property
+    def may_have_handed_over(self) -> bool:
+        return self._progress.may_have_handed_over
+
+    def record_handover(self, on_witnessed: Callback) -> None:
+        self._progress.may_have_handed_over = True
+        self.record_action(on_witnessed)
+
+    def confirm_first_process(self) -> None:
+        if self.loss_cause is None and not self.is_first_process:
+            self.is_first_process = True
+            if self.is_checked:
+                self._on_ready()
+            else:
+                self._finish_check(unverified_slot_number=None)
+
     def is_state_lost(self, slot_number: int) -> bool:
         """Return whether the disk may lack an action that this member took in that slot."""
         return slot_number <= self._progress.lost_slot_number
@@ -265,6 +285,7 @@ class RollbackDetector:
 
     def repeat_check(self) -> None:
         """Call it whenever the epoch has advanced."""
+        self.is_first_process = False
         self._answers.clear()
         self._input_answers.clear()
         self._begun_slot_number = None
@@ -370,10 +391,12 @@ class RollbackDetector:
         # A roster version that the member has never run also lacks an own record, and has lost nothing.
         if is_behind and any(answer.counter for answer in reported):
             self._set_proven_loss()
-        elif not self._is_conclusive(self._input_answers):
+        elif not (self.is_first_process or self._is_conclusive(self._input_answers)):
             self._unconfirmed_starts.add_start(progress, self._epoch.value, self._is_restored)
         else:
             self.is_start_confirmed = not is_behind
+        if unverified_slot_number is not None or any(answer.may_have_handed_over for answer in reported):
+            progress.may_have_handed_over = True
         if is_behind or unverified_slot_number is not None:
             self._mark_slots_lost(-1 if unverified_slot_number is None else unverified_slot_number)
         if self.is_unconfirmed:

@@ -5,6 +5,14 @@ witnessed it, and only if the disk has passed the check of *every* group. A disk
 fails the check of the group that witnessed it. All groups must have been checked in one epoch, or
 two running copies could each fence the other in a different group.
 Only the neighbors witness dealings and inputs.
+
+**The handover** to the next roster version is witnessed like a vote, and a member casts it once, so at most
+one of its processes ever has it. In the next version, that process is the *first* once 2F + 1 neighbors have
+answered that they have lost no record and seen no other epoch. It then needs no further answer of any group.
+Every other process needs answers of all but F neighbors, so one that is not faulty gets both queries:
+
+- It refuses a lower epoch, whose query must have come second. So no such process has acted, or ever will.
+- A higher epoch checks every group as usual, and so finds or prevents each action of the first process.
 """
 
 from dataclasses import dataclass
@@ -42,10 +50,14 @@ class VoteWitnesses:
         self._substitutes = {peer: detector for detector in detectors[1:] for peer in detector.witnesses}
         self._unsynchronized_peers: set[int] = set()
         self._refresh_at_seconds = host.get_monotonic_seconds()
+        self._has_handover = False
+        self._initial_epoch = epoch.value
+        self._first_epoch_witnesses: set[int] = set()
 
     @property
     def can_vote(self) -> bool:
-        return all(detector.is_checked for detector in self.detectors) and not self.is_superseded
+        is_checked = all(detector.is_checked for detector in self.detectors)
+        return (is_checked or self.detectors[0].is_first_process) and not self.is_superseded
 
     @property
     def is_superseded(self) -> bool:
@@ -58,6 +70,21 @@ class VoteWitnesses:
         self._host.call_later(SUBSTITUTE_AFTER_SECONDS, partial(self._ask_substitutes, vote))
         self.update_votes()
 
+    def hand_over(self, successor: "VoteWitnesses") -> None:
+        """`successor` is that of the next version, which this process has begun with genesis records."""
+
+        def handle_witnessed() -> None:
+            if self.can_vote:
+                successor.accept_handover()
+
+        if self.can_vote and not any(detector.may_have_handed_over for detector in self.detectors):
+            for detector in self.detectors:
+                detector.record_handover(handle_witnessed)
+
+    def accept_handover(self) -> None:
+        self._has_handover = True
+        self._check_first_process()
+
     def handle_frame(
         self, peer: int, frame: WitnessAcknowledgement | WitnessAnswer | WitnessConflict
     ) -> None:
@@ -68,6 +95,10 @@ class VoteWitnesses:
             detector.handle_acknowledgement(peer, frame)
         elif isinstance(frame, WitnessAnswer):
             detector.handle_answer(peer, frame)
+            is_neighbor = not frame.group_index and peer in detector.witnesses
+            if is_neighbor and frame.is_first_epoch and frame.epoch == self._epoch.value:
+                self._first_epoch_witnesses.add(peer)
+                self._check_first_process()
         else:
             detector.handle_conflict(frame)
             if frame.epoch > self._epoch.value and not self.is_superseded:
@@ -102,6 +133,12 @@ class VoteWitnesses:
                 vote.send_vote()
             elif self._count_live_neighbors() < RECEIPT_THRESHOLD:
                 self._ask_substitutes(vote)
+
+    def _check_first_process(self) -> None:
+        """After a change of the epoch, this process may itself have acted in a lower one."""
+        is_eligible = self._has_handover and self._epoch.value == self._initial_epoch
+        if is_eligible and len(self._first_epoch_witnesses) >= RECEIPT_THRESHOLD:
+            self.detectors[0].confirm_first_process()
 
     def _count_live_neighbors(self) -> int:
         peers = self._failure_detector.peers

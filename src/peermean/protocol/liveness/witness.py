@@ -54,6 +54,8 @@ class Witness:
         """Those that were used since the start, by key."""
         self._received_keys: set[str] = set()
         """Those whose record this process has received, so that it is current even on an old disk."""
+        self._first_epochs: dict[str, bytes] = {}
+        """By key, the epoch of a query to this process that found no stored epoch."""
         self._has_discarded_records = False
 
     @property
@@ -105,12 +107,16 @@ class Witness:
 
     def handle_query(self, peer: int, frame: WitnessQuery) -> None:
         if stored := self._admit_request(peer, frame):
+            key = _get_key(peer, frame.group_index)
+            if stored == _NO_RECORD:
+                self._first_epochs[key] = frame.epoch
             if frame.epoch > stored.epoch:
                 promise = WitnessStore(0, stored.record, False, frame.group_index, frame.epoch)
-                self._write_record(_get_key(peer, frame.group_index), promise)
+                self._write_record(key, promise)
             record, is_copy = self.read_record(peer, frame.group_index)
             is_restored = self._is_record_restored(peer, frame.group_index)
-            answer = WitnessAnswer(frame.epoch, record, frame.group_index, is_copy, is_restored)
+            is_first = self.is_complete and self._first_epochs.get(key) == frame.epoch
+            answer = WitnessAnswer(frame.epoch, record, frame.group_index, is_copy, is_restored, is_first)
             self._send_reply(peer, answer)
 
     def _is_record_restored(self, member: int, group_index: int) -> bool:
