@@ -22,6 +22,7 @@ from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.faults.test_recovery import replace_disk
 from tests.faults.test_stale_inputs import MEMBER, change_input
+from tests.open_bugs.support import parametrize_trigger
 from tests.protocol import test_concurrent_copies as copies
 from tests.protocol.test_concurrent_copies import request_vote
 
@@ -194,3 +195,32 @@ def test_running_copies_get_at_most_one_handover(seed):
             simulation.call_later(2 * generator.random() ** 2, partial(node.execute, node.host, hand_over))
     simulation.run_for(5)
     assert sum(successor.accept_handover.called for successor in successors) <= 1
+
+
+def test_substitutes_do_not_confirm_a_disk_that_lacks_a_withdrawal():
+    previous, current = create_versions(copies.MEMBER_COUNT)
+    neighbors, node, acknowledge = copies.GROUPS[0], current.nodes[copies.MEMBER], Mock()
+    receivers = restrict_witnesses(current, neighbors[:2], copies.MEMBER)
+    receivers.update(neighbors[2:6])
+    for member in range(copies.MEMBER_COUNT):
+        replace_disk(current, member, GENESIS_RECORDS)
+    session = FreightSession(current, dense=True)
+    node.execute(node.host, partial(node.engine.owner.withdraw_input, session.id))
+    node.execute(node.host, partial(node.engine.owner.call_when_input_witnessed, session.id, acknowledge))
+    current.run_until(lambda: acknowledge.called)
+    current.crash(copies.MEMBER)
+    receivers.symmetric_difference_update(range(copies.MEMBER_COUNT))
+    start_version(previous, current, copies.MEMBER)
+    run_versions(previous, current)
+    assert not node.engine.owner.accepts_standing_submissions
+
+
+@parametrize_trigger("absent_count", 3, 4, "the absent neighbors may have confirmed an earlier process")
+def test_member_that_keeps_running_accepts_submissions_in_a_new_version(absent_count):
+    previous, current = create_versions(copies.MEMBER_COUNT)
+    for member in copies.GROUPS[0][-absent_count:]:
+        previous.crash(member)
+    for member in previous.list_live_members():
+        start_version(previous, current, member)
+    run_versions(previous, current, 10)
+    assert current.nodes[copies.MEMBER].engine.owner.accepts_submissions
