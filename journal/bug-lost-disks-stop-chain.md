@@ -8,6 +8,18 @@
   - To open or refuse that session gives it a second answer in the first run, and the cheaters a second sum.
   - To skip the slot needs a set of sessions that it cannot have opened. But a cheating organizer may have shown any announcement to `L` and `C` alone, and show it to the rest later.
     So only sessions whose IDs depend on a value chosen after the loss are safe. An amendment supplies that value, the new roster ID, and needs the same quorum as a decision.
-- **Not built.** The nodes could adopt such a version without their operators, but an approval is the operator's decision. If the disks are lost one after another, the witnesses keep each record,
-  which could also hold the member's view and lock, so that it could vote again in a later view. That changes the rules on which agreement rests, for a slot that must lack a quorum throughout.
+- **Not built.** The nodes could adopt such a version without their operators, but an approval is the operator's decision.
+  The argument above needs 5 lost or cheating neighbors at every lost member, so it does not cover every run that stalls.
+- **Failed attempt.** In [a patch](prototypes/votes-after-lost-disks.patch), the witnesses keep the highest view of a member's votes and of its lock. After 6 direct answers, it votes again in later views.
+
+| Random lost disks, 12 simulated runs each | Slots decided, 2 s apart | At once |
+|---|---|---|
+| 5 of 12, without the patch | 0 | 0 |
+| 5 of 12 | 12 | 10 |
+| 8 of 12 | 12 | 0 |
+| 10 of 24 | 12 | 6 |
+
+It was not merged. The reported case still stalled on node processes, because each of its five members had 3 lost neighbors. And a model that attacked the patch made a member vote twice in one view, by also restoring its witnesses.
+Without the patch, that member abstains. A marked backup could be recognized, but a snapshot cannot.
+
 - **Test.** Open: `test_session_ends_after_five_of_twelve_members_lose_their_disks_in_its_slot` in `tests/faults/test_absence_limits.py`.

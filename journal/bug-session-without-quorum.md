@@ -13,6 +13,8 @@
   An amendment does not tell the two apart, because its approvers are those live members.
 - **No fix for case 3.** In that second run the result can count a member that has dealt, and a further session of the period would count it twice. A member whose disk is unchecked cannot tell whether it has dealt:
   its disk may be a copy from before its submission.
+- **Failed attempt.** [A patch](prototypes/undealt-withdrawal.patch) allowed a withdrawal from a closed and cancelled session that was in none of the member's stored batches. A model that attacked it had a restored guest counted twice,
+  and a withdrawal acknowledged for a session that 0.2.0 had finished. Excluding both cases would have left only sessions that closed behind an undecided slot, so it was not merged.
 - **Not built.** A member that has stored a close but has not dealt could withdraw too. A later version's witnesses could vouch for a disk, if each submission to an older version waited for them.
 - **Status.** A session that was cancelled before any close stayed `running`, because only a close started its age. A cancellation now does too.
 - **Cost.** One more write per closed session without an input. Without a quorum, the withdrawal takes effect but may answer 503.

@@ -145,3 +145,33 @@ def test_holder_that_may_have_a_dealing_for_the_session_confirms_nothing(slot_nu
     engine.receive_frames(holders[0], [frames.encode(answer)])
     simulation.run_for(3)
     assert bool(acknowledgements) == (slot_number == 0 and not has_session)
+
+
+def test_unconfirmed_withdrawal_keeps_the_period_locked():
+    session, second_id, _ = lose_guest_dealing(is_disk_empty=False)
+    simulation, submission = session.simulation, session.market.get_submission(GUEST)
+    withdraw_input(session)
+    for change_state in (lambda: None, lambda: simulation.restart(GUEST), simulation.heal):
+        change_state()
+        simulation.run_for(10)
+        with pytest.raises(ConflictError, match=f"already have a submission in session {session.id}"):
+            simulation.submit(GUEST, second_id, submission)
+
+
+def test_withdrawal_frees_the_period_once_it_is_confirmed_after_a_restart():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session = FreightSession(simulation, dense=True)
+    second_id = simulation.announce(replace(session.spec, grace_seconds=1))
+    simulation.run_for(1)
+    stop_dropping = simulation.drop_frames(
+        lambda _, __, data: isinstance(frames.decode_frame(data), frames.HeadAnswer)
+    )
+    simulation.restart(GUEST)
+    acknowledgements = withdraw_input(session)
+    simulation.run_for(2)
+    assert not acknowledgements
+    simulation.restart(GUEST)
+    stop_dropping()
+    simulation.run_for(10)
+    simulation.submit(GUEST, second_id, session.market.get_submission(GUEST))
+    assert simulation.nodes[GUEST].engine.owner.get_status(second_id).has_input

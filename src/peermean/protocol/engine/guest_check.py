@@ -10,6 +10,7 @@ that has consumed its session, or else for the head:
 3. This member's entry in that slot is not a guest's, so the disk check covers it. Or it is not counted.
 4. This process is the member's first in the roster version; see `vote_witnesses`.
 
+Until then, a withdrawal also keeps its period locked.
 This covers processes that stopped before this one started, not a copy of the member that still runs.
 """
 
@@ -65,7 +66,7 @@ class GuestCheck:
         self._start_slot_number = self._chain.head.number
 
     def add_change(self, record: SessionRecord) -> None:
-        if not self._is_confirmed(record):
+        if not self.is_confirmed(record):
             self._callbacks.setdefault(record.session_id, [])
             self._host.write(_UNCONFIRMED_PREFIX + record.session_id.hex(), b"1")
             self._send_queries()
@@ -106,17 +107,19 @@ class GuestCheck:
                 if number > earlier_slot_number:
                     self._entry_slot_number = min(self._entry_slot_number, number)
         for record in list(map(self._registry.read_required_record, self._callbacks)):
-            if (is_confirmed := self._is_confirmed(record)) or record.finished_at is not None:
+            if (is_confirmed := self.is_confirmed(record)) or record.finished_at is not None:
                 self._host.delete_prefix(_UNCONFIRMED_PREFIX + record.session_id.hex())
                 callbacks = self._callbacks.pop(record.session_id)
                 if is_confirmed:
+                    if self._submissions.is_withdrawn(record):
+                        self._submissions.release_lock(record)
                     for callback in callbacks:
                         callback()
                 else:
                     self._submissions.discard_stale_submission(record, stays_readable=False)
                     self._registry.save_record(record)
 
-    def _is_confirmed(self, record: SessionRecord) -> bool:
+    def is_confirmed(self, record: SessionRecord) -> bool:
         if record.finished_at is not None and not record.is_counted:
             return True
         chain, detector = self._chain, self._rollback_detector

@@ -254,7 +254,8 @@ class OwnerApi:
         record = self._find_record(session_id)
         self._check_submission_allowed(record)
         if self._is_input_mutable(replace(record, signed_cancellation=None)):
-            self._submissions.withdraw_submission(record)
+            is_confirmed = self._lifecycle.guest_check.is_confirmed(record)
+            self._submissions.withdraw_submission(record, keeps_lock=not is_confirmed)
             self._record_input_change(record, has_input=False)
             self._lifecycle.guest_check.add_change(record)
         elif not self._submissions.is_withdrawn(record):

@@ -77,7 +77,9 @@ class VoteWitnesses:
             if self.can_vote:
                 successor.accept_handover()
 
-        if self.can_vote and not any(detector.may_have_handed_over for detector in self.detectors):
+        # A first process can vote before its substitutes have shown the handover of a copy.
+        is_unused = all(item.is_checked and not item.may_have_handed_over for item in self.detectors)
+        if self.can_vote and is_unused:
             for detector in self.detectors:
                 detector.record_handover(handle_witnessed)
 

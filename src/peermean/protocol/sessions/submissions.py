@@ -142,8 +142,9 @@ class SubmissionStore:
             self._host.write(_get_submission_key(record), prefix + submission.to_bytes())
         return exposure
 
-    def withdraw_submission(self, record: SessionRecord) -> None:
-        self.release_lock(record)
+    def withdraw_submission(self, record: SessionRecord, keeps_lock: bool = False) -> None:
+        if not keeps_lock:
+            self.release_lock(record)
         self._host.write(_get_submission_key(record), _WITHDRAWN)
 
     def is_withdrawn(self, record: SessionRecord) -> bool:
