@@ -112,6 +112,7 @@ A superseded entry names its replacement in its first line.
 | [abandoned-announcement](bug-abandoned-announcement.md) | An announcement took effect after its client had left |
 | [accumulated-witness-losses](bug-accumulated-witness-losses.md) | An intact member discarded its inputs after three neighbors had lost their disks |
 | [altered-export-verifies](bug-altered-export-verifies.md) | `verify --result` accepted exports that show other figures |
+| [altered-first-roster](bug-altered-first-roster.md) | A changed digit in a later member's first roster file isolates its node |
 | [ambiguous-cells](bug-ambiguous-cells.md) | Empty filter cells, placeholders and mixed dates gave wrong values |
 | [announcement-after-unschedule](bug-announcement-after-unschedule.md) | A topic was announced after its schedule was deleted |
 | [announcement-blocks-automation](bug-announcement-blocks-automation.md) | A scheduled announcement held up standing submissions |
@@ -137,6 +138,7 @@ A superseded entry names its replacement in its first line.
 | [conflict-before-verdict](bug-conflict-before-verdict.md) | A node answered 409 before it knew the answer |
 | [coordinator-omits-members](bug-coordinator-omits-members.md) | A cheating coordinator can omit live members (open) |
 | [corner-reveals-member](bug-corner-reveals-member.md) | The corner fields of curves revealed a member's lanes and costs |
+| [correction-awaits-silent-neighbor](bug-correction-awaits-silent-neighbor.md) | One paused neighbor made a timely correction miss the close |
 | [cost-function-rounding](bug-cost-function-rounding.md) | A cost function with rounding errors was submitted as 0 |
 | [curve-points-as-text](bug-curve-points-as-text.md) | Curve points given as strings were sorted as text |
 | [curve-price-rounding](bug-curve-price-rounding.md) | A price from curves was rounding noise |
@@ -165,6 +167,7 @@ A superseded entry names its replacement in its first line.
 | [endorsement-not-stored](bug-endorsement-not-stored.md) | A restart forgot an organizer's confirmation of a session |
 | [exact-center](bug-exact-center.md) | One liar in an exact period got the next period withheld |
 | [expelled-organizer](bug-expelled-organizer.md) | An expelled organizer kept collecting inputs |
+| [exposure-near-an-anchor](bug-exposure-near-an-anchor.md) | One or two files renewed the exposure budget |
 | [exposure-of-moving-costs](bug-exposure-of-moving-costs.md) | The exposure budget rejected honest, moving costs |
 | [exposure-reset](bug-exposure-reset.md) | Corrections reset the exposure budget |
 | [failed-job-commits-half](bug-failed-job-commits-half.md) | A job that raised committed its first half |
@@ -184,11 +187,14 @@ A superseded entry names its replacement in its first line.
 | [full-disk-prevents-start](bug-full-disk-prevents-start.md) | On a full disk, a node with an archive could neither start nor be backed up |
 | [gaps-in-partial-read-checks](bug-gaps-in-partial-read-checks.md) | The checks for partial reads missed some files, and rejected valid ones |
 | [grace-period-exceptions](bug-grace-period-exceptions.md) | Members were excluded within their grace period |
+| [grace-wait-doubles-view-timeout](bug-grace-wait-doubles-view-timeout.md) | A wait for absent members lengthened the view timeout for other sessions |
+| [guessed-file-meanings](bug-guessed-file-meanings.md) | The checks for partial reads guessed wrongly in both directions |
 | [half-opened-session-waits](bug-half-opened-session-waits.md) | A session that an upgrade interrupted waits for a member that never returns |
 | [half-written-standing-file](bug-half-written-standing-file.md) | A standing submission took a half-written file |
 | [help-states-wrong-grace](bug-help-states-wrong-grace.md) | `session create --help` stated a default grace period of 1.2 s |
 | [history-summary-digest](bug-history-summary-digest.md) | No digest covered a history's summary |
 | [honest-coordinator-observed](bug-honest-coordinator-observed.md) | `observations` blamed an honest coordinator |
+| [identical-empty-replies](bug-identical-empty-replies.md) | Three empty replies let a member be counted twice |
 | [implied-statistic-not-offered](bug-implied-statistic-not-offered.md) | A published mean or median was said not to be published |
 | [incomplete-backup-succeeds](bug-incomplete-backup-succeeds.md) | `node backup` exited with 0 although its copy lacked a value |
 | [incomplete-witnesses](bug-incomplete-witnesses.md) | Every roster version inherited a witness's old loss |
@@ -202,10 +208,13 @@ A superseded entry names its replacement in its first line.
 | [killed-solver](bug-killed-solver.md) | A killed solver looked like a problem that is too hard |
 | [lane-shares-fill-uplink](bug-lane-shares-fill-uplink.md) | The third batch of a burst excluded live members on supported uplinks |
 | [large-document-blocks-organizer](bug-large-document-blocks-organizer.md) | The largest session document blocked its organizer for 5 s |
+| [late-row-replaces-stored-rows](bug-late-row-replaces-stored-rows.md) | One late row replaces a waiting rule's stored rows (open) |
 | [late-session-without-quorum](bug-late-session-without-quorum.md) | A session announced just before a removal never ended |
 | [later-history-for-removed-member](bug-later-history-for-removed-member.md) | An expelled member read the means of a later result |
 | [liar-steers-curve-price](bug-liar-steers-curve-price.md) | One liar moved a price from curves to the range's end |
 | [linked-curve-prices](bug-linked-curve-prices.md) | A tight budget gave linked prices from curves that were 36% off |
+| [live-version1-store](bug-live-version1-store.md) | The upgrade discarded the input of a live store of 0.1.0 |
+| [lone-shape](bug-lone-shape.md) | The sums show the lanes of the only member with an unusual shape |
 | [loose-price-checker](bug-loose-price-checker.md) | The checker accepted a wrong price with a penalty |
 | [loss-unreported-without-verdict](bug-loss-unreported-without-verdict.md) | A restore went unreported after three neighbors were suspended |
 | [lost-disks-stop-chain](bug-lost-disks-stop-chain.md) | Disks lost at over 3/8 of the members stop the chain |
@@ -232,6 +241,7 @@ A superseded entry names its replacement in its first line.
 | [old-contribution-reports](bug-old-contribution-reports.md) | Old contribution reports answered 503 for good |
 | [old-outcome-bytes](bug-old-outcome-bytes.md) | A stored outcome of 0.3.0 was served with a further byte |
 | [old-session-rejects-resubmission](bug-old-session-rejects-resubmission.md) | After a lost disk, an open session of 0.1.0 rejected the resubmission |
+| [older-legacy-history](bug-older-legacy-history.md) | After a lost disk, an older history of 0.3.0 outranked a newer one |
 | [open-date-range](bug-open-date-range.md) | One end of a date range read other periods' loads |
 | [outbound-only-guest-excluded](bug-outbound-only-guest-excluded.md) | An outbound-only member with 4 absent neighbors was excluded |
 | [outbound-only-neighbors](bug-outbound-only-neighbors.md) | Two outbound-only members became neighbors |
@@ -242,6 +252,7 @@ A superseded entry names its replacement in its first line.
 | [oversized-batch](bug-oversized-batch.md) | Small sessions formed a batch that could not be dealt |
 | [oversized-outcome](bug-oversized-outcome.md) | An outcome above 16 MiB could never be fetched |
 | [own-clock-closes-session](bug-own-clock-closes-session.md) | A wrong clock closed a session for good |
+| [own-session-blocks-replaced-key](bug-own-session-blocks-replaced-key.md) | An organizer with a replaced key was blocked by its own session |
 | [pages-with-fetched-copies](bug-pages-with-fetched-copies.md) | The session list's pages never ended while an own roster file was missing |
 | [parallel-downloads](bug-parallel-downloads.md) | Parallel downloads took 2 GB and excluded the node's member |
 | [parts-of-loads-and-sheets](bug-parts-of-loads-and-sheets.md) | Parts of a load, a curve or a sheet were lost or counted twice |
@@ -252,11 +263,13 @@ A superseded entry names its replacement in its first line.
 | [period-queries-standing-file](bug-period-queries-standing-file.md) | An organizer queried a standing file through the period |
 | [persistent-noise-amendment](bug-persistent-noise-amendment.md) | An amendment revealed the persistent factor |
 | [price-tolerance](bug-price-tolerance.md) | `price_tolerance` omitted the winsorizing |
+| [price-withheld-near-range-end](bug-price-withheld-near-range-end.md) | Ordinary curves near an end of the range lost their price |
 | [privacy-rule-omits-live-members](bug-privacy-rule-omits-live-members.md) | The privacy rule omitted the same live members from every session |
 | [proposed-range-excludes-default-price](bug-proposed-range-excludes-default-price.md) | `propose-ranges` wrote a document that `create` rejects |
 | [prover-memory-test](bug-prover-memory-test.md) | The prover's memory test failed now and then |
 | [range-check-not-durable](bug-range-check-not-durable.md) | After a kill, a rejected file was rejected again under other ranges |
 | [ranges-of-another-column](bug-ranges-of-another-column.md) | Another topic's ranges decided how a file's rows were read |
+| [rate-per-loaded-mile](bug-rate-per-loaded-mile.md) | A rate per loaded mile counted as a flat amount |
 | [read-error-deletes-submissions](bug-read-error-deletes-submissions.md) | One failed read of the archive deleted all submissions |
 | [read-errors-look-like-damage](bug-read-errors-look-like-damage.md) | Sporadic read errors made an intact archive look damaged |
 | [reading-without-ranges](bug-reading-without-ranges.md) | Standing submissions and files seen before were read without ranges |
@@ -264,6 +277,7 @@ A superseded entry names its replacement in its first line.
 | [recurring-after-amendment](bug-recurring-after-amendment.md) | A recurring period was announced twice |
 | [rejected-announcement](bug-rejected-announcement.md) | An announcement that peers rejected blocked its organizer |
 | [rejected-combinations](bug-rejected-combinations.md) | Two unusable combinations of statistics were accepted |
+| [released-prices-no-substitutes](bug-released-prices-no-substitutes.md) | A price of 0.2.0 was no substitute |
 | [released-workbook-rejected](bug-released-workbook-rejected.md) | `verify --result` rejected the workbook of a protected result of 0.2.0 |
 | [removed-member-misses-outcome](bug-removed-member-misses-outcome.md) | A removed member never got its last outcome |
 | [removed-member-rotated-keys](bug-removed-member-rotated-keys.md) | A removed member refused its neighbors' new keys |
@@ -276,6 +290,7 @@ A superseded entry names its replacement in its first line.
 | [replaced-key-readmitted](bug-replaced-key-readmitted.md) | A replaced key was admitted again |
 | [replaced-key-undoes-withdrawal](bug-replaced-key-undoes-withdrawal.md) | The standing rule of a member with a replaced key undid its withdrawal |
 | [replaced-organizer-key](bug-replaced-organizer-key.md) | An organizer with a replaced key cannot close or cancel its earlier sessions |
+| [replaced-parent-blocks-start](bug-replaced-parent-blocks-start.md) | Nodes did not start with a decision that 0.3.0 had stored |
 | [resend-during-adoption](bug-resend-during-adoption.md) | A resent announcement opened a second session during an adoption |
 | [resent-announcement-after-amendment](bug-resent-announcement-after-amendment.md) | An announcement resent after an amendment opened a second session |
 | [restart-gives-final-error](bug-restart-gives-final-error.md) | A read error made a valid announcement answer 413 |
@@ -286,6 +301,7 @@ A superseded entry names its replacement in its first line.
 | [retries-never-lengthen-timeouts](bug-retries-never-lengthen-timeouts.md) | Retries never lengthened the timeouts |
 | [roster-chain-repair](bug-roster-chain-repair.md) | `roster install` could not replace a lost or damaged version |
 | [roster-file-time](bug-roster-file-time.md) | An old modification time of a roster file made open sessions late |
+| [roster-gap-hides-sessions](bug-roster-gap-hides-sessions.md) | A damaged roster file hid the sessions of earlier versions |
 | [roster-read-error](bug-roster-read-error.md) | A read error or a broken link in `rosters/` hid versions for good |
 | [rosters-refused-after-rotation](bug-rosters-refused-after-rotation.md) | After a rotation, version 1 could not be installed again |
 | [rotation-answers-403](bug-rotation-answers-403.md) | An announcement answered 403 during its organizer's key rotation |
@@ -310,7 +326,10 @@ A superseded entry names its replacement in its first line.
 | [standing-period-in-progress](bug-standing-period-in-progress.md) | A standing submission had only the first rows of its period |
 | [standing-retries](bug-standing-retries.md) | Standing submissions stalled or stopped retrying |
 | [standing-status](bug-standing-status.md) | `node status` omitted what standing submissions had done |
+| [standing-without-earlier-version](bug-standing-without-earlier-version.md) | A standing rule submitted a period that was withdrawn under a version that the node does not run |
 | [status-regressions](bug-status-regressions.md) | `delayed` returned to `running`, and `finished_at` moved back |
+| [stored-rows-after-a-restart](bug-stored-rows-after-a-restart.md) | A start from another working directory discarded a waiting rule's rows |
+| [stored-rows-of-a-waiting-rule](bug-stored-rows-of-a-waiting-rule.md) | A waiting rule submitted stale rows, or none |
 | [substitute-prices](bug-substitute-prices.md) | A range lost a substitute price, and another organizer's constraint set it |
 | [subtotal-or-load](bug-subtotal-or-load.md) | Subtotals counted as loads, and loads were skipped as totals |
 | [summed-volume-message](bug-summed-volume-message.md) | An error called a cost the sum of other rows, although only its volume was |
@@ -326,6 +345,7 @@ A superseded entry names its replacement in its first line.
 | [unchecked-second-column](bug-unchecked-second-column.md) | A typo in a file's second cost column is limited, not rejected |
 | [unclosed-deadline-locks-period](bug-unclosed-deadline-locks-period.md) | A scheduled session with too few clocks locks its period for members without an input |
 | [unconfirmed-role-backup](bug-unconfirmed-role-backup.md) | A batch waited for a counted member and its holders |
+| [unconfirmed-withdrawal-frees-period](bug-unconfirmed-withdrawal-frees-period.md) | A period was freed before its input was ruled out |
 | [undeliverable-announcement-readiness](bug-undeliverable-announcement-readiness.md) | One undeliverable announcement kept restarted nodes `starting` |
 | [undetected-misreads](bug-undetected-misreads.md) | Decimal commas, unknown surcharges, stale results and mileage matrices were misread |
 | [unfetched-session-answers-404](bug-unfetched-session-answers-404.md) | A close, cancellation or withdrawal answered 404 after a lost disk |
@@ -339,8 +359,10 @@ A superseded entry names its replacement in its first line.
 | [unreplicated-organizer-requests](bug-unreplicated-organizer-requests.md) | A lost disk undid an acknowledged cancellation |
 | [unrequested-mean](bug-unrequested-mean.md) | An unrequested mean looked withheld |
 | [unserved-outcome-blocks-fetch](bug-unserved-outcome-blocks-fetch.md) | One outcome that no neighbor could serve blocked `fetch-earlier` |
+| [unsettled-lock-gives-conflict](bug-unsettled-lock-gives-conflict.md) | Right after a lost disk, a session that did not count the member causes a 409 |
 | [upgrade-drops-cancellation](bug-upgrade-drops-cancellation.md) | The upgrade from 0.2.0 dropped an acknowledged cancellation |
 | [upgrade-forgets-recent-submissions](bug-upgrade-forgets-recent-submissions.md) | The upgrade from 0.2.0 forgot the contributions that `min_period_hours` counts |
+| [valid-files-need-an-option](bug-valid-files-need-an-option.md) | Some valid files that 0.3.0 read need an option (open) |
 | [valid-files-refused](bug-valid-files-refused.md) | Files in documented forms were refused |
 | [version1-backup](bug-version1-backup.md) | A backup of 0.1.0 revived a corrected input at the upgrade |
 | [version2-backup](bug-version2-backup.md) | A backup of 0.2.0 revived a withdrawn input at the upgrade |

@@ -1,8 +1,11 @@
-# A withdrawal that answered 503 freed its period
+# A period was freed before its input was ruled out
 
-- **Found by** a model that attacked a change of the withdrawals, on 36 node processes.
-- **Symptom.** A counted guest was restored from a backup, among neighbors that had missed the close. Its withdrawal answered 503, and the next roster version counted it again for the same period.
-- **Cause.** The withdrawal released the period's lock at once. Only its acknowledgement awaited the check for a lost guest entry.
-- **Fix.** The lock stays until that check has passed, also across a restart.
-- **Cost.** While a restarted member's withdrawal answers 503 for lack of those answers, another session of the period answers 409.
-- **Tests.** `test_unconfirmed_withdrawal_keeps_the_period_locked` and `test_withdrawal_frees_the_period_once_it_is_confirmed_after_a_restart` in `tests/faults/test_guest_inputs.py`.
+- **Found by** two models that attacked changes of the withdrawals, on 18 to 36 node processes.
+- **Symptom.** Two roster versions counted a member for one period:
+  1. A counted guest was restored among neighbors that had missed the close, and its withdrawal answered 503.
+  2. No neighbor witnessed a withdrawal. After the next version had counted the member, its backup passed the earlier version's check.
+  3. As in 1, without a withdrawal, but with a disk that was empty or found to be old.
+- **Cause.** A withdrawal released the period's lock at once; only its acknowledgement awaited the witnesses and the check for a lost guest entry. Other versions ignored that check.
+- **Fix.** The lock stays until the withdrawal can be acknowledged, also across a restart. After a lost disk, other versions answer 503 until the check has passed.
+- **Cost, open.** If the earlier version's members have left for good, the period stays locked, and needs another name. That node's disk is the same as a snapshot whose input those members count when they return.
+- **Tests.** The last four of `tests/faults/test_guest_inputs.py`. Open: `test_withdrawal_frees_the_period_without_its_neighbors` in `tests/faults/test_pending_cancellation.py`.

@@ -175,3 +175,29 @@ def test_withdrawal_frees_the_period_once_it_is_confirmed_after_a_restart():
     simulation.run_for(10)
     simulation.submit(GUEST, second_id, session.market.get_submission(GUEST))
     assert simulation.nodes[GUEST].engine.owner.get_status(second_id).has_input
+
+
+def test_withdrawal_frees_the_period_only_once_it_is_witnessed():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session = FreightSession(simulation, dense=True)
+    second_id = simulation.announce(replace(session.spec, grace_seconds=1))
+    simulation.run_for(10)
+    simulation.partition([GUEST], NEIGHBORS)
+    acknowledgements = withdraw_input(session)
+    simulation.run_for(5)
+    with pytest.raises(ConflictError, match="already have a submission"):
+        simulation.submit(GUEST, second_id, session.market.get_submission(GUEST))
+    simulation.heal()
+    simulation.run_until(lambda: acknowledgements, step_seconds=0.001)
+    simulation.submit(GUEST, second_id, session.market.get_submission(GUEST))
+    assert simulation.nodes[GUEST].engine.owner.get_status(second_id).has_input
+
+
+def test_other_roster_versions_await_the_guest_check_after_a_lost_disk():
+    session, _, _ = lose_guest_dealing(is_disk_empty=True)
+    engine = session.simulation.nodes[GUEST].engine
+    session.simulation.run_until(lambda: engine.owner.accepts_submissions)
+    record = engine.lifecycle.registry.unfinished[bytes.fromhex(session.id)]
+    with pytest.raises(UnavailableError, match="has yet to learn"):
+        engine.owner.check_lost_guest_entries(record.compute_period_digest())
+    engine.owner.check_lost_guest_entries(replace(record, period="other").compute_period_digest())

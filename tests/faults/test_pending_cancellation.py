@@ -1,5 +1,6 @@
 """What a member may do while a session's cancellation or result lacks a quorum."""
 
+from contextlib import suppress
 from functools import partial
 
 import pytest
@@ -11,6 +12,7 @@ from peermean.protocol.sessions.announcement import sign_close
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.faults.test_recovery import replace_disk
+from tests.faults.test_stale_inputs import change_input
 from tests.open_bugs.support import parametrize_trigger
 from tests.protocol.transfer_support import inject_frames
 
@@ -24,13 +26,14 @@ def call_owner(session, member, method_name):
     node.execute(node.host, partial(getattr(node.engine.owner, method_name), session.id))
 
 
-def cancel_without_quorum(is_closed):
+def cancel_without_quorum(is_closed, has_witnesses=False):
     """Return the cancelled session, and a function that submits to a second one of its period."""
     simulation = Simulation(len(MEMBERS), seed=1)
     session = FreightSession(simulation, dense=True)
     second_id = simulation.announce(replace(session.spec, grace_seconds=1))
     simulation.run_for(5)
-    for member in ABSENT_MEMBERS:
+    others = sorted(set(MEMBERS) - {0, MEMBER}, key=lambda item: item in simulation.roster.neighbors[MEMBER])
+    for member in others[: len(ABSENT_MEMBERS)] if has_witnesses else ABSENT_MEMBERS:
         simulation.pause(member)
     if is_closed:
         session.close()
@@ -43,16 +46,32 @@ def cancel_without_quorum(is_closed):
 
 @parametrize_trigger("is_closed", False, True, "the absent members may have counted the dealing")
 def test_withdrawal_frees_the_period_of_a_pending_cancellation(is_closed):
-    session, submit_to_second = cancel_without_quorum(is_closed)
+    session, submit_to_second = cancel_without_quorum(is_closed, has_witnesses=True)
     with pytest.raises(ConflictError, match="already have a submission"):
         submit_to_second()
     errors = []
     try:
-        call_owner(session, MEMBER, "withdraw_input")
+        acknowledgements = change_input(session, None)
+        session.simulation.run_until(lambda: acknowledgements, 1, step_seconds=0.001)
         submit_to_second()
     except ConflictError as error:
         errors.append(error)
     assert errors == []
+
+
+@parametrize_trigger("absent_count", 3, 4, "an old disk could still have the input counted")
+def test_withdrawal_frees_the_period_without_its_neighbors(absent_count):
+    simulation = Simulation(len(MEMBERS), seed=1)
+    session = FreightSession(simulation, dense=True)
+    second_id = simulation.announce(replace(session.spec, grace_seconds=1))
+    simulation.run_for(5)
+    for member in simulation.roster.neighbors[MEMBER][-absent_count:]:
+        simulation.pause(member)
+    change_input(session, None)
+    simulation.run_for(60)
+    with suppress(ConflictError):
+        simulation.submit(MEMBER, second_id, session.market.get_submission(MEMBER))
+    assert simulation.nodes[MEMBER].engine.owner.get_status(second_id).has_input
 
 
 def test_input_stays_locked_once_it_is_dealt():

@@ -224,3 +224,20 @@ def test_member_that_keeps_running_accepts_submissions_in_a_new_version(absent_c
         start_version(previous, current, member)
     run_versions(previous, current, 10)
     assert current.nodes[copies.MEMBER].engine.owner.accepts_submissions
+
+
+@parametrize_trigger("interval_seconds", 4, 0, "a version hands over only if it can already vote")
+def test_member_votes_after_two_amendments_with_three_absent_neighbors(interval_seconds):
+    first, second = create_versions()
+    third, send_vote = create_versions()[1], Mock()
+    members = sorted(set(range(12)).difference(first.roster.neighbors[MEMBER][-3:]))
+    for member in members:
+        start_version(first, second, member)
+    if interval_seconds:
+        run_versions(first, second, interval_seconds)
+    for member in members:
+        start_version(second, third, member)
+    request_vote(third.nodes[MEMBER], send_vote)
+    run_versions(first, second)
+    run_versions(second, third)
+    assert send_vote.call_count == 1

@@ -109,6 +109,9 @@ class PeriodLookup:
                 raise _create_lagging_error(item)
             if is_standing:
                 self._check_withdrawal_known(item)
+        for other_version in () if counting_ids or is_correction else self._engines.versions:
+            if other_version is not version:
+                other_version.engine.owner.check_lost_guest_entries(record.compute_period_digest())
 
     def _may_count_previous_key(self, session: PeriodSession) -> bool:
         """Exempt a session that only the previous key can end, which could as well announce another one."""

@@ -60,13 +60,19 @@ class GuestCheck:
             for key in self._host.list_keys(_UNCONFIRMED_PREFIX)
         }
         """Per session with an unconfirmed change."""
+        self._pending_releases: dict[bytes, Callback] = {}
 
     def start(self) -> None:
         """Call it after `Chain.start`."""
         self._start_slot_number = self._chain.head.number
+        for record in filter(self._submissions.is_withdrawn, self._registry.unfinished.values()):
+            self._callbacks.setdefault(record.session_id, [])
 
     def add_change(self, record: SessionRecord) -> None:
-        if not self.is_confirmed(record):
+        self._pending_releases.pop(record.session_id, None)
+        if self.is_confirmed(record):
+            self._release_lock_when_witnessed(record)
+        else:
             self._callbacks.setdefault(record.session_id, [])
             self._host.write(_UNCONFIRMED_PREFIX + record.session_id.hex(), b"1")
             self._send_queries()
@@ -111,8 +117,7 @@ class GuestCheck:
                 self._host.delete_prefix(_UNCONFIRMED_PREFIX + record.session_id.hex())
                 callbacks = self._callbacks.pop(record.session_id)
                 if is_confirmed:
-                    if self._submissions.is_withdrawn(record):
-                        self._submissions.release_lock(record)
+                    self._release_lock_when_witnessed(record)
                     for callback in callbacks:
                         callback()
                 else:
@@ -137,6 +142,19 @@ class GuestCheck:
             if answer.slot_number + (record.session_id in answer.session_ids) <= number
         }
         return all(len(group - uninvolved_peers) <= FAULT_BOUND for group in self._holder_groups)
+
+    def _release_lock_when_witnessed(self, record: SessionRecord) -> None:
+        """The outcome settles the lock of a finished session."""
+
+        def release_lock() -> None:
+            if self._pending_releases.get(record.session_id) is release_lock:
+                del self._pending_releases[record.session_id]
+                if record.session_id in self._registry.unfinished:
+                    self._submissions.release_lock(record)
+
+        if record.finished_at is None and self._submissions.is_withdrawn(record):
+            self._pending_releases[record.session_id] = release_lock
+            self._rollback_detector.record_action(release_lock)
 
     def _has_witnessed_entry(self, slot: Slot) -> bool:
         return slot.decided is not None and bool(slot.decided.manifest.entry_mask[self._own_index])

@@ -233,6 +233,20 @@ class OwnerApi:
                     )
                 self._submissions.release_lock(record)
 
+    def check_lost_guest_entries(self, period_digest: bytes) -> None:
+        """Raise UnavailableError while an open session of the period may count a lost guest entry."""
+        may_lack_requests = self._services.rollback_detector.may_lack_requests
+        for record in self._registry.unfinished.values() if may_lack_requests else ():
+            if (
+                record.compute_period_digest() == period_digest
+                and not self._chain.eligibility.may_be_consumed(record)
+                and not self._lifecycle.guest_check.is_confirmed(record)
+            ):
+                raise UnavailableError(
+                    f"this node has yet to learn whether session {record.session_id.hex()}, which has the "
+                    "same topic and period, counts it; retry"
+                )
+
     def preview_limits(self, session_id: str, submission: Submission) -> tuple[list[Limit], int]:
         """Return the limited values and the number of lanes without a band, given the latest history."""
         plan = self._chain.queue.parts.build_latest_part(self._find_record(session_id)).plan
@@ -254,8 +268,7 @@ class OwnerApi:
         record = self._find_record(session_id)
         self._check_submission_allowed(record)
         if self._is_input_mutable(replace(record, signed_cancellation=None)):
-            is_confirmed = self._lifecycle.guest_check.is_confirmed(record)
-            self._submissions.withdraw_submission(record, keeps_lock=not is_confirmed)
+            self._submissions.withdraw_submission(record, keeps_lock=True)
             self._record_input_change(record, has_input=False)
             self._lifecycle.guest_check.add_change(record)
         elif not self._submissions.is_withdrawn(record):
