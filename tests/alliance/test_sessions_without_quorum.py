@@ -35,3 +35,16 @@ def test_restarted_member_without_an_input_submits_under_the_next_version(tmp_pa
         assert alliance.submit_cost(second_id, member)
         with pytest.raises(ConflictError, match=f"already have a submission in session {first_id}"):
             alliance.submit_cost(second_id, 0)
+
+
+def test_period_stays_free_after_a_kill_that_follows_an_acknowledged_withdrawal(tmp_path):
+    with run_alliance(tmp_path, node_count=12) as alliance:
+        member, roster = 5, open_directory(alliance.nodes[0]).load_latest_roster()
+        first_id = alliance.announce_session("van")
+        second_id = alliance.announce_session("van", grace_seconds=1)
+        alliance.submit_cost(first_id, member)
+        alliance.clients[member].withdraw_input(first_id)
+        other_indexes = set(range(12)) - {member, *roster.neighbors[member]}
+        kill_nodes([alliance.nodes[index] for index in (member, *other_indexes)])
+        alliance.cluster.start([alliance.nodes[member].name])
+        assert alliance.submit_cost(second_id, member)

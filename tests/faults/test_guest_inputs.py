@@ -201,3 +201,22 @@ def test_other_roster_versions_await_the_guest_check_after_a_lost_disk():
     with pytest.raises(UnavailableError, match="has yet to learn"):
         engine.owner.check_lost_guest_entries(record.compute_period_digest())
     engine.owner.check_lost_guest_entries(replace(record, period="other").compute_period_digest())
+
+
+def test_check_for_another_version_queries_the_holders_that_have_returned():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session = FreightSession(simulation, dense=True)
+    simulation.run_for(5)
+    is_dropping = [True]
+    simulation.drop_frames(
+        lambda _, __, data: bool(is_dropping) and isinstance(frames.decode_frame(data), frames.HeadAnswer)
+    )
+    replace_disk(simulation, GUEST, {})
+    simulation.run_for(40)
+    is_dropping.clear()
+    node = simulation.nodes[GUEST]
+    digest = node.engine.lifecycle.registry.unfinished[bytes.fromhex(session.id)].compute_period_digest()
+    with pytest.raises(UnavailableError):
+        node.execute(node.host, lambda: node.engine.owner.check_lost_guest_entries(digest))
+    simulation.run_for(0.5)
+    node.engine.owner.check_lost_guest_entries(digest)

@@ -446,6 +446,7 @@ class SessionService:
                 f"the change is stored, but too few neighbors and their neighbors confirmed it within "
                 f"{WITNESS_TIMEOUT_SECONDS} s, so an earlier input could still count; retry"
             ) from None
+        await self.wait_until_durable()  # A withdrawal releases its locks only now.
 
     async def _wait_until_replicated(self, session_id: str, request_name: str) -> None:
         """Wait until the organizer's request is durable here and at an honest neighbor."""

@@ -65,8 +65,9 @@ class GuestCheck:
     def start(self) -> None:
         """Call it after `Chain.start`."""
         self._start_slot_number = self._chain.head.number
-        for record in filter(self._submissions.is_withdrawn, self._registry.unfinished.values()):
-            self._callbacks.setdefault(record.session_id, [])
+        for record in self._registry.unfinished.values():
+            if not record.has_input and self._submissions.is_withdrawn(record):
+                self._callbacks.setdefault(record.session_id, [])
 
     def add_change(self, record: SessionRecord) -> None:
         self._pending_releases.pop(record.session_id, None)
@@ -75,7 +76,7 @@ class GuestCheck:
         else:
             self._callbacks.setdefault(record.session_id, [])
             self._host.write(_UNCONFIRMED_PREFIX + record.session_id.hex(), b"1")
-            self._send_queries()
+            self.send_queries()
 
     def call_when_confirmed(self, record: SessionRecord, callback: Callback) -> None:
         """It is never called if the outcome counts an input that may be the replaced one."""
@@ -101,7 +102,7 @@ class GuestCheck:
         """Without an unconfirmed change, the interval between two queries doubles."""
         self.confirm_changes()
         if self._callbacks or (self._entry_slot_number == math.inf and round_count.bit_count() == 1):
-            self._send_queries()
+            self.send_queries()
 
     def confirm_changes(self) -> None:
         detector = self._rollback_detector
@@ -159,6 +160,6 @@ class GuestCheck:
     def _has_witnessed_entry(self, slot: Slot) -> bool:
         return slot.decided is not None and bool(slot.decided.manifest.entry_mask[self._own_index])
 
-    def _send_queries(self) -> None:
+    def send_queries(self) -> None:
         for peer in sorted(self._awaited_peers):
             self._host.send_frame(peer, encode(self._query))

@@ -242,6 +242,7 @@ class OwnerApi:
                 and not self._chain.eligibility.may_be_consumed(record)
                 and not self._lifecycle.guest_check.is_confirmed(record)
             ):
+                self._lifecycle.guest_check.send_queries()
                 raise UnavailableError(
                     f"this node has yet to learn whether session {record.session_id.hex()}, which has the "
                     "same topic and period, counts it; retry"
