@@ -101,6 +101,7 @@ A superseded entry names its replacement in its first line.
 | [acceptance](acceptance.md) | An outside client confirmed the documented interface | |
 | [protected-acceptance](protected-acceptance.md) | A contribution is reproduced from the outcome, the key and the submission | In part |
 | [promise-check](promise-check.md) | The promises were checked under faults on 1,000 nodes | |
+| [suspected-bugs](suspected-bugs.md) | Verdicts on faults that were seen once or only read | |
 | [security-review](security-review.md) | A model reviewed the proof, the dealing and the agreement | |
 | [batch-security-review](batch-security-review.md) | A model reviewed seed dealings, batches and guests | |
 | [protection-review](protection-review.md) | A model attacked the organizer's limits and protected sessions | In part |

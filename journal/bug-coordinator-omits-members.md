@@ -48,3 +48,5 @@ Eight of them need an omission to succeed. The other eight limit the wait for ab
 **Not built:** a prepare certificate that needs `F + 1` neighbors of each omitted member. With a third of 1,000 absent, about 6 absent members have fewer live neighbors, so no certificate would be valid. A cheater could use any exception for those.
 
 **Test.** `test_cheating_coordinator_cannot_omit_live_members` is expected to fail.
+
+**Cost.** None, because the product is unchanged.

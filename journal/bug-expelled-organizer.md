@@ -9,3 +9,4 @@
   A remaining organizer's late session therefore takes the owner's own input for 7 days, but no standing submission.
 - **Cost.** An open session gets no further inputs after its organizer's removal or a stricter policy, and must be announced again. Removed members are excluded from a removed organizer's session that closes after the 7 days.
 - **Tests.** `tests/node/test_roster_transition.py`; the expelled organizer and the newest policy in `tests/alliance/test_superseded_versions.py`.
+- **First script.** Its variant with a lost disk now stops early, because the expelled organizer's announcement gets 503. A copy that accepts this answer passes.

@@ -11,3 +11,5 @@
 **Cost.** The median error of a first period rose from 1.7% to 1.75%.
 
 **Tests.** `tests/statistics/test_fresh_noise.py`.
+
+**First test.** The reviewer's test reads the fields of format 3, so its control now fails too. The script on node processes passes.

@@ -23,3 +23,4 @@ It was not merged. The reported case still stalled on node processes, because ea
 Without the patch, that member abstains. A marked backup could be recognized, but a snapshot cannot.
 
 - **Test.** Open: `test_session_ends_after_five_of_twelve_members_lose_their_disks_in_its_slot` in `tests/faults/test_absence_limits.py`.
+- **Cost.** None, because the product is unchanged.

@@ -5,3 +5,4 @@
 - **Cause.** The rule waited only for the newest version's sessions.
 - **Fix.** It also makes the [lookup across versions](bug-period-lock-across-versions.md), whose cost is there.
 - **Test.** `test_lost_disk_after_an_amendment_repeats_no_input_and_no_announcement` in `tests/alliance/test_periods_across_versions.py`.
+- **First script.** It sends 1,200 cancellations in sequence, and each now waits for its slot, so it takes over 29 minutes. A copy that sends them in parallel passes.

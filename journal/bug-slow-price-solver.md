@@ -8,3 +8,4 @@
 - **Rejected.** A thread cannot be stopped, and the factors of a cheating organizer's constraints can take many gigabytes. A view timeout that covers the solver's limit would give that time to every stalling coordinator.
 - **Cost.** A session with linked prices takes about 1.5 s longer, for the worker's start. A solver that outlasts a view, at first 8 s, still loses it; each view is twice as long.
 - **Test.** `tests/protocol/test_price_solver.py`, with solvers of 5, 60 and 400 s. On node processes, 1,980 lanes with 10,000 constraints get their prices within 5 s.
+- **First test.** The reviewer's simulator test pauses each leader instead of its solver, so a worker process cannot pass it. Both scripts on node processes pass.

@@ -5,3 +5,4 @@
 - **Cause.** The rule's digest covered the file's path, including the `..` of the configuration's path.
 - **Fix.** The digest covers the normalized path. It does not resolve symbolic links, because an export may be a link whose target changes. A start through another link therefore still counts as a changed rule.
 - **Test.** `tests/node/test_standing_stored_rows.py`.
+- **Cost.** None. No release stored such a digest.

@@ -6,3 +6,4 @@
 - **Related reports.** That test had once failed and been loosened; [archive.md](archive.md) has both causes, and it is strict again. It passed 10 of 10 runs at a load of 60.
   One `schedule` violation of a fault run came from [its driver](promise-check.md).
 - **Test.** `make test`.
+- **Cost.** None, because the product is unchanged.

@@ -7,3 +7,4 @@
 - **Open.** A member's own clock must not end its inputs for good, so the mark would have to be revocable. A restored copy could then hold a revoked mark, and count the member twice.
   A later version's witnesses would expose the copy only if every submission to an older version waited for them.
 - **Test.** `test_member_with_too_few_clocks_records_that_it_has_no_input` in `tests/open_bugs/test_stranded_sessions.py`.
+- **Cost.** None, because the product is unchanged.
