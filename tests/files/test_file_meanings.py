@@ -79,6 +79,14 @@ CASES = {
     "unit_loaded_mile": create_unit_case((1800, 0.45), {"C2": LOADED_MILE}, {}, 1800.45, KEEP_RATES),
     "unit_loaded_km": create_unit_case((1800, 0.45), {"C2": '0.00"/loaded km"'}, {}, 1800.45, KEEP_RATES),
     "unit_loaded_miles": create_unit_case((2.5, 0.5), {"B2": LOADED_MILE, "C2": LOADED_MILE}, BY_MILES, 2100),
+    **{
+        f"unit_compound {unit}": create_unit_case((1800, 45), {"C2": f'0"{unit}"'}, {}, 1845, KEEP_RATES)
+        for unit in ("/truck mile", "/load-km", "/truck day", "/truck/day", " per day per truck", "/mi flat")
+    },
+    **{
+        f"unit_flat {unit}": create_unit_case((1800, 45), {"C2": f'0"{unit}"'}, {}, 1845)
+        for unit in ("/truck load", " per truckload", " USD / load", "/load USD", "/load (net)", " flat fee")
+    },
     "unit_per_trailer": create_unit_case((1800, 75), {"B2": '0"/trailer"'}, {}, 1875),
     "unit_per_move": create_unit_case((1800, 75), {"B2": '0" per move"'}, {}, 1875),
     "unit_per_stop": create_unit_case((1800, 75), {"C2": STOP}, {}, 1875, KEEP_RATES),

@@ -47,9 +47,3 @@ def test_second_table_beside_the_first_is_not_dropped(headers):
 def test_loads_that_share_a_word_are_not_added_up(code):
     text = f"load,lane,cost\n{code},SEA-PDX,1700\nMANUAL,SEA-PDX,2500\nMANUAL,SEA-PDX,1200\n"
     assert read_accepted_costs(text, load_column="load", duplicates="mean") in (None, {"SEA-PDX": 1800})
-
-
-@parametrize_trigger("unit", "mile", "truck mile", "the unit starts like a flat rate per truck")
-def test_displayed_rate_is_not_added_to_an_amount(unit):
-    data = create_workbook([["lane", "Base", "Extra"], ["SEA-PDX", 1800, 0.45]], C2=f'0.00"/{unit}"')
-    assert read_accepted_costs(data, cost_column=("Base", "Extra")) is None

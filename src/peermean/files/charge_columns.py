@@ -40,7 +40,11 @@ _LABEL_COLUMN = re.compile(
     r"|charge|fee|item|accessorial|description|type|kostenart"
 )
 _CREDIT_REMARK_COLUMN = re.compile(rf"{NOTE_COLUMN.pattern}|.*(?:pay|terms).*")
-_FLAT_SUFFIX = re.compile(rf"(?:{UNIT_PATTERNS['flat_rate']}|{_PER}(?:[fl]?tl|[fl]cl|trailer|move))(?!ed)")
+_DENOMINATOR_START = re.compile(r"/|\bper(?=[ _-])")
+_FLAT_DENOMINATOR = re.compile(
+    r"[ _-]?(?:load|trip|shipment|truck|container|[fl]?tl|[fl]cl|trailer|move)(?:[ -]?load)?s?"
+    r"(?: (?:usd|cad|eur))?\W*(?:[(,].*)?"
+)
 _PERCENTAGE_COLUMN = re.compile(r"%|\b(?:pct|percent|percentage)\b")
 
 
@@ -154,8 +158,11 @@ class ChargeColumns:
 @lru_cache(maxsize=1024)
 def _find_displayed_unit(suffix: str) -> str | None:
     """Return the key of UNIT_PATTERNS for a format's `suffix`, or `suffix` itself for an unknown unit."""
-    unit = "flat_rate" if _FLAT_SUFFIX.search(suffix) else _find_unit(suffix)
-    return suffix if unit == "unknown" else unit
+    if is_unit_rate(unit := _find_unit(suffix)):
+        return unit
+    if denominators := [text for text in _DENOMINATOR_START.split(suffix)[1:] if any(map(str.isalnum, text))]:
+        return "flat_rate" if all(map(_FLAT_DENOMINATOR.fullmatch, denominators)) else suffix
+    return "flat_rate" if "flat" in suffix else unit and suffix
 
 
 @lru_cache(maxsize=1024)
