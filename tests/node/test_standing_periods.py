@@ -88,9 +88,10 @@ def test_waiting_rule_has_not_submitted_whatever_its_rows(cluster, day_count, co
 
 
 @pytest.mark.parametrize(
-    ("day_count", "later_costs", "expected_cost"), [(6, [], 1500), (8, [900], 900), (10, [1000, 2400], 1700)]
+    ("day_count", "later_costs", "expected_cost"),
+    [(6, [], 1500), (8, [900], 1500), (10, [1000, 2400], 1700), (12, [2000], 2000)],
 )
-def test_latest_export_with_rows_of_the_period_counts(cluster, day_count, later_costs, expected_cost):
+def test_latest_export_that_covers_the_stored_rows_counts(cluster, day_count, later_costs, expected_cost):
     member = cluster.nodes[1].create_client()
     session_id, day = announce_waiting_session(cluster, day_count, [1000, 2000])
     text = f"lane,cost,shipped\nB,3000,{day + timedelta(days=1)}\n"
@@ -99,7 +100,7 @@ def test_latest_export_with_rows_of_the_period_counts(cluster, day_count, later_
     assert wait_for_input(member, session_id) == [(expected_cost, None)]
     if expected_cost == 1500:
         wait_until(lambda: has_warning(member, f"{session_id}: an earlier export counts"))
-    if expected_cost == 900:
+    if expected_cost == 2000:
         wait_until(lambda: has_warning(member, f"{session_id}: the latest export counts, although"))
 
 

@@ -90,3 +90,18 @@ def test_stored_rows_count_after_a_start_from_another_working_directory(node):
     (working_directory := node.file.with_name("logs")).mkdir()
     node.change_rule(file=working_directory / ".." / node.file.name)
     assert node.export_rows(["3,SEA-PDX,700"], "2027-01-11") == [2400]
+
+
+@pytest.mark.parametrize(("row", "expected"), [("3,SEA-PDX,900", [2400]), (FIRST_ROWS[1], [3000])])
+def test_shorter_export_during_the_period_replaces_the_stored_rows_only_as_a_correction(node, row, expected):
+    node.now_seconds -= DAY_SECONDS
+    assert node.export_rows([row]) == []
+    node.now_seconds += DAY_SECONDS
+    assert node.export_rows(["4,SEA-PDX,700"], "2027-01-11") == expected
+
+
+def test_rolling_window_without_the_first_day_does_not_replace_the_stored_rows(node):
+    node.now_seconds -= DAY_SECONDS
+    assert node.export_rows(["1,SEA-PDX,1800,2027-01-04\n3,SEA-PDX,900"], "2027-01-09") == []
+    node.now_seconds += DAY_SECONDS
+    assert node.export_rows(["3,SEA-PDX,900"], "2027-01-09") == [1350]

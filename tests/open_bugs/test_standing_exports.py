@@ -1,13 +1,13 @@
 """A standing submission has all the rows of its period that arrive before the close."""
 
 import time
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 
 import pytest
 
 from tests.node.support import run_cluster, wait_until
 from tests.node.test_consent import has_warning
-from tests.node.test_standing_periods import DAY_SECONDS, announce_waiting_session, configure_rules
+from tests.node.test_standing_periods import DAY_SECONDS, configure_rules
 from tests.node.test_standing_rules import announce_session, wait_for_input, write_file
 from tests.open_bugs.support import parametrize_trigger
 
@@ -37,11 +37,3 @@ def test_open_session_gets_the_export_after_the_end_of_its_period(cluster, has_d
             break
         time.sleep(0.2)
     assert costs == [1500]
-
-
-@parametrize_trigger("has_late_row", False, True, "a late row looks like a correction that deletes loads")
-def test_late_row_in_the_next_export_does_not_replace_the_stored_rows(cluster, has_late_row):
-    session_id, day = announce_waiting_session(cluster, 8, [1000, 2000])
-    text = f"lane,cost,shipped\nB,3000,{day + timedelta(days=1)}\n" + f"A,900,{day}\n" * has_late_row
-    write_file(cluster, "van", text, modified_at=time.time() + 9 * DAY_SECONDS)
-    assert wait_for_input(cluster.nodes[1].create_client(), session_id) in ([(1500, None)], [(1300, None)])
