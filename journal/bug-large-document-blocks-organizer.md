@@ -5,6 +5,6 @@
 - **Cause.** The event loop decoded the document, and then validated and encoded it twice.
 - **Fix.** A thread does each once. The longest `/health` was then 1.2 s, on a machine with more runnable processes than cores.
 - **Left.** A peer still verifies the announcement on its event loop, which took 1.4 s of processor time for this document.
-- **Open.** Four parallel documents of 25 MiB took 1.4 GB, and excluded their organizer from another session. One or two did not. No fix was tried, and no test shows it.
+- **Later.** [Parallel documents](bug-parallel-announcements.md) still excluded their organizer.
 - **Cost.** Two thread switches per announcement.
 - **Test.** `tests/node/test_announcement_validation.py`.

@@ -6,6 +6,8 @@ from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
+from peermean.api.documents import SessionListQuery
+from peermean.cli.sessions import resolve_session_id
 from peermean.errors import ForbiddenError, NotFoundError, UnavailableError
 from peermean.files.options import ReadOptions
 from peermean.node.engines import RosterEngine
@@ -78,3 +80,19 @@ def test_submission_to_an_unfetched_session_may_be_retried():
     simulation.run_until(lambda: version.engine.owner.is_ready)
     with pytest.raises(NotFoundError):
         asyncio.run(service.submit_file("0" * 64, *arguments))
+
+
+def test_search_for_the_prefix_of_an_unfetched_session_may_be_retried():
+    simulation = Simulation(10, seed=1)
+    session_id = FreightSession(simulation).id
+    replace_disk(simulation, 0, {})
+    version = RosterEngine(simulation.roster, simulation.nodes[0].engine)
+    service = create_service(MagicMock(current=version, versions=[version]))
+    service.find_rows = lambda _: []
+    client = MagicMock(get_session_page=lambda query: asyncio.run(service.get_session_page(query)))
+    with pytest.raises(UnavailableError):
+        resolve_session_id(client, session_id[:8])
+    assert client.get_session_page(SessionListQuery()).sessions == []
+    simulation.run_until(lambda: version.engine.owner.is_ready)
+    with pytest.raises(NotFoundError):
+        resolve_session_id(client, "0" * 8)

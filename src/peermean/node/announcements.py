@@ -23,7 +23,8 @@ async def read_announcement(data: bytes, query: AnnouncementQuery, sessions: Ses
     if not data.removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"{"):
         spec = await _assemble_spec(data, query, fields, sessions)
     elif query.copy_from is None:
-        spec = await asyncio.to_thread(decode_spec, data, fields)
+        async with sessions.announcement_lock:
+            spec = await asyncio.to_thread(decode_spec, data, fields)
     else:
         raise InvalidInputError(
             "a copied session takes a spreadsheet of lanes or no file, but no JSON document"
@@ -56,7 +57,8 @@ async def _assemble_spec(
         fields = source | {"period": None, "closes_at": None} | fields
     if missing_names := [name for name in ("topic", "period") if fields.get(name) is None]:
         raise InvalidInputError(f"a session without a JSON document needs {' and '.join(missing_names)}")
-    spec = decode_spec('{"lanes": []}', fields)
+    async with sessions.announcement_lock:
+        spec = await asyncio.to_thread(decode_spec, '{"lanes": []}', fields)
     if query.copy_from is not None and not data:
         return spec
     options = ReadOptions(sheet=query.sheet, decimal_separator=query.decimal_separator)

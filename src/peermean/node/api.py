@@ -99,6 +99,8 @@ class _Handlers:
         self._comparisons = ComparisonService(node.sessions, node.figures)
         self._exporter = Exporter()
         self._large_upload_semaphore = asyncio.Semaphore(MAX_LARGE_UPLOAD_COUNT)
+        self._large_announcement_semaphore = asyncio.Semaphore(1)
+        """Separate, so that no submission waits for an announcement's solver or replication."""
 
     async def get_health(self, request: web.Request) -> web.Response:
         health = Health("stopping") if self._is_stopping() else self._node.get_health()
@@ -129,9 +131,9 @@ class _Handlers:
 
     async def create_session(self, request: web.Request) -> web.Response:
         query = _parse_query(request, AnnouncementQuery)
-        async with self._receive_upload(request) as data:
+        async with self._receive_upload(request, self._large_announcement_semaphore) as data:
             spec = await read_announcement(data, query, self._sessions)
-        session_id = await self._sessions.announce_session(spec, partial(check_client_connected, request))
+            session_id = await self._sessions.announce_session(spec, partial(check_client_connected, request))
         return _encode_response(CreatedSession(session_id))
 
     async def get_session(self, request: web.Request) -> web.Response:
@@ -260,13 +262,15 @@ class _Handlers:
         return web.Response(body=self._sessions.get_outcome(request.match_info["id"]))
 
     @contextlib.asynccontextmanager
-    async def _receive_upload(self, request: web.Request) -> AsyncIterator[bytes]:
+    async def _receive_upload(
+        self, request: web.Request, semaphore: asyncio.Semaphore | None = None
+    ) -> AsyncIterator[bytes]:
         length, limit = request.content_length, self._node.config.max_upload_bytes
         is_compressed = "Content-Encoding" in request.headers
         if length is not None and not is_compressed and not LARGE_UPLOAD_BYTES < length <= limit:
             yield await self._read_body(request)
             return
-        async with self._large_upload_semaphore:
+        async with semaphore or self._large_upload_semaphore:
             try:
                 data = await asyncio.wait_for(self._read_body(request), UPLOAD_TIMEOUT_SECONDS)
             except TimeoutError:

@@ -89,6 +89,8 @@ class SessionService:
         self.uploads = UploadParser(store)
         self.standing_notices = NoticeStore(store)
         self.pending_exports = PendingExportStore(store)
+        self.announcement_lock = asyncio.Lock()
+        """Held while a thread decodes or validates a document. Several would starve the event loop."""
         self._solver = SolverWorker()
         self._status_events: dict[str, asyncio.Event] = {}
         self._applied_arrival_times: dict[bytes, int] = {}
@@ -108,7 +110,8 @@ class SessionService:
                 )
             raise ForbiddenError("the newest roster does not list this member")
         owner = version.engine.owner
-        encoded_spec, spec = await asyncio.to_thread(owner.check_announcement, spec)
+        async with self.announcement_lock:
+            encoded_spec, spec = await asyncio.to_thread(owner.check_announcement, spec)
         if earlier_id := await self.periods.find_earlier_announcement(version, spec):
             await self._wait_until_replicated(earlier_id, "announcement")
             return earlier_id
@@ -320,6 +323,8 @@ class SessionService:
 
         A cursor is the ID of a page's oldest session, so later announcements do not shift the next pages.
         """
+        if query.id_prefix and not self.find_rows(SessionFilter(limit=1, id_prefix=query.id_prefix)):
+            self._check_not_fetching(query.id_prefix)
         selection, sessions = self._create_filter(query), list[SessionInfo]()
         while rows := self.find_rows(selection):
             for row in reversed(rows):
@@ -511,11 +516,14 @@ class SessionService:
         try:
             self._find_version(session_id)
         except NotFoundError:
-            if any(version.is_fetching_sessions for version in self._engines.versions):
-                raise UnavailableError(
-                    f"this node is still fetching sessions, and does not know {session_id[:80]!r} yet; retry"
-                ) from None
+            self._check_not_fetching(session_id)
             raise
+
+    def _check_not_fetching(self, unknown_id: str) -> None:
+        if any(version.is_fetching_sessions for version in self._engines.versions):
+            raise UnavailableError(
+                f"this node is still fetching sessions, and does not know {unknown_id[:80]!r} yet; retry"
+            ) from None
 
     def _find_withdrawn_session(self, normalized_name: str) -> str | None:
         for row in self.find_rows(SessionFilter(normalized_name=normalized_name)):
