@@ -20,7 +20,8 @@ The versions alternated. The host had 32 cores and a load average of 77 to 135, 
 | 0.4.0 | 75%, 75%, 75% | 12, 15, 14 |
 | Prototype: a member that is not reported absent has 30 s instead of 4 s | 100%, 100%, 100% | 18, 24, 23 |
 
-So 0.4.0 almost never counts the confined nodes, and 0.3.0 did in about 30% of the cases. The cause of that difference was not investigated.
+Three further alternating pairs, at load averages of 34 to 213, counted 77%, 74% and 71% with 0.3.0, and 73%, 71% and 71% with 0.4.0.
+So both releases exclude the confined nodes in most sessions, and 0.4.0 somewhat more often. The cause of that difference is unknown.
 
 The prototype adds a minimum to `slow_seconds` in `ReportDeadline`, and passes the open test. It was not merged:
 
