@@ -2,10 +2,13 @@
 
 Like a group commit, a proposer waits while further closes are likely to follow at once. Sessions that close
 during a slot's dealing share the next slot, so batches grow with the load.
+
+Postponed sessions (see `rules`) go first and admit no others. If they are postponed again, each organizer's
+get a slot of their own, so the sessions of one organizer postpone those of another at most twice.
 """
 
 import itertools
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
 
 from peermean.membership.roster import Roster
@@ -33,6 +36,8 @@ SESSIONS_PER_IDLE_PERIOD = 15
 """A larger batch waits longer for further closes, because it would delay them more."""
 MAX_SKIPPED_SESSIONS = 8
 """A proposer builds the layouts of at most this many sessions that do not fit into its slot."""
+PRIORITY_POSTPONEMENT_COUNTS = (1, 2)
+"""Only a session of the same organizer causes a further postponement, so that one gives no priority."""
 
 
 class SessionQueue:
@@ -54,6 +59,8 @@ class SessionQueue:
         self._grace_periods: dict[bytes, GracePeriod] = {}
         self._attempt_times: dict[bytes, float] = {}
         """When each deferred session may return."""
+        self._postponement_counts: Counter[bytes] = Counter()
+        """Per session, the consecutive manifests that left it unopened only because of another session."""
         self._cancellation_times: dict[bytes, float] = {}
         self._retry_time = 0.0
 
@@ -78,6 +85,7 @@ class SessionQueue:
         self.parts.discard_part(session_id)
         self._grace_periods.pop(session_id, None)
         self._attempt_times.pop(session_id, None)
+        self._postponement_counts.pop(session_id, None)
         self._cancellation_times.pop(session_id, None)
 
     def has_work(self, eligibility: Eligibility) -> bool:
@@ -111,15 +119,18 @@ class SessionQueue:
         """Give absent members time to return, before what a slot has left unopened is proposed again."""
         if (retry_count := record.checkpoint.retry_count) > 1:
             self._retry_time = self._start_timer(_compute_retry_delay(retry_count - 1))
-        shortfall_counts = dict(record.checkpoint.shortfall_counts)
+        shortfall_counts, shortfalls = dict(record.checkpoint.shortfall_counts), dict(record.shortfalls)
         for session in filter(None, map(self._registry.unfinished.get, record.composition.session_ids)):
             if session.session_id in record.deferred_ids:
                 delay_seconds = self.get_grace_period(session.session_id).record_deferral(manifest)
-            elif count := shortfall_counts.get(session.session_id):
+            elif session.session_id in shortfalls:
+                count = shortfall_counts[session.session_id]
                 is_nearly_refused = count >= MAX_SHORTFALL_COUNT - 2
                 delay_seconds = MAX_DEFERRAL_SECONDS if is_nearly_refused else _compute_retry_delay(count)
-            else:
+            else:  # It is postponed, or consumed and never proposed again.
+                self._postponement_counts[session.session_id] += 1
                 continue
+            self._postponement_counts.pop(session.session_id, None)
             self._attempt_times[session.session_id] = self._start_timer(delay_seconds)
 
     def _select_participants(
@@ -127,7 +138,8 @@ class SessionQueue:
     ) -> tuple[Participant, ...]:
         parts: dict[Participant, SessionPart] = {}
         deadline_seconds = self._host.get_monotonic_seconds() + BATCH_WINDOW_SECONDS
-        for index, record in enumerate(self._interleave_organizers(records, eligibility.slot_number)):
+        records = self._interleave_organizers(records, eligibility.slot_number)
+        for index, record in enumerate(self._select_postponement_group(records)):
             if parts and self._host.get_monotonic_seconds() > deadline_seconds:
                 break  # Building further layouts could outlast the view, and a late proposal forces a retry.
             part = self.parts.build_latest_part(record)
@@ -139,6 +151,19 @@ class SessionQueue:
             parts = dict(itertools.islice(parts.items(), len(parts) // 2))
         ranks = {record.session_id: (record.sequence, record.session_id) for record in records}
         return tuple(sorted(parts, key=lambda item: ranks[item.session_id]))
+
+    def _select_postponement_group(self, records: list[SessionRecord]) -> list[SessionRecord]:
+        """Return the `records` that may share a slot with the first that has priority, or else the first."""
+        if not records:
+            return []
+        counts = self._postponement_counts
+        first = min(records, key=lambda item: counts[item.session_id] not in PRIORITY_POSTPONEMENT_COUNTS)
+        count = counts[first.session_id]
+        return [
+            record
+            for record in records
+            if counts[record.session_id] == count and (count <= 1 or record.organizer == first.organizer)
+        ]
 
     def _start_timer(self, delay_seconds: float) -> float:
         self._host.call_later(delay_seconds, self._on_timeout)

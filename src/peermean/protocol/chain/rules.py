@@ -6,7 +6,11 @@
 | Deferred within its grace period    | No     | No                                                         |
 | With too few inputs                 | No     | As refused, if the absent members cannot make up for them, |
 |                                     |        | or from `MAX_SHORTFALL_COUNT` on, once its wait has ended  |
-| Any other one of the composition    | Yes    | Yes                                                        |
+| Any other, if those are consumed    | Yes    | Yes                                                        |
+| Otherwise it is *postponed*         | No     | No                                                         |
+
+An opening releases the masks of the members without an entry, and a mask covers the whole batch. So a
+manifest opens nothing if a later slot can count such a member in one of its sessions.
 """
 
 import math
@@ -219,6 +223,8 @@ class SlotRules:
                     refusals[session_id] = manifest.describe_shortfall(index, minimum)
                 else:
                     shortfalls.append((session_id, manifest.describe_shortfall(index, minimum)))
+        if waiting_ids or shortfalls:
+            opened_ids = []
         submitters = {key: encode_bitmap(mask) for key, mask in self._merge_submitters(manifest).items()}
         retry = manifest.columns.retry
         has_failed = retry is not None and (retry.entry_count is not None or not refusals)

@@ -4,6 +4,8 @@ from collections import defaultdict
 from functools import partial
 from types import SimpleNamespace
 
+import pytest
+
 from peermean.crypto.expansions import add_expansions, subtract_expansions
 from peermean.crypto.field import decode_vector
 from peermean.protocol.core.frames import Direct, decode_frame
@@ -16,19 +18,17 @@ from peermean.statistics.layout import build_layout
 from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
-from tests.open_bugs.support import parametrize_trigger, pause_member, require_condition, wait_for_exclusions
+from tests.open_bugs.support import pause_member
 from tests.open_bugs.test_compromised_neighbors import MEMBER_COUNT, VICTIM, record_messages
 
 KEY_COUNT = 3
 PAUSE_SECONDS = 6
 
 
-@parametrize_trigger("session_count", 1, 2, "opening one session releases the masks of the whole batch")
-def test_deferred_input_stays_private_from_three_neighbors(session_count):
-    simulation = Simulation(MEMBER_COUNT, seed=1)
-    session = FreightSession(simulation, dense=True, grace_seconds=30)
-    sessions = [session, *(FreightSession(simulation, number) for number in range(1, session_count))]
-    recorder, messages = InstanceRecorder(simulation, VICTIM), record_messages(simulation)
+def run_attack(session, other_sessions):
+    """Pause `VICTIM` after its dealing. Return the final manifest, and whether 3 keys reveal its input."""
+    simulation = session.simulation
+    recorder, messages = InstanceRecorder(simulation), record_messages(simulation)
     opened_seeds, pauses = defaultdict(dict), [partial(pause_member, simulation, VICTIM, PAUSE_SECONDS)]
 
     def handle_frame(source, destination, data):
@@ -40,11 +40,12 @@ def test_deferred_input_stays_private_from_three_neighbors(session_count):
                 opened_seeds[dealing.dealing_digest, share.item][share.block] = share.seed
 
     simulation.frame_listeners.append(handle_frame)
-    for item in sessions:
+    for item in (session, *other_sessions):
         item.close()
-    require_condition(not wait_for_exclusions(session), "a member is excluded")
+    for item in (session, *other_sessions):
+        item.wait_for_result(range(MEMBER_COUNT))
     instances = recorder.list_instances(session.id)
-    require_condition((instances[-1].manifest.used_masks[VICTIM, :8] == 1).all(), "a mask is not used")
+    assert len(instances[0].parts) == 1 + len(other_sessions)
     context = instances[0].context
     dealings = {
         holder: message
@@ -75,5 +76,23 @@ def test_deferred_input_stays_private_from_three_neighbors(session_count):
     layout = build_layout(session.spec, MEMBER_COUNT, simulation.roster.policy.contributor_threshold)
     expected = layout.circuit.compute_output(layout.build_witness(session.market.get_submission(VICTIM), b""))
     elements = set(expected[: layout.circuit.blinding_offset].tolist()) - {0, 1}
-    require_condition(len(elements) >= 6, "the victim has fewer than 6 distinct costs")
-    assert not elements <= set(vector.tolist())
+    assert len(elements) >= 6
+    return instances[-1].manifest, elements <= set(vector.tolist())
+
+
+@pytest.mark.parametrize("other_count", [0, 1])
+@pytest.mark.parametrize(
+    "fields", [{"grace_seconds": 30}, {"submitters": range(1, VICTIM + 1)}], ids=["deferral", "shortfall"]
+)
+def test_input_that_is_counted_later_stays_private_from_three_neighbors(fields, other_count):
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session = FreightSession(simulation, dense=True, **fields)
+    manifest, is_revealed = run_attack(session, [FreightSession(simulation, 1) for _ in range(other_count)])
+    assert (manifest.used_masks[VICTIM, :8] == 1).all()
+    assert not is_revealed
+
+
+def test_positive_control_three_neighbors_recover_an_excluded_input():
+    manifest, is_revealed = run_attack(FreightSession(Simulation(MEMBER_COUNT, seed=1), dense=True), [])
+    assert not manifest.input_mask[VICTIM]
+    assert is_revealed
