@@ -61,12 +61,11 @@ def read_values(directory, is_verified=False):
     async def read(lost_keys):
         async with open_store(directory, lost_keys) as store:
             await store.repair_archive(is_verified)
-            for key in store.list_keys("k/"):
-                # Only an outcome has one copy, so its failed read leaves the diagnosis to the next repair.
-                with contextlib.suppress(*[StorageError] * ("outcome" in key)):
-                    store.read(key)
-            await store.repair_archive(verifies_files=False)
-            return {key: store.read(key) for key in store.list_keys("k/")}, store.list_lost_keys("")
+            try:
+                return {key: store.read(key) for key in store.list_keys("k/")}, store.list_lost_keys("")
+            except StorageError:  # A read may fail only if the diagnosis raises DamagedValueError.
+                await store.diagnose_archive_reads()
+                raise
 
     lost_keys = ()
     while True:
