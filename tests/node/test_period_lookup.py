@@ -14,6 +14,7 @@ from peermean.protocol.core.frames import encode
 from peermean.statistics.names import normalize_session_name
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
+from tests.faults.test_guest_inputs import GUEST, lose_guest_dealing
 
 
 @pytest.mark.parametrize(
@@ -107,7 +108,7 @@ def test_roster_without_approvals_proves_no_later_version():
     assert not asyncio.run(has_successor(requests, "peer", roster))
 
 
-def restore_locks(reply, has_input=False, mode="protected", **options):
+def restore_locks(reply, has_input=False, mode="protected", earlier_engine=None, **options):
     """Return the neighbors whose request timed out, on a node with a lost disk. Neighbor `7` is silent."""
     engines, version, timed_out_names = MagicMock(), MagicMock(), []
     engines.versions, engines.installed_rosters, version.roster.version = [version], [version.roster], 2
@@ -116,6 +117,12 @@ def restore_locks(reply, has_input=False, mode="protected", **options):
     version.engine.owner.get_spec.return_value.mode = mode
     record = MagicMock(topic="van", period="2027-01", has_input=has_input)
     version.engine.lifecycle.registry.unfinished = {b"\1": record}
+    if earlier_engine is not None:  # Its unfinished sessions have the same topic and period.
+        earlier_version = MagicMock(engine=earlier_engine, list_live_neighbors=version.list_live_neighbors)
+        earlier_version.roster.version = 1
+        engines.versions = [earlier_version, version]
+        earlier_record = next(iter(earlier_engine.lifecycle.registry.unfinished.values()))
+        record.compute_period_digest = earlier_record.compute_period_digest
 
     async def send_request(name, *_):
         if name != "7":
@@ -144,3 +151,14 @@ def test_only_an_exact_repeat_overrides_an_open_session_of_a_previous_key(mode, 
     is_allowed = allow_repeat and mode == "exact"
     with nullcontext() if is_allowed else pytest.raises(ConflictError, match="is open"):
         restore_locks([PeriodSession(bytes(32), 1, "open")], mode=mode, allow_repeat=allow_repeat)
+
+
+@pytest.mark.parametrize("has_input", [False, True])
+def test_first_input_awaits_the_guest_check_of_an_earlier_version(has_input):
+    """The earlier session has counted the member as a guest, but its neighbors report it as open."""
+    session, _, _ = lose_guest_dealing(is_disk_empty=True)
+    engine = session.simulation.nodes[GUEST].engine
+    session.simulation.run_until(lambda: engine.owner.accepts_submissions)
+    reply = [PeriodSession(bytes.fromhex(session.id), 1, "open")]
+    with nullcontext() if has_input else pytest.raises(UnavailableError, match="has yet to learn"):
+        restore_locks(reply, has_input, earlier_engine=engine)

@@ -2,6 +2,7 @@
 
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.testing.scenario import FreightSession
+from tests.faults.test_recovery import replace_disk
 from tests.open_bugs.support import (
     MEMBER,
     MEMBER_COUNT,
@@ -12,6 +13,7 @@ from tests.open_bugs.support import (
 )
 from tests.privacy.test_beyond_fault_bound import RosterOrderAssigner, create_engine_class
 from tests.protocol.chain_support import filter_frames
+from tests.protocol.test_price_solver import open_linked_session
 from tests.upgrade.test_interrupted_sessions import store_released_close
 
 
@@ -72,3 +74,16 @@ def test_session_interrupted_by_an_upgrade_ends_although_a_member_never_returns(
     session = FreightSession(create_simulation())
     interrupt_by_upgrade(session, absent_members)
     assert wait_for_status(session, timeout_seconds=600).status == "refused"
+
+
+@parametrize_trigger("lost_disk_count", 4, 5, "the members that abstain leave no quorum for the prices")
+def test_linked_prices_are_agreed_after_disks_are_lost_during_the_solve(lost_disk_count):
+    simulation = create_simulation()
+    for node in simulation.nodes:
+        node.solver_seconds = 60
+    session = open_linked_session(simulation)
+    session.close()
+    for member in range(1, 1 + lost_disk_count):
+        simulation.run_for(4)
+        replace_disk(simulation, member, {})
+    assert wait_for_status(session, timeout_seconds=600).status == "done"

@@ -6,8 +6,11 @@ from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core import dealers
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.dealers import create_guest_id, get_holders, get_parents, get_vertex
-from peermean.protocol.phases.contribution import guest_search
+from peermean.protocol.core.frames import Direct, decode_frame
+from peermean.protocol.instance.endpoint import decode_message
+from peermean.protocol.phases.contribution import guest_search, guests
 from peermean.protocol.phases.contribution.guests import GuestRouter
+from peermean.protocol.phases.contribution.messages import EntryReceipt, GuestMessage
 from peermean.testing.resources import Resources
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import create_members
@@ -90,6 +93,8 @@ def close_with_replaced_parent(simulation, monkeypatch):
     for neighbor in sorted(set(roster.neighbors[member]) - {0, *roster.neighbors[parent]})[:4]:
         simulation.crash(neighbor)
     monkeypatch.setattr(guest_search, "get_parents", lambda _, index: (parent,) if index == member else ())
+    for module in (guest_search, guests):  # Like 0.3.0, the guest uses every holder that it reaches.
+        monkeypatch.setattr(module, "get_linked_holders", lambda *_: set(roster.neighbors[parent]) - {member})
     simulation.run_for(12)
     session.close()
     return session, member, parent
@@ -121,3 +126,34 @@ def test_holders_serve_no_guest_at_a_replaced_parent(monkeypatch):
     )
     session, member, _ = close_with_replaced_parent(simulation, monkeypatch)
     assert member in wait_for_exclusions(session)
+
+
+@pytest.mark.parametrize("absent_holder_count", [0, FAULT_BOUND])
+def test_guest_with_a_later_address_uses_only_holders_of_the_guest_check(monkeypatch, absent_holder_count):
+    """With 2 of its 5 receipts from others, 2 silent holders and one cheater would hide an entry."""
+    simulation, signers = create_simulation(28, resources=RESOURCES), set()
+    roster, session, member = simulation.roster, FreightSession(simulation), 22
+    parent, holders = next(
+        (parent, holders)
+        for parent in get_parents(roster, member)
+        for holders in [{peer for peer in roster.neighbors[parent] if roster.members[peer].address}]
+        if len(holders) == RECEIPT_THRESHOLD
+    )
+    assert holders in simulation.nodes[member].engine.lifecycle.guest_check._holder_groups
+
+    def record_signer(source, destination, data):
+        message = isinstance(frame := decode_frame(data), Direct) and decode_message(frame.body)
+        is_for_guest = destination == member and isinstance(message, GuestMessage)
+        if is_for_guest and isinstance(decode_message(message.body), EntryReceipt):
+            signers.add(source)
+
+    simulation.frame_listeners.append(record_signer)
+    simulation._outbound_only_members.remove(member)  # As if a later roster version gave it an address.
+    monkeypatch.setattr(guest_search, "get_parents", lambda _, index: (parent,) if index == member else ())
+    absent_neighbors = sorted(set(roster.neighbors[member]) - {0, *holders})[:4]
+    for peer in absent_neighbors + sorted(holders - {0})[:absent_holder_count]:
+        simulation.crash(peer)
+    simulation.run_for(12)
+    session.close()
+    assert (member in wait_for_exclusions(session)) == bool(absent_holder_count)
+    assert signers == (set() if absent_holder_count else holders)

@@ -80,6 +80,17 @@ def get_holders(roster: Roster, dealer: int) -> tuple[int, ...]:
     return tuple(holder for holder in roster.neighbors[parent] if holder != member) if is_valid else ()
 
 
+def get_linked_holders(roster: Roster, member: int, parent: int) -> set[int]:
+    """Return the holders at `parent` that the guest `member` can reach with the addresses of `roster`.
+
+    A later version can add an address. The guest still asks no other holder to sign its entry, because
+    `guest_check` queries only these.
+    """
+    members = roster.members
+    holders = set(roster.neighbors[parent]) - {member}
+    return holders if members[member].address else {holder for holder in holders if members[holder].address}
+
+
 def get_mask_issuers(roster: Roster, dealer: int) -> tuple[int, ...]:
     """Return the members that may offer `dealer` a mask, in the order of `Entry.used_dealings`."""
     return get_holders(roster, dealer) if is_guest(roster, dealer) else roster.mask_issuers[dealer]

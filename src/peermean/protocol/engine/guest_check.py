@@ -19,7 +19,7 @@ import math
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain.replica import Chain
 from peermean.protocol.chain.slot import Slot
-from peermean.protocol.core.dealers import get_parents
+from peermean.protocol.core.dealers import get_linked_holders, get_parents
 from peermean.protocol.core.frames import HeadAnswer, HeadQuery, encode
 from peermean.protocol.core.step import Callback
 from peermean.protocol.instance.context import Services
@@ -43,12 +43,7 @@ class GuestCheck:
         self._chain = chain
         self._query = HeadQuery(self._host.generate_random_bytes(NONCE_SIZE))
         self._holder_groups = [
-            {
-                peer
-                for peer in roster.neighbors[parent]
-                if peer != own_index and (roster.members[own_index].address or roster.members[peer].address)
-            }
-            for parent in get_parents(roster, own_index)
+            get_linked_holders(roster, own_index, parent) for parent in get_parents(roster, own_index)
         ]
         self._awaited_peers = set[int]().union(*self._holder_groups)
         self._answers: dict[int, HeadAnswer] = {}

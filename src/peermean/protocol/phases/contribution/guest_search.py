@@ -14,7 +14,7 @@ from collections.abc import Callable
 
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
-from peermean.protocol.core.dealers import create_guest_id, get_parents
+from peermean.protocol.core.dealers import create_guest_id, get_linked_holders, get_parents
 from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.step import Callback, Context, Handlers, Step
 from peermean.protocol.core.timeouts import STALL_HEDGES
@@ -86,8 +86,8 @@ class GuestSearch(Step):
         if not self._is_needed():
             return
         if self._parents is None:
-            neighbors, parents = context.roster.neighbors, get_parents(context.roster, context.own_index)
-            self._parents = {peer: set(neighbors[peer]) - {context.own_index} for peer in parents}
+            roster, parents = context.roster, get_parents(context.roster, context.own_index)
+            self._parents = {peer: get_linked_holders(roster, context.own_index, peer) for peer in parents}
             context.multicast(sorted(set().union(*self._parents.values())), HolderQuery())
             context.call_when_vote_witnessed(self._handle_witnesses)
             self._are_replies_due = True
@@ -95,7 +95,8 @@ class GuestSearch(Step):
         if ranks := self._rank_parents():
             margin, _, parent = max(ranks)
             if margin or self._is_hedge_over:
-                self._start_dealer(parent, self._parents.pop(parent))
+                del self._parents[parent]
+                self._start_dealer(parent)
             elif not self._is_hedge_started:
                 self._is_hedge_started = True
                 self._timer.call_after_hedges(1, self._handle_hedge)
@@ -114,17 +115,18 @@ class GuestSearch(Step):
         for parent, holders in (self._parents or {}).items():
             replies = [self._has_spare[holder] for holder in holders if holder in self._has_spare]
             margins = (len(replies) - RECEIPT_THRESHOLD, sum(replies) - FAULT_BOUND - 1)
-            if min(margins) >= 0 and (may_include_neighbors or not self._includes_neighbors(holders)):
+            if min(margins) >= 0 and (may_include_neighbors or not self._includes_neighbors(parent)):
                 ranks.append((min(margins), max(margins), parent))
         return ranks
 
-    def _includes_neighbors(self, holders: set[int]) -> bool:
+    def _includes_neighbors(self, parent: int) -> bool:
         """More than F neighbors could open the guest dealing, although this member's own entry is counted."""
+        holders = set(self.context.roster.neighbors[parent])
         return len(holders.intersection(self.context.neighbors)) > FAULT_BOUND
 
-    def _start_dealer(self, parent: int, holders: set[int]) -> None:
+    def _start_dealer(self, parent: int) -> None:
         context = self.context
-        if self._includes_neighbors(holders):
+        if self._includes_neighbors(parent):
             self._own_dealer.abandon_start()
         nonce = context.generate_random_bytes(NONCE_SIZE)
         guest_id = create_guest_id(context.roster, context.own_index, parent, nonce)

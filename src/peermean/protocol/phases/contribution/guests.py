@@ -12,6 +12,7 @@ import msgspec
 from peermean.decoding import decode_peer_data
 from peermean.protocol.core.dealers import (
     get_holders,
+    get_linked_holders,
     get_member,
     get_parents,
     get_vertex,
@@ -72,6 +73,10 @@ class _GuestContext:
         self.multicast((peer,), message)
 
     def multicast(self, peers: Iterable[int], message: Message) -> None:
+        if isinstance(message, EntryRequest):
+            roster, member = self._context.roster, self._context.own_index
+            signers = get_linked_holders(roster, member, get_vertex(roster, self.own_index))
+            peers = [peer for peer in peers if peer in signers]
         self._context.multicast(peers, GuestMessage(self.own_index, msgspec.msgpack.encode(message)))
 
     def withdraw(self, message_type: type[Message], peer: int | None = None) -> None:
