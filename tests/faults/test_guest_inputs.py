@@ -12,6 +12,7 @@ from peermean.statistics.spec import encode_spec
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.faults.test_recovery import replace_disk
+from tests.open_bugs.support import set_commit_latency
 from tests.protocol.absence_support import MEMBER_COUNT, ROSTER, create_retry_engine
 
 GUEST = next(member for member in range(1, MEMBER_COUNT) if 0 not in ROSTER.neighbors[member])
@@ -220,3 +221,21 @@ def test_check_for_another_version_queries_the_holders_that_have_returned():
         node.execute(node.host, lambda: node.engine.owner.check_lost_guest_entries(digest))
     simulation.run_for(0.5)
     node.engine.owner.check_lost_guest_entries(digest)
+
+
+def test_first_of_two_overlapping_withdrawals_is_acknowledged_with_a_free_period():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session = FreightSession(simulation, dense=True)
+    second_id = simulation.announce(replace(session.spec, grace_seconds=1))
+    simulation.run_for(10)
+    for member in NEIGHBORS:
+        set_commit_latency(simulation, member, 0.1)
+    acknowledgements = withdraw_input(session)
+    simulation.run_for(0.05)
+    assert not acknowledgements
+    withdraw_input(session)
+    simulation.run_until(lambda: acknowledgements, step_seconds=0.001)
+    simulation.submit(GUEST, second_id, session.market.get_submission(GUEST))
+    simulation.run_for(2)
+    with pytest.raises(ConflictError, match=f"already have a submission in session {second_id}"):
+        simulation.submit(GUEST, session.id, session.market.get_submission(GUEST))

@@ -65,6 +65,8 @@ class GuestCheck:
                 self._callbacks.setdefault(record.session_id, [])
 
     def add_change(self, record: SessionRecord) -> None:
+        if record.session_id in self._pending_releases and self._submissions.is_withdrawn(record):
+            return  # A repeated withdrawal must not move the release behind the first one's acknowledgement.
         self._pending_releases.pop(record.session_id, None)
         if self.is_confirmed(record):
             self._release_lock_when_witnessed(record)
