@@ -2,7 +2,7 @@
 
 - **Found by** a model that reviewed the dealing.
 - **Symptom.** A neighbor is absent in one attempt, and its mask is used in the deciding one. The keys of the other 7 neighbors recover the member's input from the first attempt's traffic.
-  An eavesdropper without those keys learns nothing, and neither do 2 cheating neighbors.
+  An eavesdropper without those keys learns nothing, and neither do 2 cheating neighbors. By the same argument, each further mask that an attempt lacks or discloses saves the attacker one key, down to 3.
 - **Cause.** Every attempt deals the same input, under the masks that have arrived.
 - **No fix while a member shares secrets only with its neighbors.** Take two runs that are equal until the member has its entry, with one neighbor absent.
   1. In the first, that neighbor never returns, the manifest counts the member, and the member crashes. The session must still end, with an exact sum. So all that is needed to add the input has left the member,
@@ -21,9 +21,7 @@
 
 ## A second path, with three keys
 
-The model that built the prototype found it in the simulator. The member itself pauses after it has sent its dealing. Its batch has two sessions: one is deferred for its grace period, and the other is opened without the member.
-The opening releases the seeds of the masks that the member received, and those cover both sessions. The member is later counted with all 8 masks.
-With 64 members, the recording and the keys of 3 neighbors, ephemeral ones included, gave its input in 5 of 5 runs. With 2 keys, one session or no pause, they did in none.
+The opening of one session released masks that also covered a deferred one. That path is [fixed](bug-partial-opening-reveals-input.md), by step 2 below without the others.
 
 ## Attempt
 
@@ -45,11 +43,9 @@ Small rosters lack remote issuers. Of the members that the promise covers, in 20
 **From 32 members on, step 3 has not failed.** It stops both attacks at 64 members. With 25% of 40 absent, all 20 sessions finish and count every live member, and so do 2 with 30% of 200.
 None of 385 tests of dealing, agreement and absence fails. It was not run with 1,000 members, on real processes or against the whole suite, and nobody else has attacked it.
 
-It is not in the product, because it weakens promises within the model of 2 cheating neighbors:
-
-- A cheater chooses among 8 more masks after its challenge. The computed union bound on soundness falls from 96 to 88 bits, and with ring masks from 80 to 72. A limit on the masks per entry might restore it, and was not built.
-- A grace period must delay no other session, but now those of its batch are dealt twice: 3.35 virtual seconds instead of 3.1 in one run with 40 members. So are those that share a batch with a session that waits for more inputs.
+Remote masks are not in the product, because they weaken a promise within the model of 2 cheating neighbors.
+A cheater chooses among 8 more masks after its challenge. The computed union bound on soundness falls from 96 to 88 bits, and with ring masks from 80 to 72. A limit on the masks per entry might restore it, and was not built.
 
 A member also issues about 17 masks instead of 9 in every first attempt.
 
-- **Test.** Open: `test_counted_member_with_one_uncompromised_neighbor_stays_private` in `tests/open_bugs/test_compromised_neighbors.py`, and `tests/open_bugs/test_partial_opening.py`.
+- **Test.** Open: `test_counted_member_with_one_uncompromised_neighbor_stays_private` in `tests/open_bugs/test_compromised_neighbors.py`.

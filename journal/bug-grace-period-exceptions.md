@@ -15,6 +15,8 @@ The fourth row showed only in the simulator, with a link that resumes 4 s after 
 - **Cost.** A member that never returns delays a session by about 8 s beyond its period, and one that leaves at the period's end by a second period. Other sessions do not wait.
   With a short period, an absent member holds up its slot for up to 4.3 s instead of 2.
 - **Test.** `tests/protocol/test_grace_period_faults.py`. The two cases below are expected to fail, in `tests/open_bugs/test_grace_period.py`.
+- **Replaced assertion.** In 0.3.0, a member that always fails had to cost exactly 2 attempts after the period. That is the first row's bug: until the second attempt ends, the run equals one in which the member fails only twice, and must be counted.
+  So 3 is the minimum, and the test requires exactly 3.
 
 ## A restart with 3 neighbors down (impossible)
 

@@ -13,3 +13,6 @@ A better estimate of the round trip was not built, because it would not cover th
 The deadline still excludes a member with a round trip of 1.5 s.
 
 **Tests.** `tests/faults/test_slow_members.py`.
+
+**Replaced assertions.** Two in 0.3.0's `test_grace_period.py` required this bug: an exclusion before the deadline, of a member that pauses for 1 s, and of one that answers probes but has not dealt.
+Until its commit ends, a member with a slow disk is the latter. In that test's setup, 0.3.0 excludes one with commits of 1.5 s after 1.2 s, with the asserted reason. The tests now require the exclusion of a longer pause, and a result within 0.5 s of the deadline.
