@@ -45,7 +45,10 @@ def create_members(member_count):
     identities = [
         Identity.from_seed(f"member-{index:04}", index.to_bytes(32, "big")) for index in range(member_count)
     ]
-    return identities, create_local_roster(identities, [None] * member_count)
+    roster = create_local_roster(identities, [None] * member_count)
+    # `Network` links all members. The addresses are not in the draft, where they would select another graph.
+    roster.members = tuple(msgspec.structs.replace(item, address="127.0.0.1:1") for item in roster.members)
+    return identities, roster
 
 
 def create_contribution_class(dealer_class):
