@@ -11,6 +11,7 @@ from peermean.testing.topic import Topic
 from tests.statistics import test_distant_corners as corners
 from tests.statistics.curve_markets import generate_market
 from tests.statistics.support import create_spec, create_submissions
+from tests.statistics.test_linked_tolerances import check_prices_under_half_budget
 from tests.statistics.test_weighted_influence import check_influence_of_ten_liars
 from tests.statistics.test_withheld_constraints import PriceSession, create_budget, create_price_spec
 
@@ -95,16 +96,18 @@ def test_two_distant_halves_of_equal_curves_have_a_price():
     assert not np.isnan(corners.run_sessions(submissions)[-1].get_column("price")).any()
 
 
-@expect_failure("a shape does not show whether a curve keeps its curvature")
-def test_tight_budget_gives_the_optimum_of_piecewise_linear_curves():
-    """Far below all corners, the lanes have equal slopes, so L1 takes the cut until its range ends."""
-    curve = [0.85, 1.15], [-1, 0, 1]
-    spec = corners.create_curve_spec(constraints=(Constraint({"L0": 1, "L1": 1.5}, max=1700),))
-    session = Topic().run_session(spec, corners.create_submissions((curve, curve, 0)))
-    assert session.get_column("price")[:2] == pytest.approx([1100, 400], rel=0.08)
+@expect_failure("slopes of 1 and 3 send the shape of a quadratic")
+def test_half_budget_gives_the_optimum_of_slopes_of_one_and_three():
+    check_prices_under_half_budget(([0.8, 1, 1.2], [-3, -1, 1, 3]))
 
 
 @expect_failure("only one corner of a flat bottom is sent")
 def test_price_of_flat_bottoms_that_meet_is_near_the_optimum():
     market = ([0.27, 1], [-1, 0, 1]), ([1, 2.6], [-1, 0, 1]), 5
     corners.test_price_is_near_the_optimum_and_one_liar_barely_moves_it(market)
+
+
+@expect_failure("noise, an omission or the allowance for liars hides the member that decides")
+@pytest.mark.parametrize("curve", [([0.6, 0.8], [-1, 1, 100]), ([1.25, 1.85], [-100, -1, 1])])
+def test_tolerance_covers_an_optimum_at_the_barrier_of_an_outlying_member(curve):
+    corners.test_tolerance_covers_the_optimum_of_the_true_curves((curve, corners.SYMMETRIC, 1))

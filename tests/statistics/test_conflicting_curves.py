@@ -9,6 +9,7 @@ from peermean.statistics.spec import Constraint
 from peermean.testing.contributions import check_contributions, split_contributions
 from peermean.testing.topic import Topic
 from tests.statistics.curve_markets import list_liars
+from tests.statistics.markets import compute_errors
 from tests.statistics.test_distant_corners import (
     AMBIGUOUS_CURVE,
     FLOOR,
@@ -30,6 +31,7 @@ MARKETS = {
     "mostly falling": (([1], [-1, -0.1]), SYMMETRIC, 7),
     "no minimizers": (([1], [0.02, 1]), ([1], [-1, -0.05]), 3),
 }
+EQUAL_HALVES = ([0.35], [-1, 1]), SYMMETRIC, 5
 
 
 def run_periods(market, repeat_count):
@@ -77,6 +79,30 @@ def test_tolerance_covers_the_optimum_of_a_distant_steeper_group(market, repeat_
             session.get_column(name).reshape(-1, LANE_COUNT) for name in ("price", "price_tolerance")
         )
         assert np.mean(np.abs(prices - find_nearest_optima(market, prices)) <= tolerances) >= 0.95
+
+
+@pytest.mark.parametrize("market", [*MARKETS.values(), EQUAL_HALVES], ids=[*MARKETS, "equal halves"])
+def test_one_liar_does_not_steer_the_price_of_conflicting_curves(market):
+    """On a lane without an honest price, the shift is measured from the optimum."""
+    submissions = create_submissions(market)
+    honest = np.array([session.get_column("price") for session in run_sessions(submissions)])
+    for liar in list_liars(190_000):
+        sessions = run_sessions(submissions, [liar])
+        prices, tolerances = (
+            np.array([session.get_column(name) for session in sessions])
+            for name in ("price", "price_tolerance")
+        )
+        optima = find_nearest_optima(market, prices)
+        assert np.mean(np.abs(prices / np.where(np.isnan(honest), optima, honest) - 1) > 0.055) <= 0.1
+        assert not np.any(np.abs(prices - optima) > tolerances)
+
+
+def test_one_liar_barely_moves_the_published_prices_of_flat_bottoms_that_meet():
+    submissions = create_submissions((([0.27, 1], [-1, 0, 1]), ([1, 2.6], [-1, 0, 1]), 5))
+    honest = [session.get_column("price") for session in run_sessions(submissions)]
+    for liar in list_liars(190_000):
+        for session, prices in zip(run_sessions(submissions, [liar]), honest, strict=True):
+            assert np.median(compute_errors(session.get_column("price"), prices)) <= 5.5
 
 
 @pytest.mark.parametrize(("member_count", "liar_count"), [(8, 2), (20, 10)])

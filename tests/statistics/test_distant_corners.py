@@ -99,13 +99,8 @@ def test_price_is_near_the_optimum_and_one_liar_barely_moves_it(market):
         (AMBIGUOUS_CURVE, FLOOR, 8),
         (FLOOR, FLOOR, 0),
         (([1], [-1, 0.1]), FLOOR, 10),
-        *(
-            pytest.param(
-                (curve, FLOOR, 10),
-                marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the corner is not sent"),
-            )
-            for curve in (([1, 1.35], [-1, 0.1, 100]), ([0.7, 1, 1.4], [-1, -0.01, 0.01, 1]))
-        ),
+        (([1, 1.35], [-1, 0.1, 100]), FLOOR, 10),
+        (([0.7, 1, 1.4], [-1, -0.01, 0.01, 1]), FLOOR, 10),
     ],
 )
 def test_tolerance_covers_the_optimum_of_the_true_curves(market):

@@ -10,11 +10,16 @@ import numpy as np
 from peermean.statistics.columns import Interval
 from peermean.statistics.component import Totals
 from peermean.statistics.constraints import PriceConstraints
+from peermean.statistics.joint_problem import Solution
 from peermean.statistics.prices import BoundedSlopeCost, QuadraticCost, SummedCost
+from peermean.statistics.protected.linked_bounds import LinkedBounds
 from peermean.statistics.protected.opening import OpenedClass, merge_columns
-from peermean.statistics.protected.tables import ClassTable
+from peermean.statistics.protected.tables import ClassTable, join_intervals
 from peermean.statistics.slope_table import SlopeTable
 from peermean.statistics.spec import FloatArray, IntegerArray, Objective, SessionSpec
+
+# Relative to a lane's minimizer. Within it, most members' shapes reach a price.
+_MAX_NEAR_DISTANCE = 0.2
 
 
 def build_cost(
@@ -82,6 +87,23 @@ class _WinsorizedCost(BoundedSlopeCost):
             else self._contributed_interval
         )
         return ends.min(axis=0), ends.max(axis=0)
+
+    def _bound_linked(self, solution: Solution, liar_counts: IntegerArray) -> Interval:
+        interval = super()._bound_linked(solution, liar_counts)
+        if liar_counts.any() or not self._spec.needs_curves:
+            return interval
+        table, linked, problem = self._table, self._linked, self.get_problem(solution.farkas_multipliers)
+        corners = table.classes.merge_columns(ClassTable.bound_distant_corners)[:, linked]
+        ends = np.clip(join_intervals(np.array(interval), corners), *problem.knots[[0, -1]])
+        # `interval` assumes that slopes grow at most in proportion, so it is used only near the minimizers.
+        minimizers = self.estimate_minimizers()[linked]
+        is_distant = np.abs(solution.prices - minimizers) > _MAX_NEAR_DISTANCE * np.abs(minimizers)
+        is_distant &= self._totals.is_published[linked]
+        ends = np.where(problem.add_over_clusters(1.0 * is_distant) > 0, problem.knots[[0, -1]], ends)
+        slopes = map(self._select_linked, table.bound_slopes(liar_counts))
+        bounds = LinkedBounds(problem.constraints, ends, corners, table.prices[:, linked], *slopes)
+        lower, upper = bounds.narrow_interval()
+        return lower, upper
 
     @cached_property
     def _contributed_interval(self) -> FloatArray:

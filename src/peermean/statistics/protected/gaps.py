@@ -42,6 +42,20 @@ def find_conflicts(sums: ClassSums) -> BooleanArray:
     return lanes
 
 
+def locate_extremes(sums: ClassSums) -> FloatArray:
+    """Return the lowest and the highest minimizer, without up to 2 beyond a gap, which may be liars."""
+    lane_class, ends = sums.lane_class, []
+    for count in np.minimum.outer(range(LIAR_BOUND_COUNT + 1), sums.counts - 1):
+        members = sums.segments - (sums.counts - 1 - count), sums.segments - count
+        ends.append(np.array([lane_class.integrate_shares(np.clip(item, 0, 1)) for item in members]))
+    extremes = ends.pop()
+    for outer in reversed(ends):
+        distances = _compute_distances(sums, np.minimum(outer, extremes), np.maximum(outer, extremes))
+        extremes = np.where(distances > _MIN_CONFLICT_GAP, extremes, outer)
+    # A minimizer at an outermost knot can be anywhere beyond it.
+    return np.where(np.abs(extremes - lane_class.knots[[0, -1]]) < 0.5, lane_class.bounds, extremes)
+
+
 def _find_flat_sides(sums: ClassSums) -> BooleanArray:
     """Return whether over 40% of the shapes are flat below their minimizer, and in a second row above it.
 

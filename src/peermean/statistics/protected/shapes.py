@@ -18,6 +18,8 @@ SHAPE_OFFSETS = np.array([-_FAR_OFFSET, -NEAR_OFFSET, NEAR_OFFSET, _FAR_OFFSET])
 SHAPE_SLOPES = np.array([1 / 4096, 1 / 256, 1 / 64, 1 / 24, 0.1, 0.2, 0.33, 0.5, 0.72, 1])
 SHAPE_STEPS = len(SHAPE_SLOPES) - 1
 _TRIMMED_SHARE, _MAX_TRIMMED_COUNT = 0.2, 12
+# The rise of a cubic's slope between both offsets, in near slopes. A larger one is taken for a corner.
+_MAX_RISE = 8
 
 
 def locate_shapes(slopes: FloatArray) -> FloatArray:
@@ -66,7 +68,8 @@ def sum_distant_slopes(
     for index in range(len(minimizers)):
         for lane in range(prices.shape[1]):
             weight = weights[index, lane] / (_FAR_OFFSET - NEAR_OFFSET)
-            falling, rising = shapes[0, lane] - shapes[1, lane], shapes[3, lane] - shapes[2, lane]
+            falling = min(shapes[0, lane] - shapes[1, lane], _MAX_RISE * shapes[1, lane])
+            rising = min(shapes[3, lane] - shapes[2, lane], _MAX_RISE * shapes[2, lane])
             for row in range(len(prices) if weight else 0):
                 offset = (prices[row, lane] - minimizers[index, lane]) / magnitudes[index, lane]
                 curvature = -max(falling, 0.0) if offset < 0 else max(rising, 0.0)
@@ -96,4 +99,33 @@ def sum_slopes(
                 slopes[row, lane] += weight * (
                     near * min(offset / NEAR_OFFSET, 1.0) + (far - near) * far_share
                 )
+    return slopes
+
+
+def bound_convex_slopes(shapes: FloatArray, sign: int) -> FloatArray:
+    """Return the lowest slopes (`sign` -1) or the highest that convexity allows between the offsets and 0.
+
+    The first and the last of the six rows continue the slopes at the outer offsets.
+    """
+    slopes = np.insert(np.sign(SHAPE_OFFSETS) * shapes, 2, 0, axis=0)
+    return np.vstack([slopes[:1], slopes] if sign < 0 else [slopes, slopes[-1:]])
+
+
+@compile_kernel(*[INPUT_FLOAT_MATRIX] * 5)
+def sum_step_slopes(
+    prices: FloatArray,
+    minimizers: FloatArray,
+    magnitudes: FloatArray,
+    weights: FloatArray,
+    steps: FloatArray,
+) -> FloatArray:
+    """Like `sum_slopes`, for `steps` from `bound_convex_slopes`."""
+    slopes = np.zeros(prices.shape)
+    for index in range(len(minimizers)):
+        for lane in range(prices.shape[1]):
+            weight = weights[index, lane]
+            for row in range(len(prices) if weight else 0):
+                offset = (prices[row, lane] - minimizers[index, lane]) / magnitudes[index, lane]
+                step = int(abs(offset) > NEAR_OFFSET) + int(abs(offset) > _FAR_OFFSET)
+                slopes[row, lane] += weight * steps[2 - step if offset < 0 else 3 + step, lane]
     return slopes

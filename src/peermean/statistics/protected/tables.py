@@ -5,20 +5,23 @@ its minimum near the most extreme member, which may be a liar. The minimizers ar
 at limits that follow from their quartiles, and the table is shifted if rounding takes its root beyond those.
 """
 
+from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
 
 from peermean.statistics.protected.bands import BASE_HALF_WIDTH, WeightName, compute_half_widths
-from peermean.statistics.protected.gaps import find_gaps
+from peermean.statistics.protected.gaps import find_gaps, locate_extremes
 from peermean.statistics.protected.knots import LaneClass
 from peermean.statistics.protected.shapes import (
     NEAR_OFFSET,
     SHAPE_OFFSETS,
     average_shapes,
+    bound_convex_slopes,
     bound_shapes,
     sum_distant_slopes,
     sum_slopes,
+    sum_step_slopes,
 )
 from peermean.statistics.protected.sums import ClassSums
 from peermean.statistics.slope_table import create_table, interpolate_slopes
@@ -27,9 +30,11 @@ from peermean.statistics.spec import FloatArray, Objective
 # The largest distance from the median to a price, in interquartile ranges, on a lane with 10 to 20 members.
 _MAX_SPREAD_COUNT = 0.9
 _BISECTION_STEP_COUNT = 16
-# How far the optimum of one-sided curves can be from that of their shapes: `NEAR_OFFSET`, and the noise of
-# the most extreme member.
-_CORNER_OFFSET = 0.12
+# How far noise and rounding take the minimizers that decide a price, relative to their magnitude.
+_NOISE_OFFSET = 0.06
+# The wider the minimizers spread, the coarser are the outer knots and the farther out is an omitted member.
+# Each end of the distant corners' interval therefore moves outward by this share of its width.
+_TAIL_SHARE = 0.3
 
 
 class ClassTable:
@@ -67,43 +72,74 @@ class ClassTable:
         return np.array(tables)
 
     def bound_slopes(self) -> FloatArray:
-        """Return the lowest and the highest summed slope of the contributed costs at `prices`."""
+        """Return the lowest and the highest summed slope of the contributed costs at `prices`.
+
+        Beyond `bound_distant_corners`, the members' own curves can be steeper.
+        """
         tables = []
         for sign, (knots, magnitudes, weights, shapes) in zip((-1, 1), self._bound_curves(), strict=True):
             tables.append(sum_slopes(self.prices, knots, magnitudes, weights, shapes))
-            if self._objective.type == "curve":  # The steeper side may grow in proportion beyond the shape.
+            if self._objective.type == "curve":
+                step_slopes = sum_step_slopes(self.prices, *self._bound_true_curves(sign))
+                tables[-1] = sign * np.maximum(sign * tables[-1], sign * step_slopes)
+                # The steeper side may grow in proportion beyond the shape.
                 shapes = shapes * (sign * SHAPE_OFFSETS > NEAR_OFFSET) * (1 - NEAR_OFFSET / BASE_HALF_WIDTH)
                 tables[-1] += sum_distant_slopes(self.prices, knots, magnitudes, weights, shapes)
         return np.array(tables)
 
     def bound_minimizers(self) -> FloatArray:
-        """Return the ends of the interval with the minimizer of the contributed costs."""
+        """Return the ends of the interval with the minimizer of the contributed costs.
+
+        For curves, it also allows for what their shapes do not show.
+        """
+        bounds = self._bound_curves()
+        ends = self._bound_roots(sum_slopes, bounds)
+        if self._objective.type != "curve":
+            return ends
+        # A contribution report has a curve only at the knots.
+        knots = self._sums.lane_class.prices
+        tables = (create_table(knots, sum_slopes(knots, *curves)) for curves in bounds[::-1])
+        reported_ends = np.array([table.find_linear_roots() for table in tables])
+        true_ends = self._bound_roots(sum_step_slopes, list(map(self._bound_true_curves, (-1, 1))))
+        return join_intervals(ends, reported_ends, true_ends, self.bound_distant_corners())
+
+    def bound_distant_corners(self) -> FloatArray:
+        """Return the lowest price to which slopes beyond the shapes can take the optimum, and the highest.
+
+        A curve can be arbitrarily steep there. The first exceeds the second if the minimizers are close.
+        """
+        sums, extremes = self._sums, locate_extremes(self._sums)
+        distances = BASE_HALF_WIDTH * sums.encoded_class.compute_magnitudes(extremes)
+        corners = extremes + distances * [[1], [-1]]
+        corners += _TAIL_SHARE * np.maximum(corners[1] - corners[0], 0) * [[-1], [1]]
+        # The shapes do not reach across a gap, and the caps hide which group is steeper.
+        return np.where(find_gaps(sums), self._bound_members(), corners)
+
+    def _bound_roots(
+        self, compute_slopes: Callable[..., FloatArray], bounds: list[tuple[FloatArray, ...]]
+    ) -> FloatArray:
+        """`bounds` has the arguments of `compute_slopes` for the lowest slopes and for the highest."""
         ends = []
-        for index, curves in enumerate(self._bound_curves()[::-1]):
+        for index, curves in enumerate(bounds[::-1]):
             interval = self._sums.lane_class.knots[[0, -1]]
             for _ in range(_BISECTION_STEP_COUNT):
                 middles = (interval[:1] + interval[1:]) / 2
-                slopes = sum_slopes(middles, *curves)[0]
+                slopes = compute_slopes(middles, *curves)[0]
                 is_below = slopes <= 0 if index else slopes < 0
                 interval = np.where([is_below, ~is_below], middles, interval)
             ends.append(interval[index])
-        if self._objective.type != "curve":
-            return np.array(ends)
-        sums, lane_class = self._sums, self._sums.lane_class
-        # A shape rounds off a corner, which draws the price of asymmetric curves away from their steep side.
-        falling, rising = average_shapes(sums.slopes[1:3], sums.counts)
-        magnitudes = sums.encoded_class.compute_magnitudes(ends[0])
-        offsets = _CORNER_OFFSET * magnitudes * (falling - rising) / (falling + rising)
-        # A contribution report has a curve only at the knots.
-        knots = lane_class.prices
-        below, above = (
-            np.where(knots <= ends[0], knots, knots[0]),
-            np.where(knots >= ends[1], knots, knots[-1]),
-        )
-        lower = np.minimum(below.max(axis=0), ends[0] + offsets)
-        upper = np.maximum(above.min(axis=0), ends[1] + offsets)
-        # The shapes do not reach across a gap, and the caps hide which group is steeper.
-        return np.where(find_gaps(sums), self._bound_members(), [lower, upper])
+        return np.array(ends)
+
+    def _bound_true_curves(self, sign: int) -> tuple[FloatArray, ...]:
+        """Return arguments of `sum_step_slopes` for the lowest slopes (`sign` -1) or the highest.
+
+        They allow for the noise of the minimizers, and for a corner anywhere between two offsets.
+        """
+        sums, knots = self._sums, self._sums.lane_class.knots
+        magnitudes = sums.encoded_class.compute_magnitudes(knots)
+        weights = sums.get_contributed_weights(self.weight_name) * _weigh_knots(sums.segments / sums.counts)
+        steps = bound_convex_slopes(average_shapes(sums.slopes, sums.counts), sign)
+        return knots - sign * _NOISE_OFFSET * magnitudes, magnitudes, weights, steps
 
     def _bound_members(self) -> FloatArray:
         """Bound the members' own minimizers, between which any convex curves have their optimum."""
@@ -226,6 +262,11 @@ class ClassTable:
             (lane_class.knots, magnitudes, totals * _weigh_knots(shares), shape)
             for shares, shape in zip((highest, lowest), shapes, strict=True)
         ]
+
+
+def join_intervals(*intervals: FloatArray) -> FloatArray:
+    """Return the lowest first row of `intervals`, and the highest second one."""
+    return np.array([np.min(intervals, axis=0)[0], np.max(intervals, axis=0)[1]])
 
 
 def _weigh_knots(shares: FloatArray) -> FloatArray:
