@@ -99,7 +99,9 @@ class _WinsorizedCost(BoundedSlopeCost):
         minimizers = self.estimate_minimizers()[linked]
         is_distant = np.abs(solution.prices - minimizers) > _MAX_NEAR_DISTANCE * np.abs(minimizers)
         is_distant &= self._totals.is_published[linked]
-        ends = np.where(problem.add_over_clusters(1.0 * is_distant) > 0, problem.knots[[0, -1]], ends)
+        ends = np.where(
+            problem.add_over_clusters(np.where(is_distant, 1.0, 0.0)) > 0, problem.knots[[0, -1]], ends
+        )
         slopes = map(self._select_linked, table.bound_slopes(liar_counts))
         bounds = LinkedBounds(problem.constraints, ends, corners, table.prices[:, linked], *slopes)
         lower, upper = bounds.narrow_interval()
