@@ -1,6 +1,7 @@
 """Three periods of a default session on node processes: limits, contributions and the check of the bands."""
 
 import json
+import math
 
 import httpx
 import numpy as np
@@ -65,7 +66,9 @@ def test_first_period_reports_unknown_bands_and_then_the_applied_limits(periods)
     (lane,) = report.lanes
     assert (lane.submitted_cost, lane.submitted_volume) == (5000, 5000)
     assert lane.band_max < 3000 < lane.cost
-    assert [limit.limited for limit in report.limits] == pytest.approx([lane.band_max, MAX_VOLUME], abs=0.01)
+    expected = [lane.band_max, math.ceil(lane.volume_cap)]
+    assert [limit.limited for limit in report.limits] == pytest.approx(expected, abs=0.01)
+    assert lane.volume_cap < MAX_VOLUME / 4
 
 
 def test_preview_and_receipt_state_the_limits_that_then_apply(periods):

@@ -104,6 +104,16 @@ def test_rounding_does_not_make_a_convex_curve_invalid(curve):
     assert tabulate_curves(SPEC, {SPEC.lane_names[0]: curve}).present[0]
 
 
+@pytest.mark.parametrize("number_format", [".7f", ".8f", ".12f", ".14f", ".15g"])
+@pytest.mark.parametrize("step", [1, 50])
+def test_convex_points_with_many_decimals_may_decay_to_zero(number_format, step):
+    points = [
+        (price, format(100 * math.log(1 + math.exp((1900 - price) / 100)), number_format))
+        for price in range(400, 6001, step)
+    ]
+    assert tabulate_curves(SPEC, {SPEC.lane_names[0]: points}).present[0]
+
+
 def test_points_given_as_text_are_ordered_by_their_numeric_price():
     points = [("400", "600"), ("1000", "0"), ("6000", "5000")]
     assert tabulate_curves(SPEC, {SPEC.lane_names[0]: points}).costs[0] == 100_000

@@ -40,8 +40,9 @@ class OpenedSession:
             costs["center"] = self.layout.bands.centers * self.layout.bands.has_band
             costs["band_min"], costs["band_max"] = self.layout.get_band_ends(classes)
             limits = self.layout.list_limits(submission, classes)
+            applied_caps = self.layout.get_caps("volume", classes) if spec.needs_volumes else None
         else:
-            limits = self.layout.list_limits(submission)
+            limits, applied_caps = self.layout.list_limits(submission), None
         indexes = np.flatnonzero(contribution.present)
         rows = {name: (values[indexes] / spec.scale).tolist() for name, values in costs.items()}
         rows["count"] = rows["weight"] = contribution.counts[indexes].tolist()
@@ -52,10 +53,10 @@ class OpenedSession:
         if spec.needs_volumes and submission.volumes is not None:
             rows["submitted_volume"] = submission.volumes[indexes].tolist()
             rows["volume"] = contribution.volumes[indexes].tolist()
-        if contribution.volume_caps is not None:
-            caps = contribution.volume_caps[indexes]
-            for name, values in (("volume", contribution.volumes[indexes]), ("volume_cap", caps)):
-                rows[name] = np.where(np.isnan(caps), np.array(None), values).tolist()
+        if contribution.volume_caps is not None and applied_caps is not None:
+            volumes = np.where(np.isnan(contribution.volume_caps), np.nan, contribution.volumes)
+            for name, values in (("volume", volumes[indexes]), ("volume_cap", applied_caps[indexes])):
+                rows[name] = np.where(np.isnan(values), np.array(None), values).tolist()
         lanes = [
             ContributedLane(spec.lane_names[index], **dict(zip(rows, values, strict=True)))
             for index, *values in zip(indexes.tolist(), *rows.values(), strict=True)

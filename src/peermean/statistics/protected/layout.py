@@ -146,23 +146,36 @@ class ProtectedLayout(Layout):
             ends[:, item.lanes[item.is_published]] = applied_ends[:, item.is_published]
         return ends
 
-    def get_caps(self, name: WeightName) -> FloatArray:
-        """Return NaN on a lane without a band, or with a provisional one."""
+    def get_caps(self, name: WeightName, classes: Sequence[OpenedClass] = ()) -> FloatArray:
+        """Return NaN on a lane without a band or with a provisional one, unless `classes` publish it."""
         caps = np.clip(self.bands.get_caps(name), *self._weight_ranges[name])
-        return np.where(self.bands.has_core, caps, np.nan)
+        caps = np.where(self.bands.has_core, caps, np.nan)
+        for item in (item for item in classes if name in item.sums.tiers and not self._is_legacy):
+            # The result mixes two tiers, so all weights from the higher one's cap count alike.
+            tier_caps = item.encoding.compute_tier_caps(name, np.ceil(item.sums.tiers[name].tiers))
+            caps[item.lanes[item.is_published]] = tier_caps[item.is_published]
+        return caps
 
     def list_limits(self, submission: Submission, classes: Sequence[OpenedClass] = ()) -> list[Limit]:
-        """A cost beyond the band counts for more than this if many other costs are there too."""
+        """Without the result's `classes`, this is a forecast. A curve is listed with its steepness.
+
+        The report of an outcome of format 3 stays as its release gave it.
+        """
         spec, slopes = self.spec, submission.slopes
         costs = np.clip(submission.costs, *np.rint(self.get_band_ends(classes)).astype(np.int64))
+        for item in (item for item in classes if item.encoding.has_band and not self._is_legacy):
+            counted_costs = _compute_counted_costs(item, submission.costs[item.lanes].astype(np.float64))
+            costs[item.lanes[item.is_published]] = np.rint(counted_costs[item.is_published])
         volumes = limit_submission(spec, submission).volumes
         if volumes is not None and spec.needs_volumes:
-            volumes = np.fmin(volumes, np.ceil(self.get_caps("volume"))).astype(np.int64)
+            volumes = np.fmin(volumes, np.ceil(self.get_caps("volume", classes))).astype(np.int64)
         if slopes is not None and spec.needs_curves:
-            steepness = MemberInputs.from_submission(spec, submission, b"", 0, self._is_legacy).weights[
-                "steepness"
-            ]
-            slopes = slopes * np.fmin(self.get_caps("steepness") / steepness, 1)[:, np.newaxis]
+            weights = MemberInputs.from_submission(spec, submission, b"", 0, self._is_legacy).weights
+            if not self._is_legacy:
+                slopes = weights["steepness"][:, np.newaxis]
+                submission = replace(submission, slopes=slopes)
+            factors = np.fmin(self.get_caps("steepness", classes) / weights["steepness"], 1)
+            slopes = slopes * factors[:, np.newaxis]
         return list_changes(spec, submission, Submission(submission.present, costs, volumes, slopes))
 
     def read_counts(self, partial_sum: FieldVector) -> IntegerArray:
@@ -274,3 +287,18 @@ class ProtectedLayout(Layout):
         counts, has_price = (merge_columns(classes, attrgetter(name)) for name in ("counts", "has_price"))
         totals = Totals(total, opened_groups[np.newaxis], has_price, np.where(has_price, counts, 1))
         return build_cost(self.spec, self._constraints, totals, classes, has_bounds)
+
+
+def _compute_counted_costs(item: OpenedClass, costs: FloatArray) -> FloatArray:
+    """Add to `costs` their shares of what winsorizing changed in each segment of a band."""
+    sums, lane_class = item.sums, item.sums.lane_class
+    knots, core, changes = lane_class.knots, lane_class.format.core, sums.winsorized - sums.segments
+    lowered_shares = np.maximum(-changes, 0) / np.maximum(sums.segments, 1e-9)
+    raised_shares = np.maximum(changes, 0) / np.maximum(sums.counts - sums.segments, 1e-9)
+    # No contributor reached these outer segments, so a cost there was omitted or rounded inward.
+    lowered_shares[core.stop :][sums.segments[core.stop :] == 0] = 1
+    raised_shares[: core.start][sums.segments[: core.start] == sums.counts] = 1
+    positions = np.clip(costs, knots[:-1], knots[1:])
+    shifts = (knots[1:] - positions) * raised_shares - (positions - knots[:-1]) * lowered_shares
+    counted_costs: FloatArray = np.clip(costs, knots[0], knots[-1]) + shifts.sum(axis=0)
+    return counted_costs
