@@ -193,7 +193,10 @@ def _compare_lanes(
             "difference": _list_figures(own_costs - benchmarks, decimals),
             "difference_percent": _list_percentages(own_costs, benchmarks),
             "own_change_percent": _list_percentages(own_costs, previous_costs),
-            "withheld_reason": figures.list_withheld_reasons(indexes),
+            "withheld_reason": [
+                reason if math.isnan(benchmark) else None
+                for reason, benchmark in zip(figures.list_withheld_reasons(indexes), benchmarks, strict=True)
+            ],
         }
     return map(ComparedLane, *(columns[name] for name in ComparedLane.__struct_fields__))
 
