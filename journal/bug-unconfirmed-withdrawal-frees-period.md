@@ -8,19 +8,5 @@
 - **Cause.** A withdrawal released the period's lock at once; only its acknowledgement awaited the witnesses and the check for a lost guest entry. Other versions ignored that check.
 - **Fix.** The lock stays until the withdrawal can be acknowledged, also across a restart. After a lost disk, other versions answer 503 until the check has passed.
 - **Repairs.** A model that reviewed the fix showed that a kill could undo the release after the 200, which now awaits one more commit, and that the 503 outlasted an outage by minutes. Each 503 now queries the holders.
-- **Cost, open.** If the earlier version's members have left for good, the period stays locked, and needs another name. That node's disk is the same as a snapshot whose input those members count when they return.
+- **Cost, open.** If the earlier version's members have left for good, the period stays locked, and needs another name. That node's disk is the same as a snapshot whose input those members count when they return. [Three removed holders](bug-removed-holders-lock-period.md) can suffice.
 - **Tests.** `tests/faults/test_guest_inputs.py` and `tests/alliance/test_sessions_without_quorum.py`. Open: `test_withdrawal_frees_the_period_without_its_neighbors` in `tests/faults/test_pending_cancellation.py`.
-
-## Three removed holders suffice (open)
-
-A model that tested the core showed that cost on 16 processes with every neighbor up. An amendment expels the organizer of an open session without `closes_at`, and 2 more neighbors of one of the member's parents.
-The member then restarts. Its guest check never ends, because the earlier version runs no further slot. Release 0.3.0 freed the period. None of these options was built:
-
-| Option | Problem |
-|---|---|
-| Ignore removed holders | They and 2 cheaters can have signed a guest entry, and removed members may still finish their sessions. The member could be counted twice |
-| Undo the fix | The three double counts return |
-| Also accept answers which show that no 3 holders can have certified a mask | It needs the holders' neighbors, which only small rosters query, and depends on the graph |
-| Have the remaining members promise to vote for no such entry | It needs a new stored and witnessed vote rule |
-
-**Test.** `tests/open_bugs/test_removed_holders.py`.

@@ -32,6 +32,7 @@ from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.phases.certification.phase import Certification
 from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.phases.composition.phase import CompositionExchange
+from peermean.protocol.sessions.guest_waivers import has_guest_waiver
 from peermean.protocol.sessions.registry import Registry
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.protocol.status import Observation
@@ -248,9 +249,12 @@ class Slot(Endpoint):
         if instance.contribution.has_stored_entry or (is_checked and self.context.is_state_lost):
             instance.resume_without_contributing()
         elif is_checked:
-            instance.contribute(
-                list(map(self._read_submission, self.composition.session_ids, instance.parts))
+            submissions = list(map(self._read_submission, self.composition.session_ids, instance.parts))
+            instance.contribution.search.is_waived = any(
+                submission is not None and has_guest_waiver(environment.services.host, session_id)
+                for session_id, submission in zip(self.composition.session_ids, submissions, strict=True)
             )
+            instance.contribute(submissions)
 
     def _read_submission(self, session_id: bytes, part: SessionPart) -> Submission | None:
         submissions = self._environment.submissions

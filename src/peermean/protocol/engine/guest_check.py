@@ -9,12 +9,15 @@ that has consumed its session, or else for the head:
 2. This process has an entry in that slot or an earlier one. No earlier process can have reached a later one.
 3. This member's entry in that slot is not a guest's, so the disk check covers it. Or it is not counted.
 4. This process is the member's first in the roster version; see `vote_witnesses`.
+5. The session is open, and this disk is current and has a witnessed waiver for it. The process that wrote the
+   waiver had passed this check, and every disk from before it is exposed as old, so it discards its input.
 
 Until then, a withdrawal also keeps its period locked.
 This covers processes that stopped before this one started, not a copy of the member that still runs.
 """
 
 import math
+from functools import partial
 
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain.replica import Chain
@@ -23,6 +26,11 @@ from peermean.protocol.core.dealers import get_linked_holders, get_parents
 from peermean.protocol.core.frames import HeadAnswer, HeadQuery, encode
 from peermean.protocol.core.step import Callback
 from peermean.protocol.instance.context import Services
+from peermean.protocol.sessions.guest_waivers import (
+    delete_other_guest_waivers,
+    has_witnessed_guest_waiver,
+    write_guest_waiver,
+)
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
 
@@ -56,13 +64,29 @@ class GuestCheck:
         }
         """Per session with an unconfirmed change."""
         self._pending_releases: dict[bytes, Callback] = {}
+        self._waived_ids: set[bytes] = set()
 
     def start(self) -> None:
         """Call it after `Chain.start`."""
         self._start_slot_number = self._chain.head.number
+        delete_other_guest_waivers(self._host, self._registry.unfinished)
         for record in self._registry.unfinished.values():
             if not record.has_input and self._submissions.is_withdrawn(record):
                 self._callbacks.setdefault(record.session_id, [])
+
+    def waive_guest_entries(self, record: SessionRecord) -> None:
+        """Let later processes pass this check without any holder. Call it again until the session closes."""
+        session_id = record.session_id
+        if (
+            session_id not in self._waived_ids
+            and not has_witnessed_guest_waiver(self._host, session_id)
+            and not self._chain.is_session_closed(record)
+            and self.is_confirmed(record)
+        ):
+            self._waived_ids.add(session_id)
+            write_waiver = partial(write_guest_waiver, self._host, session_id)
+            write_waiver(is_witnessed=False)
+            self._rollback_detector.record_action(partial(write_waiver, is_witnessed=True))
 
     def add_change(self, record: SessionRecord) -> None:
         if record.session_id in self._pending_releases and self._submissions.is_withdrawn(record):
@@ -133,6 +157,10 @@ class GuestCheck:
         if number is None or not detector.is_ready or number <= detector.lost_slot_number:
             return False
         if has_witnessed_entry or self._entry_slot_number <= number or detector.is_first_process:
+            return True
+        if has_witnessed_guest_waiver(self._host, record.session_id) and not (
+            detector.may_lack_requests or chain.is_session_closed(record)
+        ):
             return True
         uninvolved_peers = {
             peer

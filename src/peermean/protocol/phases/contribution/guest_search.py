@@ -39,6 +39,8 @@ class GuestSearch(Step):
         super().__init__(context)
         self.dealers: dict[int, Dealer] = {}
         """By guest ID."""
+        self.is_waived = False
+        """Whether the batch has an input that this member must not deal as a guest. Set it before `start`."""
         self._own_dealer = own_dealer
         self._create_dealer = create_dealer
         self._on_change = on_change
@@ -56,7 +58,7 @@ class GuestSearch(Step):
         return {HolderReply: self._handle_reply}
 
     def start(self, submissions: Submissions) -> None:
-        self._submissions = submissions
+        self._submissions = None if self.is_waived else submissions
         self.update_search()
 
     def stop(self) -> None:
