@@ -190,6 +190,7 @@ A superseded entry names its replacement in its first line.
 | [grace-period-exceptions](bug-grace-period-exceptions.md) | Members were excluded within their grace period |
 | [grace-wait-doubles-view-timeout](bug-grace-wait-doubles-view-timeout.md) | A wait for absent members lengthened the view timeout for other sessions |
 | [guessed-file-meanings](bug-guessed-file-meanings.md) | The checks for partial reads guessed wrongly in both directions |
+| [guest-check-omits-holders](bug-guest-check-omits-holders.md) | The guest check omitted holders after an amendment added an address |
 | [half-opened-session-waits](bug-half-opened-session-waits.md) | A session that an upgrade interrupted waits for a member that never returns |
 | [half-written-standing-file](bug-half-written-standing-file.md) | A standing submission took a half-written file |
 | [help-states-wrong-grace](bug-help-states-wrong-grace.md) | `session create --help` stated a default grace period of 1.2 s |
@@ -249,13 +250,16 @@ A superseded entry names its replacement in its first line.
 | [outbound-only-poll](bug-outbound-only-poll.md) | An outbound-only organizer could not end a session that an upgrade had interrupted |
 | [outcome-resends](bug-outcome-resends.md) | A returning member received each missed outcome many times |
 | [overlapping-pauses-excluded](bug-overlapping-pauses-excluded.md) | Pauses in turn excluded a member, although each was shorter than the grace period |
+| [overlapping-withdrawals](bug-overlapping-withdrawals.md) | A withdrawal was acknowledged while a second one kept its period locked |
 | [oversized-announcement](bug-oversized-announcement.md) | An announcement above 16 MiB blocked its organizer |
 | [oversized-batch](bug-oversized-batch.md) | Small sessions formed a batch that could not be dealt |
 | [oversized-outcome](bug-oversized-outcome.md) | An outcome above 16 MiB could never be fetched |
 | [own-clock-closes-session](bug-own-clock-closes-session.md) | A wrong clock closed a session for good |
 | [own-session-blocks-replaced-key](bug-own-session-blocks-replaced-key.md) | An organizer with a replaced key was blocked by its own session |
 | [pages-with-fetched-copies](bug-pages-with-fetched-copies.md) | The session list's pages never ended while an own roster file was missing |
+| [parallel-announcements](bug-parallel-announcements.md) | Parallel large announcements excluded their organizer |
 | [parallel-downloads](bug-parallel-downloads.md) | Parallel downloads took 2 GB and excluded the node's member |
+| [partial-opening-reveals-input](bug-partial-opening-reveals-input.md) | Opening one session of a batch revealed an input to another |
 | [parts-of-loads-and-sheets](bug-parts-of-loads-and-sheets.md) | Parts of a load, a curve or a sheet were lost or counted twice |
 | [pause-exceeds-worker-limit](bug-pause-exceeds-worker-limit.md) | A pause of the node made a valid file or announcement too large |
 | [period-compared-with-itself](bug-period-compared-with-itself.md) | A period that ran twice was compared with itself |
@@ -280,6 +284,7 @@ A superseded entry names its replacement in its first line.
 | [rejected-combinations](bug-rejected-combinations.md) | Two unusable combinations of statistics were accepted |
 | [released-prices-no-substitutes](bug-released-prices-no-substitutes.md) | A price of 0.2.0 was no substitute |
 | [released-workbook-rejected](bug-released-workbook-rejected.md) | `verify --result` rejected the workbook of a protected result of 0.2.0 |
+| [removed-holders-lock-period](bug-removed-holders-lock-period.md) | A period stayed locked after its organizer and two more holders were expelled |
 | [removed-member-misses-outcome](bug-removed-member-misses-outcome.md) | A removed member never got its last outcome |
 | [removed-member-rotated-keys](bug-removed-member-rotated-keys.md) | A removed member refused its neighbors' new keys |
 | [renamed-lanes](bug-renamed-lanes.md) | Renamed lanes evaded the exposure budget |
@@ -337,6 +342,7 @@ A superseded entry names its replacement in its first line.
 | [surcharge-as-load](bug-surcharge-as-load.md) | Surcharges and positive credits counted as loads |
 | [test-run-did-not-end](bug-test-run-did-not-end.md) | A test run had not ended after 210 s |
 | [three-cheating-holders](bug-three-cheating-holders.md) | A cheater with three cheating neighbors shifts a sum |
+| [tolerance-ignores-corners](bug-tolerance-ignores-corners.md) | `price_tolerance` missed the optimum of curves with corners |
 | [transposed-matrix](bug-transposed-matrix.md) | A pivot table or a grouped header selected the wrong cost |
 | [truncated-gzip](bug-truncated-gzip.md) | A truncated gzip body was acknowledged |
 | [two-currencies](bug-two-currencies.md) | Two currencies were accepted in one file |
