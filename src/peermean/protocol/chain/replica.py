@@ -261,7 +261,11 @@ class Chain:
         if is_skipped and not self.eligibility.may_be_consumed(record):
             submissions.release_provisional_lock(record)  # The skipped slot has consumed a fork of it.
         elif self.may_count_lost_input(record) or (not record.has_input and self._may_be_counted(record)):
-            submissions.restore_lock(record, is_provisional=is_skipped and not record.is_half_opened)
+            submissions.restore_lock(
+                record,
+                is_provisional=is_skipped and not record.is_half_opened,
+                is_unsettled=not (record.is_half_opened or self._may_be_counted(record)),
+            )
         elif not is_skipped and not record.has_input and self.eligibility.checkpoint.has_sequence(record):
             submissions.release_provisional_lock(record)
 

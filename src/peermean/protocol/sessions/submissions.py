@@ -57,6 +57,8 @@ class _Lock(msgspec.Struct, array_like=True):
     charge: Charge | None = None
     is_provisional: bool = False
     """Whether it was restored for a skipped slot, whose decision or outcome will confirm or release it."""
+    is_unsettled: bool = False
+    """Whether no decision shows that the session counts this member, so its outcome may release the lock."""
 
 
 class _RecentSubmission(msgspec.Struct, array_like=True):
@@ -184,7 +186,9 @@ class SubmissionStore:
         locks = self._list_late_locks(record).values()
         return bool(locks) and all(lock.is_provisional for lock in locks)
 
-    def restore_lock(self, record: SessionRecord, is_provisional: bool = False) -> None:
+    def restore_lock(
+        self, record: SessionRecord, is_provisional: bool = False, is_unsettled: bool = False
+    ) -> None:
         """Lock the topic and period of a session that counts, or may count, a lost submission.
 
         A finished session is also charged to the exposure budget, so call this only once for it.
@@ -192,8 +196,9 @@ class SubmissionStore:
         if not record.has_input:
             self._reset_placeholder(record)
         lock = self._read_lock(_get_lock_key(record))
-        if lock is None or (lock.revision == 0 and lock.is_provisional != is_provisional):
-            self._host.write(_get_lock_key(record), encode(_Lock(is_provisional=is_provisional)))
+        restored_lock = _Lock(is_provisional=is_provisional, is_unsettled=is_unsettled)
+        if lock is None or (lock.revision == 0 and lock != restored_lock):
+            self._host.write(_get_lock_key(record), encode(restored_lock))
         # The session may count a later submission than a discarded one.
         if record.finished_at is not None and (not (lock and lock.revision) or self.is_discarded(record)):
             self.exposure.refund_charge(lock.charge if lock else None)
@@ -229,7 +234,7 @@ class SubmissionStore:
     def _check_period(self, record: SessionRecord, hint: str) -> None:
         locks = self._list_other_locks(record)
         for session_id, lock in locks.items():
-            if not lock.is_provisional:
+            if not (lock.is_provisional or lock.is_unsettled):
                 raise ConflictError(
                     f"topic {record.topic!r} and period {record.period!r} already have a submission in "
                     f"session {session_id}. {hint}"
