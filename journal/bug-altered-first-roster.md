@@ -3,5 +3,8 @@
 - **Found by** a model that tested the store's copies of rosters. Release 0.3.0 has it too.
 - **Symptom.** The node takes the altered file as another roster, which no peer runs, and rejects its successors. Putting the intact file back and restarting repairs it.
 - **Cause.** The first file is the trust anchor. Above version 1, only its predecessor can verify its approvals.
-- **Open.** No fix was built. Preferring the store's copy would keep a first file that was wrong or damaged at its installation for good, because that copy is just as unverified. Verifying it needs the predecessor, which the policy can withhold.
-- **Test.** `tests/open_bugs/test_first_roster_file.py`.
+- **Fix.** At the start, the store's copy replaces the first file if it has the same seed signature and another draft, and that signature verifies for the copy under the keys that it lists. The node reports the file as rejected.
+- **Rejected.** Always preferring the copy would keep a file that was damaged at its installation for good.
+- **Cost.** A node whose first version is above 1 decodes each copy once more per start.
+- **Open.** A file that is altered before the first start has no copy. If the version expelled a seed signer or changed its key, only the predecessor has that key, and the policy can withhold it.
+- **Tests.** `tests/alliance/test_damaged_rosters.py`; `tests/open_bugs/test_first_roster_file.py` has the changed key.

@@ -4,11 +4,13 @@ import shutil
 import signal
 
 import pytest
+from msgspec.structs import replace
 
 from peermean.errors import ConflictError
+from peermean.membership.roster import Roster, save_roster
 from peermean.membership.roster_directory import get_roster_path
 from tests.alliance.support import run_alliance
-from tests.alliance.test_live_changes import wait_for_version
+from tests.alliance.test_live_changes import run_node, wait_for_version
 from tests.node.support import wait_until
 from tests.node.test_recovery import stop_node
 
@@ -80,3 +82,28 @@ def test_copies_cover_earlier_versions_that_were_installed_later(tmp_path):
         alliance.start_nodes()
         wait_until(lambda: client.get_node().ready)
         assert [item.version for item in client.get_node().rosters] == [1, 2, 3]
+
+
+@pytest.mark.parametrize("field", ["alliance", "version", "previous_id"])
+def test_altered_first_file_gives_way_to_its_copy_and_an_altered_copy_to_the_file(tmp_path, field):
+    with run_alliance(tmp_path, late_indexes=[5]) as alliance:
+        node, client, directory = alliance.nodes[5], alliance.clients[5], tmp_path / "late-rosters"
+        roster = alliance.assemble_amendment("exposure_budget=61")
+        alliance.install_version(roster, alliance.early_nodes)
+        value = {"alliance": "other", "version": 3, "previous_id": bytes(32)}[field]
+        altered = Roster(replace(roster.document, draft=replace(roster.draft, **{field: value})))
+        get_roster_path(directory, 1).unlink()
+        stop_node(node, signal.SIGTERM)
+        for file_roster, expected in (altered, altered), (roster, roster), (altered, roster):
+            save_roster(file_roster, get_roster_path(directory, 2))
+            with run_node(node):
+                wait_until(lambda: client.get_node().neighbors)
+                assert [item.id for item in client.get_node().rosters] == [expected.roster_id.hex()]
+                if expected is roster:
+                    wait_for_version([node], 2)
+        alliance.start_nodes()
+        assert any("roster-000002.json" in warning for warning in client.get_node().warnings)
+        alliance.submit_costs(session_id := alliance.announce_session("van"))
+        assert node.name in alliance.finish_session(session_id, 5).counted
+        save_roster(roster, get_roster_path(directory, 2))
+        wait_until(lambda: not any("roster file" in warning for warning in client.get_node().warnings))

@@ -2,7 +2,6 @@
 
 import asyncio
 
-import pytest
 from msgspec.structs import replace
 
 from peermean.membership.roster import Roster, save_roster
@@ -10,11 +9,13 @@ from peermean.membership.roster_directory import get_roster_path
 from peermean.node.roster_copies import RosterCopyStore
 from peermean.node.roster_watcher import RosterWatcher
 from tests.alliance.support import StaggeredAlliance
+from tests.alliance.test_live_changes import open_directory
 from tests.node.test_archive import open_store
+from tests.open_bugs.support import parametrize_trigger
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-altered-first-roster.md")
-def test_changed_digit_in_the_first_file_does_not_replace_the_roster(tmp_path):
+@parametrize_trigger("is_signer_rotated", False, True, "journal/bug-altered-first-roster.md")
+def test_changed_digit_in_the_first_file_does_not_replace_the_roster(tmp_path, is_signer_rotated):
     async def load_roster_id(file_roster):
         save_roster(file_roster, get_roster_path(tmp_path, 2))
         watcher = RosterWatcher(tmp_path)
@@ -23,7 +24,10 @@ def test_changed_digit_in_the_first_file_does_not_replace_the_roster(tmp_path):
             RosterCopyStore(store).synchronize_watcher(watcher)
         return watcher.rosters[-1].roster_id
 
-    roster = StaggeredAlliance(tmp_path / "cluster", 9, (), ()).assemble_amendment("exposure_budget=61")
+    alliance = StaggeredAlliance(tmp_path / "cluster", 9, (), ())
+    signer = alliance.nodes[open_directory(alliance.nodes[0]).load_latest_roster().neighbors[0][0]]
+    requests = [open_directory(signer).rotate_key()] if is_signer_rotated else []
+    roster = alliance.assemble_amendment("exposure_budget=61", updated=requests)
     draft = replace(roster.draft, policy=replace(roster.policy, minimum_inputs=7))
     expected = asyncio.run(load_roster_id(roster))
     assert asyncio.run(load_roster_id(Roster(replace(roster.document, draft=draft)))) == expected

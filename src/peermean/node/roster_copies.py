@@ -17,6 +17,8 @@ class RosterCopyStore:
 
     def synchronize_watcher(self, watcher: RosterWatcher) -> None:
         """Extend the chain of `watcher` with the stored successors, and store its new versions."""
+        if not self._stored_ids and (original := self._find_original(watcher.rosters[0])):
+            watcher.replace_chain(original)
         while stored := self._read_successor(watcher.rosters[-1].roster_id):
             watcher.extend_chain(Roster(msgspec.msgpack.decode(stored, type=RosterDocument)))
         for roster in watcher.rosters:
@@ -25,6 +27,20 @@ class RosterCopyStore:
                 if self._read_successor(previous_id) != encoded:
                     self._store.write(SUCCESSOR_PREFIX + previous_id.hex(), encoded)
                 self._stored_ids.add(roster.roster_id)
+
+    def _find_original(self, first_roster: Roster) -> Roster | None:
+        """Return the copy whose draft the seed signature of `first_roster` signs, if that is another draft.
+
+        No predecessor verifies the first file. A copy lists its signers' keys, unless it has changed them.
+        """
+        signature = first_roster.document.seed_signature
+        for key in self._store.list_recent_keys(SUCCESSOR_PREFIX) if first_roster.version > 1 else ():
+            document = msgspec.msgpack.decode(self._store.read(key) or b"", type=RosterDocument)
+            if document.seed_signature == signature and document.draft != first_roster.draft:
+                copy = Roster(document)
+                if copy.verify_approval(copy.draft, copy.draft.seed_signers, signature):
+                    return copy
+        return None
 
     def _read_successor(self, roster_id: bytes) -> bytes | None:
         """The key is never archived, so an unreadable archive must not fail the lookup."""

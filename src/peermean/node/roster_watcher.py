@@ -35,6 +35,12 @@ class RosterWatcher:
         self._file_states = {}
         self.refresh()
 
+    def replace_chain(self, roster: Roster) -> None:
+        """Trust `roster` as the first version, and check every file against it again."""
+        self.rosters, self.install_times = [], {}
+        self._accepted_files, self._versions_without_file = set(), set()
+        self.extend_chain(roster)
+
     def refresh(self) -> None:
         """Accept the versions that have appeared, or have become readable, since the last call."""
         failures: dict[Path, Exception] = {}
