@@ -118,3 +118,46 @@ def test_pages_list_each_archived_session_once_beside_its_fetched_copy(tmp_path)
             query["cursor"] = pages[-1]["next_cursor"]
         assert [item["id"] for page in reversed(pages) for item in page["sessions"]] == session_ids
         assert query["cursor"] is None
+
+
+def archive_and_remove_first_roster(alliance, directory):
+    kill_nodes(alliance.late_nodes)
+    archive_sessions(alliance.cluster, alliance.late_nodes[0])
+    get_roster_path(directory / "late-rosters", 1).unlink(missing_ok=True)
+    alliance.start_nodes()
+
+
+def list_history_periods(client):
+    query = {"topic": "van", "periods": 3}
+    history = json.loads(wait_until(lambda: client._request_bytes("GET", "/v1/history", query=query)))
+    return [item["period"] for item in history["periods"]]
+
+
+def test_history_omits_the_archived_results_of_a_version_that_does_not_run(tmp_path):
+    with run_alliance(tmp_path, late_indexes=[5]) as alliance:
+        client = alliance.clients[5]
+
+        def run_session(period):
+            alliance.submit_costs(session_id := alliance.announce_session("van", period))
+            alliance.finish_session(session_id, index=5)
+
+        run_session("2027-01")
+        alliance.install_version(alliance.assemble_amendment("share_earlier_results=true"))
+        run_session("2027-02")
+        archive_and_remove_first_roster(alliance, tmp_path)
+        assert list_history_periods(client) == ["2027-02"]
+        assert client.fetch_earlier_results().fetched_count == 1
+        assert list_history_periods(client) == ["2027-01", "2027-02"]
+
+
+def test_history_has_every_period_whose_own_row_and_fetched_copy_are_archived(tmp_path):
+    with run_alliance(tmp_path, late_indexes=[5]) as alliance:
+        client, periods = alliance.clients[5], [f"2027-0{month}" for month in range(1, 6)]
+        for period in periods:
+            alliance.submit_costs(session_id := alliance.announce_session("van", period))
+            alliance.finish_session(session_id, index=5)
+        alliance.install_version(alliance.assemble_amendment("share_earlier_results=true"))
+        archive_and_remove_first_roster(alliance, tmp_path)
+        assert client.fetch_earlier_results().fetched_count == len(periods)
+        archive_and_remove_first_roster(alliance, tmp_path)
+        assert list_history_periods(client) == periods[-3:]

@@ -83,18 +83,27 @@ class ComparisonService:
         (row,) = self._sessions.find_rows(SessionFilter(id_prefix=session.id))
         return row
 
+    def _has_result(self, row: SessionRow) -> bool:
+        """The archive keeps the rows of a version whose key or roster file this node no longer has."""
+        try:
+            self._sessions.get_session(row.id.hex())
+        except NotFoundError:
+            return False
+        return row.status == "done"
+
     def _list_period_results(self, query: PeriodRange) -> list[SessionRow]:
         """Return one result per period: `query.last`, or the latest. A period sorts by its first result."""
 
         @cache
         def list_results(normalized_name: str) -> list[SessionRow]:
             rows = self._sessions.find_rows(SessionFilter(normalized_name=normalized_name))
-            return [row for row in rows if row.topic == query.topic and row.status == "done"]
+            return [row for row in rows if row.topic == query.topic and self._has_result(row)]
 
         window = query._replace(last=query.last and list_results(query.last.normalized_name)[0])
         while True:
             rows = self._sessions.find_periods(window)
-            first_rows = [row for row in rows if row.id == list_results(row.normalized_name)[0].id]
+            first_ids = {first.id for row in rows for first in list_results(row.normalized_name)[:1]}
+            first_rows = [row for row in rows if row.id in first_ids]
             if len(first_rows) >= query.result_count or len(rows) < window.result_count:
                 break
             window = window._replace(result_count=2 * window.result_count)

@@ -81,7 +81,10 @@ class SessionIndex:
 
     def find_periods(self, query: PeriodRange) -> list[SessionRow]:
         """Return the matches from the earliest period to the latest."""
-        rows = query.select_results([*self._store.archive.select_periods(query), *self._list_recent_rows()])
+        archived_rows = self._store.archive.select_periods(query)
+        if len(self._filter_visible_rows(archived_rows)) < len(archived_rows):
+            archived_rows = self._select_archived_rows(SessionFilter(topic=query.topic))
+        rows = query.select_results([*archived_rows, *self._list_recent_rows()])
         has_one_organizer = all(len(version.roster.organizers) == 1 for version in self._engines.versions)
         if has_one_organizer or has_date_order(row.period for row in rows):
             return query.sort_and_limit(rows)
@@ -97,19 +100,22 @@ class SessionIndex:
         )
 
     def _select_archived_rows(self, query: SessionFilter) -> list[SessionRow]:
+        rows = self._store.archive.select_sessions(query)
+        visible_rows = self._filter_visible_rows(rows)
+        if len(visible_rows) < len(rows) and len(rows) == query.limit:
+            return query.sort_and_limit(self._select_archived_rows(replace(query, limit=None)))
+        return visible_rows
+
+    def _filter_visible_rows(self, rows: list[SessionRow]) -> list[SessionRow]:
         """Omit the own row of a session that only a fetched copy serves, because their positions differ."""
         running_versions = {item.roster.version for item in self._engines.versions}
-        rows = self._store.archive.select_sessions(query)
-        visible_rows = [
+        return [
             row
             for row in rows
             if row.roster_version in running_versions
             or row.announced_at == row.finished_at  # The copy's row.
             or self._store.read(SESSION_PREFIX + row.id.hex()) is None
         ]
-        if len(visible_rows) < len(rows) and len(rows) == query.limit:
-            return query.sort_and_limit(self._select_archived_rows(replace(query, limit=None)))
-        return visible_rows
 
     def _sort_by_announcement(self, rows: list[SessionRow]) -> list[SessionRow]:
         prefixes = {item.roster.version: get_key_prefix(item.roster) for item in self._engines.versions}
