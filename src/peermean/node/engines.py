@@ -34,7 +34,7 @@ from peermean.statistics.submission import Submission
 from peermean.storage.store import NEW_MEMBER_KEY, Store
 
 STARTED_KEY = "node/started"
-"""Present in the namespace of each version that has run on this disk."""
+"""Present in the namespace of each version that has run on this disk. Releases up to 0.3.0 left it empty."""
 
 UNCHECKED_MEMBERSHIP_KEY = "node/unchecked-membership"
 """Present on a new member's store until it knows whether an earlier version lists it with another key."""
@@ -124,6 +124,7 @@ class EngineGroup:
         """Oldest first. It includes the versions that omit this member, or have not started yet."""
         self.latest_roster: Roster | None = None
         self._install_times: dict[int, float] = {}
+        self._previously_installed_versions: set[int] = set()
         self._admission = Admission(identity, self.transport)
         self.is_loaded = False
         """Whether the versions that existed at the start are running. Until then, sessions are missing."""
@@ -161,6 +162,8 @@ class EngineGroup:
         for index, roster in enumerate(rosters):
             if roster.version not in self._install_times:
                 is_new = self._is_new_version(rosters[:index], rosters[index:])
+                if self._may_have_installed(rosters[:index], rosters[index:]):
+                    self._previously_installed_versions.add(roster.version)
                 self._install_times[roster.version] = time.time() if is_new else file_times[roster.version]
         self._update_members()
 
@@ -218,22 +221,30 @@ class EngineGroup:
     def _has_started(self, roster: Roster) -> bool:
         return self.store.read(get_key_prefix(roster) + STARTED_KEY) is not None
 
+    def _may_have_installed(self, earlier_rosters: Sequence[Roster], rosters: Sequence[Roster]) -> bool:
+        """Return whether an earlier run may have had `rosters[0]`. 0.3.0 recorded only those that it ran."""
+        markers = (self.store.read(get_key_prefix(item) + STARTED_KEY) for item in earlier_rosters[-1:])
+        is_unrecorded = b"" in markers and self._find_identity(rosters[0]) is None
+        return is_unrecorded or any(map(self._has_started, rosters))
+
     def _is_new_version(self, earlier_rosters: Sequence[Roster], rosters: Sequence[Roster]) -> bool:
         """Return whether the store shows that `rosters[0]` is installed now, whatever its file's time is."""
         previous = next(filter(self._has_started, reversed(earlier_rosters)), None)
-        if previous is None or any(map(self._has_started, rosters)):
+        if previous is None or self._may_have_installed(earlier_rosters, rosters):
             return False
         return self.store.read(get_key_prefix(previous) + RESTORED_KEY) is None
 
     def _start_version(self, roster: Roster, identity: Identity, needs_genesis: bool) -> None:
         host = self._create_host(roster)
-        host.write(STARTED_KEY, b"")
+        host.write(STARTED_KEY, b"1")
         if needs_genesis:
             for key, value in GENESIS_RECORDS.items():
                 host.write(key, value)
             for previous in self.versions[-1:]:  # Its check then exposes a disk from before this start.
                 previous.engine.services.rollback_detector.record_action(None)
         engine = self._engine_class(roster, identity, host)
+        if self.versions:
+            engine.lifecycle.outcomes.previous_store = self.versions[-1].engine.lifecycle.outcomes
         if needs_genesis and self.versions and self.versions[-1].roster.version == roster.version - 1:
             self.versions[-1].engine.services.vote_witnesses.hand_over(engine.services.vote_witnesses)
         engine.owner.add_status_listener(
@@ -294,12 +305,12 @@ class EngineGroup:
             if version.roster is not latest_roster and (
                 version.transition is None or version.transition.latest_roster is not latest_roster
             ):
-                installed_at = self._install_times[version.roster.version + 1]
-                successors = (
-                    item for item in self.installed_rosters if item.version > version.roster.version
-                )
+                successor = version.roster.version + 1
                 version.transition = RosterTransition(
-                    version.engine, latest_roster, installed_at, any(map(self._has_started, successors))
+                    version.engine,
+                    latest_roster,
+                    self._install_times[successor],
+                    has_run_successor=successor in self._previously_installed_versions,
                 )
         running_versions = [(version.engine.services, version.transition) for version in self.versions]
         self._admission.update_members(self.installed_rosters, running_versions)

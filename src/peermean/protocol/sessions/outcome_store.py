@@ -48,12 +48,16 @@ class OutcomeStore:
         self.missing_ids = self._find_missing_ids()
         """The finished sessions whose outcome was never stored."""
         self._complete_summaries: dict[bytes, bytes] = {}
+        self.previous_store: OutcomeStore | None = None
+        """That of the member's previous roster version, whose histories this one shares."""
         histories.add_prices = self._add_prices
 
     def _add_prices(self, history: HistoryRecord) -> bytes:
         session_id, summaries = history.rank.session_id, self._complete_summaries
         if session_id not in summaries and (outcome := self.read_outcome(session_id)):
             summaries[session_id] = add_version2_prices(self._roster, outcome, history.summary)
+        if session_id not in summaries and self.previous_store is not None:
+            return self.previous_store._add_prices(history)
         return summaries.get(session_id, history.summary)
 
     def add_outcome(self, record: SessionRecord, verified: VerifiedOutcome) -> None:
