@@ -8,7 +8,7 @@ honest neighbor with a result suffices.
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from functools import partial
 from typing import Annotated
@@ -68,7 +68,7 @@ class EarlierResultExchange:
         engines.status_listeners.append(self._remove_own_copy)
 
     async def remove_own_copies(self) -> None:
-        """Delete the results that were fetched while the roster file of a running version was missing."""
+        """Delete the fetched results that the engine of a running version can serve."""
         for version in list(self._engines.versions):
             if self._results.find_roster(version.roster.version) is not None:
                 for row in self._sessions.find_rows(SessionFilter(roster_versions=(version.roster.version,))):
@@ -94,19 +94,27 @@ class EarlierResultExchange:
         neighbors = [
             roster.members[index].name for index in roster.neighbors[roster.get_index(self._own_name)]
         ]
-        own_versions = {version.roster.version for version in self._engines.versions}
+        owners = {version.roster.version: version.engine.owner for version in self._engines.versions}
         fetched_count = unavailable_count = 0
         async with self._fetch_lock:
             self._unresponsive_names.clear()
             self._wasted_seconds.clear()
             for roster in await self._fetch_predecessors(latest_roster, neighbors):
-                if roster.version not in own_versions:
+                owner = owners.get(roster.version)
+                if owner is None or not owner.is_ready:  # It never is if its neighbors have left.
                     self._results.add_roster(roster)
-                    outcomes = await self._fetch_version(roster, neighbors)
+                    own_ids = self._list_own_results(roster) if owner else set()
+                    outcomes = await self._fetch_version(roster, neighbors, own_ids)
                     fetched_count += outcomes.count(True)
                     unavailable_count += outcomes.count(False)
+            await self.remove_own_copies()  # An engine may have caught up meanwhile.
             await self._sessions.wait_until_durable()
         return EarlierResults(self._results.list_sessions(), fetched_count, unavailable_count)
+
+    def _list_own_results(self, roster: Roster) -> set[str]:
+        rows = self._sessions.find_rows(SessionFilter(roster_versions=(roster.version,)))
+        done_ids = (row.id.hex() for row in rows if row.status == "done")
+        return {session_id for session_id in done_ids if not self._results.find_session(session_id)}
 
     def _remove_own_copy(self, session_id: str) -> None:
         """A fetched copy hides the member's own record. It stays until the engine can serve the outcome."""
@@ -166,7 +174,9 @@ class EarlierResultExchange:
             f"no neighbor sent roster version {version}; retry when they are online and have fetched it"
         )
 
-    async def _fetch_version(self, roster: Roster, neighbors: list[str]) -> list[bool]:
+    async def _fetch_version(
+        self, roster: Roster, neighbors: list[str], own_ids: Collection[str] = ()
+    ) -> list[bool]:
         """Return, for each listed result that was missing, whether it is stored now."""
         request = ResultListRequest(roster.version)
         replies = await asyncio.gather(*(self._send_request(name, request) for name in neighbors))
@@ -182,7 +192,7 @@ class EarlierResultExchange:
         return [
             await self._fetch_result(roster, session_id, sources)
             for session_id, sources in finish_times.items()
-            if not self._results.has_session(session_id)
+            if session_id not in own_ids and not self._results.has_session(session_id)
         ]
 
     async def _fetch_result(self, roster: Roster, session_id: str, finish_times: dict[str, float]) -> bool:

@@ -302,8 +302,10 @@ class PeriodLookup:
             return PeriodSession(row.id, roster.version, "open", needs_requester)
         if row.status != "done":
             return PeriodSession(row.id, roster.version, "running")
-        read_outcome = version.engine.owner.get_outcome if version else self._earlier_results.read_outcome
-        if (outcome := read_outcome(row.id.hex())) is None:
+        outcome = self._earlier_results.read_outcome(row.id.hex())
+        if outcome is None and version is not None:
+            outcome = version.engine.owner.get_outcome(row.id.hex())
+        if outcome is None:
             raise UnavailableError(f"the outcome of session {row.id.hex()} is damaged")
         self._engines.transport.charge_work(requester_name, 0, len(outcome))
         is_counted = requester_index in _read_counted(roster, outcome)

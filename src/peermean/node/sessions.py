@@ -309,7 +309,11 @@ class SessionService:
     def find_finished_rows(self, since_seconds: float = 0.0, limit: int | None = None) -> list[SessionRow]:
         """Return the last finished sessions of the roster versions that list this member."""
         versions = tuple(version.roster.version for version in self._engines.versions)
-        return self.find_rows(SessionFilter(limit, finished_since=since_seconds, roster_versions=versions))
+        rows = self.find_rows(SessionFilter(limit, finished_since=since_seconds, roster_versions=versions))
+        return [row for row in rows if not self._is_fetched_copy(row)]
+
+    def _is_fetched_copy(self, row: SessionRow) -> bool:
+        return row.announced_at == row.finished_at and bool(self.earlier_results.find_session(row.id.hex()))
 
     def lacks_own_sessions(self) -> bool:
         return self._engines.current is not None and self._engines.current.engine.owner.lacks_own_sessions

@@ -1,0 +1,37 @@
+"""An engine fetches results only from the neighbors of its own roster version, which may all have left."""
+
+import contextlib
+
+from tests.alliance.support import run_alliance
+from tests.alliance.test_live_changes import kill_nodes, open_directory
+from tests.node.support import wait_until
+
+
+@contextlib.contextmanager
+def run_without_first_neighbors(directory, policy_setting):
+    """Yield the alliance, a restarted member whose neighbors are expelled, a session, and its result."""
+    with run_alliance(directory, node_count=17) as alliance:
+        nodes, neighbors = alliance.nodes, open_directory(alliance.nodes[0]).load_latest_roster().neighbors
+        member = next(index for index in range(1, len(nodes)) if 0 not in neighbors[index])
+        departed = [nodes[index] for index in neighbors[member]]
+        alliance.submit_costs(session_id := alliance.announce_session("van"))
+        expected = [alliance.finish_session(session_id, index) for index in range(len(nodes))][member]
+        roster = alliance.assemble_amendment(policy_setting, expelled=[node.name for node in departed])
+        alliance.early_nodes = [node for node in nodes if node not in departed]
+        alliance.install_version(roster, alliance.early_nodes)
+        kill_nodes([*departed, nodes[member]])
+        alliance.start_nodes()
+        yield alliance, member, session_id, expected
+
+
+def test_lost_results_can_be_fetched_after_all_earlier_neighbors_have_left(tmp_path):
+    with run_without_first_neighbors(tmp_path, "share_earlier_results=true") as scenario:
+        alliance, member, session_id, expected = scenario
+        client = alliance.clients[member]
+        assert wait_until(client.fetch_earlier_results).fetched_count == 0
+        assert client.get_session(session_id).has_input
+
+        alliance.replace_state(member)
+        alliance.start_nodes()
+        assert wait_until(client.fetch_earlier_results).fetched_count == 1
+        assert client.get_result(session_id) == expected
