@@ -3,6 +3,7 @@
 - **Found by** a model that tested the clients.
 - **Symptom.** An exponential or softplus curve with 8 decimals or 15 digits was "not convex" where it decays to 0. 0.3.0 accepted it.
 - **Cause.** The [local tolerance](bug-nonconvex-curve.md) recognized at most 6 decimals, and otherwise vanished with the cost.
-- **Fix.** It recognizes 15 decimals, and includes 10⁻¹⁴ of the largest cost. A share of the steepest slope, as functions have, would again let one steep segment excuse the others.
-- **Cost.** None.
+- **Fix.** It recognizes 15 decimals, and includes 10⁻¹⁴ of the largest cost, up to 10⁻⁹. Without that limit, a retest had a barrier of 10¹⁸ excuse any curve. A share of the steepest slope, as functions have, would again let one steep segment excuse the others.
+- **Cost.** A deviation from convexity below 10⁻⁹ can pass.
+- **Open.** As in 0.3.0, rounding to cents can exceed the global tolerance of a gentle curve (`tests/open_bugs/test_rounded_inputs.py`). There was no time to try a fix.
 - **Test.** `tests/statistics/test_flat_curves.py`.

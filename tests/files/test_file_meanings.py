@@ -87,6 +87,10 @@ CASES = {
         f"unit_flat {unit}": create_unit_case((1800, 45), {"C2": f'0"{unit}"'}, {}, 1845)
         for unit in ("/truck load", " per truckload", " USD / load", "/load USD", "/load (net)", " flat fee")
     },
+    **{
+        f"unit_remark {remark}": create_unit_case((1800, 45), {"C2": f'0"/load {remark}"'}, {}, 1845)
+        for remark in ("flat", "GBP", "incl. fuel", "all-in")
+    },
     "unit_per_trailer": create_unit_case((1800, 75), {"B2": '0"/trailer"'}, {}, 1875),
     "unit_per_move": create_unit_case((1800, 75), {"B2": '0" per move"'}, {}, 1875),
     "unit_per_stop": create_unit_case((1800, 75), {"C2": STOP}, {}, 1875, KEEP_RATES),
@@ -162,3 +166,9 @@ def test_file_is_read_correctly_or_its_error_names_a_working_option(name):
         with pytest.raises(InvalidInputError, match=next(iter(remedy))):
             read_costs(data, SPEC, **options)
     assert read_costs(data, SPEC, **options | (remedy or {})) == expected
+
+
+@pytest.mark.parametrize("name", ["Extra per truck mile", "Tolls $/truck mile", "Extra per load-km"])
+def test_header_with_a_compound_unit_is_not_added_to_an_amount(name):
+    with pytest.raises(InvalidInputError, match="different units"):
+        read_costs(f"lane,Base,{name}\nCHI-ATL,1800,0.45\n", SPEC, cost_column=("Base", name))

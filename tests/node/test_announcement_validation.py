@@ -85,3 +85,20 @@ def test_parallel_announcements_are_processed_one_at_a_time(monkeypatch, source)
     assert events[1::2] == ["end"] * 8
     if source == "large body":
         assert events[::2] == ["decode", "validate"] * 4
+
+
+def test_small_chunked_announcements_await_their_replication_together():
+    async def post_documents():
+        barrier, data = asyncio.Barrier(3), json.dumps(create_document("van")).encode()
+
+        async def announce_session(*_):
+            return str(await asyncio.wait_for(barrier.wait(), 10))
+
+        node = MagicMock(config=MagicMock(token="token", max_upload_bytes=2**25))
+        node.sessions.announce_session = announce_session
+        server = TestServer(api.create_application(node, lambda: False))
+        async with TestClient(server, headers={"Authorization": "Bearer token"}) as client:
+            requests = [client.post("/v1/sessions", data=data, chunked=True) for _ in range(3)]
+            return [response.status for response in await asyncio.gather(*requests)]
+
+    assert asyncio.run(post_documents()) == [200] * 3

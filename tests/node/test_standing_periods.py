@@ -89,9 +89,11 @@ def test_waiting_rule_has_not_submitted_whatever_its_rows(cluster, day_count, co
 
 @pytest.mark.parametrize(
     ("day_count", "later_costs", "expected_cost"),
-    [(6, [], 1500), (8, [900], 1500), (10, [1000, 2400], 1700), (12, [2000], 2000)],
+    [(6, [], 1500), (8, [900], 1500), (10, [1000, 2400], 1700), (12, [900, 700], 800)],
 )
-def test_latest_export_that_covers_the_stored_rows_counts(cluster, day_count, later_costs, expected_cost):
+def test_latest_export_with_the_most_rows_counts_with_a_notice(
+    cluster, day_count, later_costs, expected_cost
+):
     member = cluster.nodes[1].create_client()
     session_id, day = announce_waiting_session(cluster, day_count, [1000, 2000])
     text = f"lane,cost,shipped\nB,3000,{day + timedelta(days=1)}\n"
@@ -100,8 +102,8 @@ def test_latest_export_that_covers_the_stored_rows_counts(cluster, day_count, la
     assert wait_for_input(member, session_id) == [(expected_cost, None)]
     if expected_cost == 1500:
         wait_until(lambda: has_warning(member, f"{session_id}: an earlier export counts"))
-    if expected_cost == 2000:
-        wait_until(lambda: has_warning(member, f"{session_id}: the latest export counts, although"))
+    else:
+        wait_until(lambda: has_warning(member, f"{session_id}: only the latest export counts"))
 
 
 def test_schedule_that_is_deleted_during_another_announcement_is_not_announced():

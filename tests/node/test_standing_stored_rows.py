@@ -1,4 +1,4 @@
-"""The latest accepted export counts. Its stored rows replace the file only if no better one can follow."""
+"""The longest accepted export counts. Its stored rows replace the file only if no better one can follow."""
 
 from unittest.mock import AsyncMock, Mock
 
@@ -92,12 +92,12 @@ def test_stored_rows_count_after_a_start_from_another_working_directory(node):
     assert node.export_rows(["3,SEA-PDX,700"], "2027-01-11") == [2400]
 
 
-@pytest.mark.parametrize(("row", "expected"), [("3,SEA-PDX,900", [2400]), (FIRST_ROWS[1], [3000])])
-def test_shorter_export_during_the_period_replaces_the_stored_rows_only_as_a_correction(node, row, expected):
+@pytest.mark.parametrize("row", ["3,SEA-PDX,900", FIRST_ROWS[1]])
+def test_shorter_export_during_the_period_does_not_replace_the_stored_rows(node, row):
     node.now_seconds -= DAY_SECONDS
     assert node.export_rows([row]) == []
     node.now_seconds += DAY_SECONDS
-    assert node.export_rows(["4,SEA-PDX,700"], "2027-01-11") == expected
+    assert node.export_rows(["4,SEA-PDX,700"], "2027-01-11") == [2400]
 
 
 def test_rolling_window_without_the_first_day_does_not_replace_the_stored_rows(node):

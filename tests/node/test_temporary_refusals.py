@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock, MagicMock
 import pytest
 
 from peermean.api.documents import SessionListQuery
-from peermean.cli.sessions import resolve_session_id
+from peermean.cli.sessions import resolve_session_id, show_status
 from peermean.errors import ForbiddenError, NotFoundError, UnavailableError
 from peermean.files.options import ReadOptions
 from peermean.node.engines import RosterEngine
@@ -96,3 +96,20 @@ def test_search_for_the_prefix_of_an_unfetched_session_may_be_retried():
     simulation.run_until(lambda: version.engine.owner.is_ready)
     with pytest.raises(NotFoundError):
         resolve_session_id(client, "0" * 8)
+
+
+def test_status_of_an_unfetched_session_may_be_retried(monkeypatch):
+    simulation = Simulation(10, seed=1)
+    session_id = FreightSession(simulation).id
+    replace_disk(simulation, 0, {})
+    version = RosterEngine(simulation.roster, simulation.nodes[0].engine)
+    service = create_service(MagicMock(current=version, versions=[version]))
+    service.find_rows = lambda _: []
+    client = MagicMock(get_session_page=lambda query: asyncio.run(service.get_session_page(query)))
+    client.get_session, client.__enter__.return_value = service.get_session, client
+    monkeypatch.setattr("peermean.client.Client.from_config", lambda _: client)
+    with pytest.raises(UnavailableError):
+        show_status(session_id)
+    simulation.run_until(lambda: version.engine.owner.is_ready)
+    with pytest.raises(NotFoundError):
+        show_status("0" * 64)

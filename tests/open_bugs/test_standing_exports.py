@@ -9,6 +9,7 @@ from tests.node.support import run_cluster, wait_until
 from tests.node.test_consent import has_warning
 from tests.node.test_standing_periods import DAY_SECONDS, configure_rules
 from tests.node.test_standing_rules import announce_session, wait_for_input, write_file
+from tests.node.test_standing_stored_rows import FIRST_ROWS, WaitingNode
 from tests.open_bugs.support import parametrize_trigger
 
 REPLACEMENT_TIMEOUT_SECONDS = 10
@@ -37,3 +38,15 @@ def test_open_session_gets_the_export_after_the_end_of_its_period(cluster, has_d
             break
         time.sleep(0.2)
     assert costs == [1500]
+
+
+@parametrize_trigger("is_credited", True, False, "a deleted load looks like one that left a rolling window")
+def test_load_that_the_final_export_cancels_does_not_count(tmp_path, monkeypatch, is_credited):
+    rows = [*FIRST_ROWS, "1,SEA-PDX,-1800"] if is_credited else FIRST_ROWS[1:]
+    assert WaitingNode(tmp_path / "costs.csv", monkeypatch).export_rows(rows) == [3000]
+
+
+@parametrize_trigger("is_cumulative", True, False, "exports are not combined")
+def test_loads_of_all_exports_count(tmp_path, monkeypatch, is_cumulative):
+    rows = FIRST_ROWS * is_cumulative + ["3,SEA-PDX,1500", "4,SEA-PDX,1700"]
+    assert WaitingNode(tmp_path / "costs.csv", monkeypatch).export_rows(rows) == [2000]

@@ -5,6 +5,7 @@ import math
 import numpy as np
 import pytest
 
+from peermean.errors import InvalidInputError
 from peermean.statistics.curves import tabulate_curves
 from peermean.statistics.spec import Objective
 from peermean.testing.topic import Topic
@@ -112,6 +113,13 @@ def test_convex_points_with_many_decimals_may_decay_to_zero(number_format, step)
         for price in range(400, 6001, step)
     ]
     assert tabulate_curves(SPEC, {SPEC.lane_names[0]: points}).present[0]
+
+
+@pytest.mark.parametrize("barrier_cost", [1e18, 1e30, 1e99])
+def test_barrier_does_not_excuse_points_that_are_not_convex(barrier_cost):
+    points = [(349, barrier_cost), (350, 1000), (1000, 0), (2000, 3000), (4000, -5000), (6000, 0)]
+    with pytest.raises(InvalidInputError, match="not convex"):
+        tabulate_curves(SPEC, {SPEC.lane_names[0]: points})
 
 
 def test_points_given_as_text_are_ordered_by_their_numeric_price():

@@ -206,7 +206,12 @@ def show_status(
 ) -> None:
     """Show a session's current status."""
     with Client.from_config(config_file) as client:
-        _print_session(client.get_session(resolve_session_id(client, session)), as_json)
+        session_id = resolve_session_id(client, session)
+        try:
+            _print_session(client.get_session(session_id), as_json)
+        except NotFoundError:  # The search raises UnavailableError if the node is still fetching sessions.
+            client.get_session_page(SessionListQuery(limit=1, id_prefix=session_id))
+            raise
 
 
 @app.command("watch")

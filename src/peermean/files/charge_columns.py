@@ -13,11 +13,13 @@ from peermean.files.numbers import NumberFormatError, NumberParser
 from peermean.files.options import ReadOptions
 
 _PER = r"(?:(?:[$€£]|usd|cad|eur|rate|cost|price|fuel|fsc|linehaul)? ?/ ?|(?:[^\n ]{1,20} )?per[ _-]?)"
+_FLAT_UNIT = "(?:load|trip|shipment|truck|container)"
+_RATE_PER = rf"{_PER}(?:{_FLAT_UNIT}[ _-])?"
 UNIT_PATTERNS = {
-    "rate_per_mile": rf"{_PER}(?:loaded )?mi(?:les?)?|[rc]pm|mileage",
-    "rate_per_kilometer": rf"{_PER}(?:km|kilomet(?:er|re))s?",
-    "rate_per_unit": rf"{_PER}(?:100 ?)?(?:cwt|lb|kg|ton|tonne|pallet|hour|hr)s?|cwt|hourly",
-    "flat_rate": rf"flat(?: rate)?|{_PER}(?:load|trip|shipment|truck|container)",
+    "rate_per_mile": rf"{_RATE_PER}(?:loaded )?mi(?:les?)?|[rc]pm|mileage",
+    "rate_per_kilometer": rf"{_RATE_PER}(?:km|kilomet(?:er|re))s?",
+    "rate_per_unit": rf"{_RATE_PER}(?:100 ?)?(?:cwt|lb|kg|ton|tonne|pallet|hour|hr)s?|cwt|hourly",
+    "flat_rate": rf"flat(?: rate)?|{_PER}{_FLAT_UNIT}",
     "unknown": r"(?:(?:[^\n ]{1,20} )?per[ _-]|(?:[$€£]|usd|cad|eur|rate)? ?/)[^\n]{1,30}|%|percent(?:age)?",
 }
 _CHARGE_PATTERNS = {
@@ -42,8 +44,8 @@ _LABEL_COLUMN = re.compile(
 _CREDIT_REMARK_COLUMN = re.compile(rf"{NOTE_COLUMN.pattern}|.*(?:pay|terms).*")
 _DENOMINATOR_START = re.compile(r"/|\bper(?=[ _-])")
 _FLAT_DENOMINATOR = re.compile(
-    r"[ _-]?(?:load|trip|shipment|truck|container|[fl]?tl|[fl]cl|trailer|move)(?:[ -]?load)?s?"
-    r"(?: (?:usd|cad|eur))?\W*(?:[(,].*)?"
+    rf"[ _-]?(?:{_FLAT_UNIT}|[fl]?tl|[fl]cl|trailer|move)(?:[ -]?load)?s?"
+    r"(?: (?:usd|cad|eur|gbp|flat|\w+[.-] ?\w.*))?\W*(?:[(,].*)?"
 )
 _PERCENTAGE_COLUMN = re.compile(r"%|\b(?:pct|percent|percentage)\b")
 

@@ -23,9 +23,8 @@ def list_filter_columns(options: ReadOptions) -> list[str]:
 class RowFilter:
     """A row must match every filtered column. Several values for one column are alternatives."""
 
-    def __init__(self, table: Table, options: ReadOptions, period: str, findings: Findings) -> None:
+    def __init__(self, table: Table, options: ReadOptions, period: str) -> None:
         self._options = options
-        self._findings = findings
         indexes = dict(zip(table.columns, table.indexes, strict=True))
         self._filters = [(indexes[column], normalize_text(value)) for column, value in options.filters]
         self._values: dict[int, set[str]] = {}
@@ -65,9 +64,7 @@ class RowFilter:
             return True
         row_date = self._date_parser.parse_cell(cells[self.date_index])
         self._has_later_row |= row_date > self._date_range[1]
-        if is_match := self._date_range[0] <= row_date <= self._date_range[1]:
-            self._findings.add_dated_row(row_date, cells)
-        return is_match
+        return self._date_range[0] <= row_date <= self._date_range[1]
 
     def create_no_match_error(self) -> InvalidInputError:
         """Name the condition that left no row."""

@@ -2,9 +2,7 @@
 
 from collections import Counter
 from collections.abc import Sequence
-from datetime import date
 from decimal import Decimal
-from hashlib import blake2s
 from typing import Any
 
 from peermean.errors import InvalidInputError
@@ -13,7 +11,6 @@ from peermean.files.previews import MAX_LISTED_ROWS, Outlier, ReadReport, Skippe
 
 MAX_REPORTED_ERRORS = 20
 MAX_ERROR_COUNT = 10_000
-_MAX_ROW_DIGEST_COUNT = 1000
 
 
 class Findings:
@@ -25,9 +22,6 @@ class Findings:
         self.rows_outside_dates: dict[tuple[int | None, str], dict[Decimal | None, str]] = {}
         """By catalog index (None if empty) and load number: the first row outside the dates for each amount
         with a total's label, and under None the first with any other amount."""
-        self.earliest_row_digests: set[bytes] = set()
-        """Of the first selected rows with the earliest date."""
-        self._earliest_date = date.max
         self._errors: list[str] = []
         self._skipped_rows: list[SkippedRow] = []
         self._outliers: list[Outlier] = []
@@ -60,12 +54,6 @@ class Findings:
 
     def skip_record(self, record: Record, lane: str, reason: str) -> None:
         self.skip_row(record.row_number, [lane, record.label or "", f"{record.cost:f}"], reason, record.sheet)
-
-    def add_dated_row(self, row_date: date, cells: Sequence[Cell]) -> None:
-        if row_date < self._earliest_date:
-            self._earliest_date, self.earliest_row_digests = row_date, set()
-        if row_date == self._earliest_date and len(self.earliest_row_digests) < _MAX_ROW_DIGEST_COUNT:
-            self.earliest_row_digests.add(blake2s(ascii(list(map(str, cells))).encode()).digest()[:8])
 
     def add_outlier(self, outlier: Outlier) -> None:
         self.counts["outlier_count"] += 1

@@ -57,7 +57,7 @@ class RecordReader:
     ) -> None:
         self._table = table = source.table
         self._findings = findings
-        self.filter = RowFilter(table, options, spec.period, findings)
+        self.filter = RowFilter(table, options, spec.period)
         self.has_selected_row = False
         self.named_lanes: set[int] = set()
         self._source = source

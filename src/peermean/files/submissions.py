@@ -36,8 +36,6 @@ class ParsedFile:
     submission: Submission
     report: ReadReport = field(default_factory=ReadReport)
     options_to_save: SavedOptions | None = None
-    earliest_row_digests: tuple[bytes, ...] = ()
-    """See `Findings.earliest_row_digests`. Empty without `date_column`."""
 
 
 def parse_plain_file(
@@ -103,7 +101,7 @@ def parse_file(
         saved.check_selection(applied_options, spec.period, selection)
     report = msgspec.structs.replace(findings.build_report(), saved_options=applied_options)
     to_save = create_saved_options(options, file.column_names, spec.period, selection)
-    return ParsedFile(submission, report, to_save, tuple(sorted(findings.earliest_row_digests)))
+    return ParsedFile(submission, report, to_save)
 
 
 def parse_file_for_encoded_spec(

@@ -275,7 +275,10 @@ class _Handlers:
                 data = await asyncio.wait_for(self._read_body(request), UPLOAD_TIMEOUT_SECONDS)
             except TimeoutError:
                 raise LimitExceededError(f"the upload took more than {UPLOAD_TIMEOUT_SECONDS} s") from None
-            yield data
+            if len(data) > LARGE_UPLOAD_BYTES:
+                yield data
+                return
+        yield data
 
     async def _read_body(self, request: web.Request) -> bytes:
         limit = self._node.config.max_upload_bytes

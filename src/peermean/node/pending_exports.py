@@ -17,7 +17,6 @@ class _PendingExport(NamedTuple):
     rule_digest: bytes
     encoded_submission: bytes
     report: ReadReport
-    earliest_row_digests: tuple[bytes, ...] = ()
 
 
 class PendingExportStore:
@@ -28,9 +27,7 @@ class PendingExportStore:
 
     def save_export(self, session_id: str, rule_digest: bytes, parsed: ParsedFile) -> None:
         value = msgspec.msgpack.encode(
-            _PendingExport(
-                rule_digest, parsed.submission.to_bytes(), parsed.report, parsed.earliest_row_digests
-            )
+            _PendingExport(rule_digest, parsed.submission.to_bytes(), parsed.report)
         )
         if self._store.read(_KEY_PREFIX + session_id) != value:
             self._store.write(_KEY_PREFIX + session_id, value)
@@ -44,8 +41,7 @@ class PendingExportStore:
         export = msgspec.msgpack.decode(stored, type=_PendingExport)
         if export.rule_digest != rule_digest:
             return None
-        submission = Submission.from_bytes(export.encoded_submission)
-        return ParsedFile(submission, export.report, earliest_row_digests=export.earliest_row_digests)
+        return ParsedFile(Submission.from_bytes(export.encoded_submission), export.report)
 
     def delete_other_exports(self, session_ids: Container[str]) -> None:
         for key in self._store.list_keys(_KEY_PREFIX):

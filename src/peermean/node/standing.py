@@ -7,9 +7,9 @@ take its place once they are acceptable. Only a period above a week waits for a 
 because its session would otherwise have a result before the members' exports arrive.
 
 A cost is never replaced, so the rows of a period in progress wait for a later export or for `closes_at`.
-Meanwhile the session has no input, whatever the rows. The node stores the rows of each accepted export that
-`_supersedes_export`. They count in place of one that does not, of a file with only later dates, or of any
-rejected file once the wait ends.
+Meanwhile the session has no input, whatever the rows. Of the accepted exports with the most rows, the latest
+counts, always with a notice. The node stores its rows, and submits those in place of a rejected file only
+once the file has moved on to later dates, or the wait ends.
 """
 
 import os.path
@@ -48,6 +48,7 @@ CLOSING_MARGIN_SECONDS = 3600.0
 MAX_EXPORT_DELAY_SECONDS = 86_400.0
 """This long after a period's end, an earlier export counts as its last."""
 _DEFAULT_OPTIONS = {"unknown_lanes": "skip", "rounding": "nearest"}
+_STORED_ROWS_NOTICE = "an earlier export counts, without the rows or corrections of any shorter one"
 _SAFE_PERIOD = re.compile(r"\w[\w. -]*")
 
 
@@ -86,13 +87,6 @@ def _compute_rule_digest(source: StandingSubmission, terms: SessionSpec) -> byte
     file = os.path.normpath(source.file)  # It has `..` if the path of the configuration file does.
     selection = msgspec.json.encode([file, source.read_options], enc_hook=str, order="sorted")
     return compute_digest("standing rule", selection, encode_spec(terms))
-
-
-def _supersedes_export(latest: ParsedFile, stored: ParsedFile) -> bool:
-    """A shorter export is a correction only if it retains an earliest row, which a rolling one drops."""
-    if latest.report.row_count >= stored.report.row_count:
-        return True
-    return not set(latest.earliest_row_digests).isdisjoint(stored.earliest_row_digests)
 
 
 class _Reading(NamedTuple):
@@ -180,7 +174,7 @@ class StandingSubmitter:
                 detail = "the rows of an earlier export are stored, and now" if has_rows else "so far,"
                 raise InvalidInputError(f"{message}; {detail} {error}") from error
             stored = self._read_stored_rows(session, approved)
-            if stored is None or _supersedes_export(parsed, stored):
+            if stored is None or parsed.report.row_count >= stored.report.row_count:
                 rule_digest = _compute_rule_digest(source, terms)
                 self._sessions.pending_exports.save_export(session.id, rule_digest, parsed)
             await self._sessions.wait_until_durable()
@@ -193,11 +187,13 @@ class StandingSubmitter:
                     return
                 raise
             stored, notice = self._read_stored_rows(session, approved), ""
-            if stored is not None and not _supersedes_export(parsed, stored):
-                notice = "an earlier export counts, because the latest is shorter and lacks its earliest rows"
-                parsed = stored
-            elif stored is not None and parsed.report.row_count < stored.report.row_count:
-                notice = "the latest export counts, although an earlier one had more rows of the period"
+            if stored is not None and parsed.report.row_count < stored.report.row_count:
+                parsed, notice = (
+                    stored,
+                    f"{_STORED_ROWS_NOTICE}; submit the latest yourself if it is complete",
+                )
+            elif stored is not None:
+                notice = "only the latest export counts, without any rows that only earlier ones had"
             await self._submit_parsed(session, approved, parsed, notice)
         except (InvalidInputError, RepeatedDataError) as error:
             if not needs_placeholder:
@@ -221,7 +217,7 @@ class StandingSubmitter:
         approved = self._sessions.select_standing_terms(session.id, True)
         if (stored := self._read_stored_rows(session, approved)) is None:
             return False
-        notice = f"an earlier export counts, because the latest is rejected: {file_error}"
+        notice = f"{_STORED_ROWS_NOTICE}; the latest is rejected: {file_error}"
         await self._submit_parsed(session, approved, stored, notice)
         return True
 

@@ -29,8 +29,8 @@ CONVEXITY_TOLERANCE = 1e-4
 _LOCAL_CONVEXITY_TOLERANCE, _COST_TOLERANCE = 0.01, 2**-21
 # Of a function's steepest slope. Terms that cancel leave such errors where its value is 0.
 _CANCELLATION_TOLERANCE = 1e-8
-# The same for points, as a fraction of their largest cost.
-_FLOAT_TOLERANCE = 1e-14
+# The same for points, as a fraction of their largest cost. The limit keeps a barrier from raising it.
+_FLOAT_TOLERANCE, _MAX_FLOAT_ERROR = 1e-14, 1e-9
 
 
 def tabulate_curves(spec: SessionSpec, curves: Mapping[str, Curve]) -> Submission:
@@ -124,7 +124,8 @@ def _tabulate_points(
         raise InvalidInputError(f"lane {lane.lane!r}: the curve has several points at price {price:g}")
     widths, magnitudes = np.diff(prices), np.maximum(np.abs(costs[:-1]), np.abs(costs[1:]))
     precision = max((10.0**-count for count in range(16) if (costs.round(count) == costs).all()), default=0)
-    errors = (_COST_TOLERANCE * magnitudes + _FLOAT_TOLERANCE * magnitudes.max() + precision) / widths
+    precision += min(_FLOAT_TOLERANCE * magnitudes.max(), _MAX_FLOAT_ERROR)
+    errors = (_COST_TOLERANCE * magnitudes + precision) / widths
     secants = _require_rising(lane, prices[:-1], np.diff(costs) / widths, errors)
     left, right = (np.searchsorted(prices[1:-1], grid, side) for side in ("left", "right"))
     left[0], right[-1] = right[0], left[-1]
