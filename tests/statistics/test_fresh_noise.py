@@ -12,6 +12,14 @@ LANE_COUNT, SAMPLE_COUNT = 120, 1500
 COSTS = np.geomspace(1450, 2400, LANE_COUNT)
 
 
+def compute_squared_errors(lane_class, costs, shifts):
+    """Return the expected squared relative distance from `costs` after rounding `costs + shifts`."""
+    values = costs + shifts
+    levels = np.floor(lane_class.locate_costs(values))
+    lower, upper = (lane_class.integrate_shares(lane_class.compute_shares(levels + step)) for step in (0, 1))
+    return ((values - lower) * (upper - values) + np.square(shifts)) / np.square(costs)
+
+
 @pytest.mark.parametrize("carrier_count", [0, 7, 16, 90])
 @pytest.mark.parametrize("bounds", [(400, 4700), (1200, 3000), (-1000, 5000)])
 def test_every_cost_has_the_minimum_fresh_noise(bounds, carrier_count):
@@ -27,6 +35,23 @@ def test_every_cost_has_the_minimum_fresh_noise(bounds, carrier_count):
     assert ratios.min() >= 0.82  # A cost on a knot has its variance from one sample in 20.
     assert np.quantile(ratios, 0.1) >= 0.95
     assert np.mean(costs, axis=0) == pytest.approx(submission.costs, rel=0.01)
+
+
+@pytest.mark.parametrize("carrier_count", [0, 7, 16, 30, 90])
+@pytest.mark.parametrize("lane_count", [400, 600])
+@pytest.mark.parametrize(("bounds", "sign"), [((400, 4700), 1), ((0, 100_000), 1), ((-4700, 400), -1)])
+def test_fresh_noise_completes_the_rounding_to_the_minimum(bounds, sign, lane_count, carrier_count):
+    spec, topic = create_spec([bounds] * lane_count, mode="protected"), Topic(persistent_noise=0)
+    topic.run_session(spec, create_submissions(np.full((carrier_count, lane_count), sign * 190_000)))
+    layout = topic.create_plan(spec).layout
+    for encoding in layout.encodings:
+        lane_class = encoding.lane_class
+        costs = sign * np.geomspace(130_000, 270_000, len(lane_class.lanes))
+        shifts = np.outer(np.arange(-99.5, 100) / 100, costs * encoding.compute_noise_amplitudes(costs))
+        variances = np.mean([compute_squared_errors(lane_class, costs, row) for row in shifts], axis=0)
+        minimums = np.minimum(0.04**2, 0.12**2 / np.maximum(layout.bands.counts[lane_class.lanes], 1))
+        assert np.all(variances >= 0.999 * minimums)
+        assert np.median(variances / np.maximum(minimums, compute_squared_errors(lane_class, costs, 0))) < 1.2
 
 
 @pytest.mark.parametrize("history_session_count", [0, 2])

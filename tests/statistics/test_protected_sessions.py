@@ -229,7 +229,7 @@ def test_history_follows_names_and_ranges_through_other_catalogs_and_modes(
     assert count_new_lanes(lanes[3::-1], centers[3::-1]) == 0
     assert count_new_lanes(lanes, centers * 10, decimals=3) == 1
     assert count_new_lanes([msgspec.structs.replace(lanes[0], max=900), lanes[1]], centers[:2]) == 1
-    assert count_new_lanes(lanes, centers, statistics=("mean", "weighted_mean"), max_volume=99) == 0
+    assert count_new_lanes(lanes, centers, statistics=("mean", "weighted_mean"), max_volume=99) == 6
     for _ in range(MAX_AGE):
         assert count_new_lanes(lanes[:4], centers[:4]) == 0
     assert count_new_lanes(lanes, centers) == 2
@@ -333,8 +333,8 @@ def test_the_owner_sees_which_values_are_limited():
     [
         (3, 9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "2e3b2a7b9f0b7d30"),
         (3, 600, {"objective": Objective("quadratic")}, "9e740ce622cdbc91"),
-        (4, 9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "8f2bc483ef6c4930"),
-        (4, 600, {"objective": Objective("quadratic")}, "6abb54882ba37438"),
+        (4, 9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "104d67bec67376bf"),
+        (4, 600, {"objective": Objective("quadratic")}, "6aaab3086faeb766"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(format_version, lane_count, fields, expected):

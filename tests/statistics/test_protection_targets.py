@@ -115,6 +115,19 @@ def test_without_liars_a_mean_is_near_the_plain_one(kind):
         assert np.median(compute_errors(values, table.compute_statistic(kind))) <= max_error
 
 
+@pytest.mark.parametrize("kind", ["mean", "unweighted price"])
+def test_a_first_period_is_as_accurate_as_in_format_3(kind):
+    """Release 0.3.0 allowed 1.6 on one seed, where its error was 1.57. This is that ratio over 24 others."""
+    table, errors = generate_table(), {}
+    for version in (3, 4):
+        runs = [
+            run_periods(table, kind, period_count=1, seed=seed, format_version=version)
+            for seed in range(1, 25)
+        ]
+        errors[version] = np.median(compute_errors(np.array(runs), table.compute_statistic(kind)))
+    assert errors[4] <= 1.6 / 1.57 * errors[3] < 2
+
+
 @pytest.mark.parametrize("factor", [0.5, 0.75, 1.3, 1.6])
 def test_means_are_as_accurate_as_in_format_3(factor):
     """Both formats get the same persistent factors, which cause most of the variation between seeds."""

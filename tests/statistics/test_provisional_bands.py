@@ -103,12 +103,8 @@ def test_provisional_band_has_the_fresh_noise_of_a_grid_and_omits_every_cost_ali
     assert rates == pytest.approx(0.089, abs=0.025)
 
 
-@pytest.mark.parametrize("participation", [[True, False], [False, True]])
-@pytest.mark.parametrize(("first_mode", "last_kind"), [("protected", "weighted mean"), ("exact", "mean")])
-def test_subtracting_a_provisional_band_from_a_band_reveals_no_more_than_promised(
-    participation, first_mode, last_kind
-):
-    table, topic = generate_table(lane_count=8000), Topic()
+def attack_provisional_band(participation, first_mode, last_kind, seed=0):
+    table, topic = generate_table(lane_count=8000), Topic(seed=seed)
     present = table.present.copy()
     is_served = present[0] = np.random.default_rng(0).random(present.shape[1]) < 0.5
     table, observations = replace(table, present=present), []
@@ -119,7 +115,30 @@ def test_subtracting_a_provisional_band_from_a_band_reveals_no_more_than_promise
         victim, *others = table.create_submissions(spec := table.create_spec(kind))
         session = topic.run_session(spec, [victim if participates else None, *others])
         observations.append(read_observations(session, references))
-    score = score_attack(
+    return score_attack(
         np.stack(observations), np.array(participation), is_served, table.costs[0] / references - 1
     )
+
+
+@pytest.mark.parametrize("participation", [[True, False], [False, True]])
+@pytest.mark.parametrize(("first_mode", "last_kind"), [("protected", "weighted mean"), ("exact", "mean")])
+def test_subtracting_a_provisional_band_from_a_band_reveals_no_more_than_promised(
+    participation, first_mode, last_kind
+):
+    score = attack_provisional_band(participation, first_mode, last_kind)
     assert (score.rms_error >= 0.85, score.lane_accuracy <= 0.63) == (True, True)
+
+
+def test_adding_a_weight_reveals_no_more_about_a_new_member_on_average():
+    scores = [
+        attack_provisional_band([False, True], "protected", "weighted mean", seed) for seed in range(1, 25)
+    ]
+    assert np.mean([score.rms_error for score in scores]) >= 0.85
+
+
+def test_count_of_a_provisional_band_is_about_2_too_low():
+    table, topic = generate_table(), Topic()
+    submissions = table.create_submissions(spec := table.create_spec())
+    topic.run_session(table.create_spec(mode="exact"), submissions)
+    counts = topic.run_session(spec, submissions).get_column("count")
+    assert np.mean(table.present.sum(axis=0) - counts) == pytest.approx(2, abs=0.2)

@@ -42,7 +42,7 @@ class ReadReport(msgspec.Struct, frozen=True, kw_only=True):
     `row_count` excludes the `filtered_row_count` rows outside the filters and the date range. It includes the
     `empty_row_count` rows with an empty cost. `saved_options` are the options that came from the topic's last
     submission. `limits` lists every value that counts as another than the one submitted. It cannot
-    cover the bands of `lane_count_without_band` lanes, which have no history in the topic.
+    cover the bands of `lane_count_without_band` lanes, which have no history or no caps in the topic.
     """
 
     row_count: int = 0

@@ -100,13 +100,12 @@ class Plan:
         return self.layout.list_limits(submission)
 
     def count_lanes_without_band(self, submission: Submission) -> int:
-        """Return on how many submitted lanes only the result shows which costs are limited."""
-        layout = self.layout
-        return (
-            int((submission.present & ~layout.bands.has_band).sum())
-            if isinstance(layout, ProtectedLayout)
-            else 0
-        )
+        """Return on how many submitted lanes only the result shows which values are limited."""
+        if not isinstance(layout := self.layout, ProtectedLayout):
+            return 0
+        # A provisional band has no caps of weights.
+        has_limits = layout.bands.has_core if list_weight_ranges(self.spec) else layout.bands.has_band
+        return int((submission.present & ~has_limits).sum())
 
     @cached_property
     def _history(self) -> History:

@@ -20,6 +20,8 @@ from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
 
 # The summed variance of a lane's fresh factors, and the most that one member has. Both include rounding.
 _LANE_VARIANCE, _MAX_MEMBER_VARIANCE = 0.0144, 0.0016
+# Each member's variance on a divided grid, whose histogram is finer than any other.
+_DIVIDED_GRID_VARIANCE = 0.0025
 # Stands in for the count of a lane without history in outcome format 3.
 _LEGACY_GRID_COUNT = 16.0
 # The least variance that rounding adds to noise of over one step, in squared steps.
@@ -35,9 +37,8 @@ _MIN_OMISSION_RATE, _MAX_OMISSION_RATE = 0.008, 0.22
 _SPARE_OMISSION_RATE = 0.027
 _GRID_OMISSION_RATE = 0.04
 # Liars may have inflated the count of a provisional band. It has at most the second number of spare
-# contributors, plus those that exceed the threshold by more than the first. Its fine histogram needs more
-# omissions on the busier lanes.
-_DOUBTFUL_COUNT, _MIN_SPARE_COUNT, _PROVISIONAL_OMITTED_COUNT = 13, 3.3, 5.5
+# contributors, plus those that exceed the threshold by more than the first.
+_DOUBTFUL_COUNT, _MIN_SPARE_COUNT = 13, 3.3
 
 
 class ClassEncoding:
@@ -59,7 +60,8 @@ class ClassEncoding:
         grid_count = _LEGACY_GRID_COUNT if lane_class.format.is_legacy else 1.0
         self._counts = bands.counts[lanes] if self.has_history else np.full(len(lanes), grid_count)
         noise_counts = self._counts if self.has_band else np.full(len(lanes), grid_count)
-        self._variances = np.minimum(_LANE_VARIANCE / noise_counts, _MAX_MEMBER_VARIANCE)
+        max_variance = _DIVIDED_GRID_VARIANCE if lane_class.format.fine_rows else _MAX_MEMBER_VARIANCE
+        self._variances = np.minimum(_LANE_VARIANCE / noise_counts, max_variance)
         self.contributor_threshold = contributor_threshold
 
     @property
@@ -78,8 +80,8 @@ class ClassEncoding:
     def compute_noise_amplitudes(self, costs: FloatArray) -> FloatArray:
         """Return the largest fraction by which a fresh factor changes `costs`.
 
-        It is 0 if rounding alone gives that cost the required variance. Otherwise it suffices for a cost on a
-        knot, with the finest step that the noise can reach.
+        It is 0 if rounding alone gives that cost the required variance. Otherwise it suffices with the
+        finest step that the noise can reach.
         """
         lane_class, variances, magnitudes = self.lane_class, self._variances, np.maximum(np.abs(costs), 1)
         if lane_class.format.is_legacy:
@@ -89,11 +91,16 @@ class ClassEncoding:
             (knots[:-1] <= costs + reaches) & (knots[1:] >= costs - reaches) & (lane_class.widths > 0)
         )
         sizes = np.where(is_reached, lane_class.widths / lane_class.steps, np.inf).min(axis=0) / magnitudes
-        # Noise within one step of a knot has the variance `amplitude * size / 2` after the rounding.
-        wide_amplitudes = np.sqrt(3 * np.maximum(variances - _MIN_ROUNDING_VARIANCE * np.square(sizes), 0))
-        amplitudes = np.where(2 * variances <= np.square(sizes), 2 * variances / sizes, wide_amplitudes)
-        fractions = lane_class.locate_costs(costs) % 1
-        return np.where(fractions * (1 - fractions) < variances / np.square(sizes), amplitudes, 0)
+        fractions, step_variances = lane_class.locate_costs(costs) % 1, variances / np.square(sizes)
+        # In steps, noise up to `a` at the distance `d` from a knot has a variance of at least
+        # `(a^2 + d^2) / 2a - d^2` after the rounding.
+        squared_distances = np.square(np.minimum(fractions, 1 - fractions))
+        moments = step_variances + squared_distances
+        step_counts = moments + np.sqrt(np.maximum(np.square(moments) - squared_distances, 0))
+        amplitudes = np.sqrt(3 * np.maximum(variances - _MIN_ROUNDING_VARIANCE * np.square(sizes), 0))
+        is_needed = fractions * (1 - fractions) < step_variances
+        np.multiply(step_counts, sizes, out=amplitudes, where=is_needed & (step_counts <= 1))
+        return np.where(is_needed, amplitudes, 0)
 
     @cached_property
     def _legacy_amplitudes(self) -> FloatArray:
@@ -177,12 +184,10 @@ class ClassEncoding:
             return _GRID_OMISSION_RATE
         spare_counts = self._counts - self.contributor_threshold
         spare_counts += np.minimum(spare_counts, 1)
-        omitted_count = _OMITTED_COUNT
         if not self.has_band:
             excess_counts = np.maximum(self._counts - _DOUBTFUL_COUNT - self.contributor_threshold, 0)
             spare_counts = np.minimum(spare_counts, excess_counts + _MIN_SPARE_COUNT)
-            omitted_count = _PROVISIONAL_OMITTED_COUNT
-        rates = np.minimum(omitted_count / self._counts, _SPARE_OMISSION_RATE * spare_counts)
+        rates = np.minimum(_OMITTED_COUNT / self._counts, _SPARE_OMISSION_RATE * spare_counts)
         distances = np.abs(costs - self.centers) / self.lane_class.compute_magnitudes(self.centers)
         shares = np.where(
             distances < _OMISSION_WINDOW, 1, self.distant_omission_factor * _DISTANT_OMISSION_SHARE

@@ -231,7 +231,9 @@ def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands, is_legacy
             if not len(lanes := all_lanes[bands.has_band[all_lanes] == has_history]):
                 continue
             create_grid = partial(_create_grid, spec, member_count, lanes, size, width_factor, is_legacy)
-            grid = _divide_grid(create_grid(can_fold=False), bands.centers[lanes]) if has_history else None
+            # Together with the sums of weights, divided segments would reveal too much to subtraction.
+            is_divided = has_history and not list_weight_ranges(spec)
+            grid = _divide_grid(create_grid(can_fold=False), bands.centers[lanes]) if is_divided else None
             if grid is None or len(grid.format.steps) > min(
                 size_limit, _MAX_FINE_SEGMENTS // spec.lane_count
             ):
