@@ -12,4 +12,6 @@
 
 **Cost.** For one period, a mean of 2,000 lanes takes 19,537 elements, where a grid takes 6,706. Its error is 1.5%, against 1.7% on a grid and 1.2% on a band, and `count` is about 2.5 too low. A catalog that would exceed 2,400,000 segments keeps undivided ones.
 
+A [later fix](bug-provisional-band-subtraction.md) changed the noise, the omissions and these figures.
+
 **Tests.** `tests/statistics/test_provisional_bands.py`, `tests/statistics/test_exact_results.py`.
