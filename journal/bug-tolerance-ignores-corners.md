@@ -16,6 +16,8 @@
 
   The worst shape has 7% of misses. Under one budget for 30 lanes, the tolerance is 18% to 27% if it does not bind, and about 75% instead of 240% to 430% if it halves the prices.
 - **Failed attempts.** Steps from the flattest and steepest member's shape gave 24% at slopes of 10 to 1, with hardly fewer misses. Assuming proportional growth beyond 30% missed on 30% of the lanes under tight minimums. Never assuming it gave the whole range for overlapping equalities, so it is assumed while all prices of a cluster are within 20% of their free ones.
-- **Open.** The bound on the true curves is statistical. If the barriers of 2 outlying members among 20 decide the optimum, it misses on 10% of the lanes, down from 80%: their noise, an omission or the allowance for liars hides them.
+- **Repair.** A model that retested the fix showed that a maximum on one lane gave its cluster the whole range. A price at its lane's own bound no longer counts as distant, which gives 50% to 72%.
+- **Open.** The bound on the true curves is statistical. If the barriers of 2 outlying members among 20 decide the optimum, it misses on 10% of the lanes, down from 80%: their noise, an omission or the allowance for liars hides them. Two members with 3 times the cost and 20 times the slope make it miss on 87% to 93%.
+  Three distant members now widen it to the whole range, from 8% to 19%. Ignoring up to 15% of the members gave 15%, but raised the misses from 45% to 73% if 4 of 40 were honest and steep, so that was not kept.
 - **Cost.** Curves without barriers send the same sums, so they get the wider tolerance too. In a first period, that of two lanes whose budget cuts 15% is 60% instead of 24%, and that of coupled lanes 43% to 93% instead of 24% to 32%. A chain of 29 rows has the whole range.
 - **Tests.** `tests/statistics/test_distant_corners.py` and `test_linked_tolerances.py`; `tests/open_bugs/test_statistics.py`.

@@ -111,3 +111,16 @@ def test_price_of_flat_bottoms_that_meet_is_near_the_optimum():
 @pytest.mark.parametrize("curve", [([0.6, 0.8], [-1, 1, 100]), ([1.25, 1.85], [-100, -1, 1])])
 def test_tolerance_covers_an_optimum_at_the_barrier_of_an_outlying_member(curve):
     corners.test_tolerance_covers_the_optimum_of_the_true_curves((curve, corners.SYMMETRIC, 1))
+
+
+@expect_failure("only 2 distant members are taken for liars, and further ones may have steep curves")
+def test_three_distant_minimizers_among_forty_members_leave_the_tolerance_narrow():
+    submissions = 2 * corners.create_submissions((corners.SYMMETRIC, corners.FLOOR, 10))
+    outliers = corners.create_submissions((([3], [-1, 1]), corners.FLOOR, 10))[:3]
+    for session in corners.run_sessions(submissions + outliers):
+        assert np.median(session.get_column("price_tolerance") / session.get_column("price")) < 0.25
+
+
+@expect_failure("two distant members with steep curves send what two liars send")
+def test_tolerance_covers_the_optimum_of_two_distant_and_steep_members():
+    corners.test_tolerance_covers_the_optimum_of_the_true_curves((([3], [-20, 20]), corners.SYMMETRIC, 1))

@@ -116,3 +116,11 @@ def test_tight_budget_gives_the_optimum_of_piecewise_linear_curves():
     spec = create_curve_spec(constraints=(Constraint({"L0": 1, "L1": 1.5}, max=1700),))
     session = Topic().run_session(spec, create_submissions((FLAT_BOTTOM, FLAT_BOTTOM, 0)))
     assert session.get_column("price")[:2] == pytest.approx([1100, 400], rel=0.08)
+
+
+def test_maximum_on_one_lane_does_not_give_its_cluster_the_whole_range():
+    rows = [Constraint({f"L{lane}": 1, f"L{lane + 1}": -2}, max=0) for lane in range(4)]
+    rows += [Constraint({"L0": 1}, max=1400), Constraint({"L1": 1, "L3": -1.2}, max=0)]
+    prices, tolerances = run_periods([SYMMETRIC] * LANE_COUNT, rows)[..., :5]
+    assert np.all(prices + tolerances < MAX_PRICE - 1000)
+    assert np.all(np.abs(prices - solve_linear_program([SYMMETRIC] * LANE_COUNT, rows)[:5]) <= tolerances)

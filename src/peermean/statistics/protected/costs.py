@@ -98,7 +98,9 @@ class _WinsorizedCost(BoundedSlopeCost):
         # `interval` assumes that slopes grow at most in proportion, so it is used only near the minimizers.
         minimizers = self.estimate_minimizers()[linked]
         is_distant = np.abs(solution.prices - minimizers) > _MAX_NEAR_DISTANCE * np.abs(minimizers)
-        is_distant &= self._totals.is_published[linked]
+        # A steeper slope does not move a price that is at its lane's own bound, within one unit.
+        is_at_bound = np.abs(solution.prices - np.clip(minimizers, *problem.knots[[0, -1]])) <= 1
+        is_distant &= self._totals.is_published[linked] & ~is_at_bound
         ends = np.where(
             problem.add_over_clusters(np.where(is_distant, 1.0, 0.0)) > 0, problem.knots[[0, -1]], ends
         )
