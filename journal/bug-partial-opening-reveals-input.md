@@ -14,6 +14,7 @@
 | Open if no uncounted member has dealt | A slow member can still deal after the manifest |
 | Never batch a session with a long grace period | It costs a slot even if nobody is absent, and a shortfall cannot be foreseen |
 
+- **Repair.** A model that retested the fix showed that postponed sessions took another organizer's turn for as long as they kept coming. Their slots no longer advance the rotation.
 - **Cost.** A session that shares a batch with a waiting one is dealt twice. With 1 of 40 simulated members absent, its result took 0.05 to 0.1 virtual seconds longer in 12 runs, which count no CPU time.
   On real nodes it is one more dealing and agreement, and a member that stops between the two is excluded unless a grace period covers it. No format changes, and a stored decision opens what it names.
 - **Not covered.** Three neighbors can still recover an input that no result counts: that of an excluded member, also to a refused session of the batch.

@@ -9,6 +9,7 @@ from peermean.protocol.core.batch_layout import encode_sessions
 from peermean.protocol.core.frames import encode
 from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation
 from tests.protocol.chain_support import MEMBERS, create_simulation, get_slot_number
 
 *LIVE_MEMBERS, ABSENT_MEMBER = MEMBERS
@@ -76,3 +77,21 @@ def test_voters_reject_a_manifest_that_defers_one_session_and_opens_another(monk
     session.wait_for_result(LIVE_MEMBERS)
     assert forged_manifests
     assert get_slot_number(session) == 1
+
+
+def test_postponed_sessions_do_not_advance_the_organizer_rotation():
+    """Organizer 0 fills each even slot with a deferral, and each odd slot with the postponed session."""
+    simulation = Simulation(len(MEMBERS), seed=1, organizer_count=2)
+    session = FreightSession(simulation, dense=True, organizer=1, statistics=["mean", "median"])
+    waiting_sessions = [
+        FreightSession(simulation, number, dense=True, grace_seconds=600) for number in range(1, 21)
+    ]
+    postponed_sessions = [FreightSession(simulation, number, dense=True) for number in range(21, 41)]
+    simulation.crash(ABSENT_MEMBER)
+    for index, pair in enumerate(zip(waiting_sessions, postponed_sessions, strict=True)):
+        for item in pair:
+            simulation.call_later(0.7 * index, item.close)
+    simulation.run_for(1)
+    session.close()
+    session.wait_for_result(LIVE_MEMBERS)
+    assert get_slot_number(session) == 2

@@ -61,6 +61,8 @@ class SessionQueue:
         """When each deferred session may return."""
         self._postponement_counts: Counter[bytes] = Counter()
         """Per session, the consecutive manifests that left it unopened only because of another session."""
+        self._priority_slot_count = 0
+        """The slots of postponed sessions. They do not advance the rotation of the organizers."""
         self._cancellation_times: dict[bytes, float] = {}
         self._retry_time = 0.0
 
@@ -119,6 +121,9 @@ class SessionQueue:
         """Give absent members time to return, before what a slot has left unopened is proposed again."""
         if (retry_count := record.checkpoint.retry_count) > 1:
             self._retry_time = self._start_timer(_compute_retry_delay(retry_count - 1))
+        counts = {self._postponement_counts[session_id] for session_id in record.composition.session_ids}
+        if counts and counts.issubset(PRIORITY_POSTPONEMENT_COUNTS):
+            self._priority_slot_count += 1
         shortfall_counts, shortfalls = dict(record.checkpoint.shortfall_counts), dict(record.shortfalls)
         for session in filter(None, map(self._registry.unfinished.get, record.composition.session_ids)):
             if session.session_id in record.deferred_ids:
@@ -138,7 +143,7 @@ class SessionQueue:
     ) -> tuple[Participant, ...]:
         parts: dict[Participant, SessionPart] = {}
         deadline_seconds = self._host.get_monotonic_seconds() + BATCH_WINDOW_SECONDS
-        records = self._interleave_organizers(records, eligibility.slot_number)
+        records = self._interleave_organizers(records, eligibility.slot_number - self._priority_slot_count)
         for index, record in enumerate(self._select_postponement_group(records)):
             if parts and self._host.get_monotonic_seconds() > deadline_seconds:
                 break  # Building further layouts could outlast the view, and a late proposal forces a retry.
