@@ -59,3 +59,33 @@ def test_disk_from_before_a_guest_entry_cannot_waive_it():
     acknowledgements = withdraw_input(session)
     session.simulation.run_for(10)
     assert not acknowledgements
+
+
+@pytest.mark.parametrize("is_disk_empty", [False, True])
+def test_waiver_acknowledges_no_input_that_another_disk_has_dealt_as_a_guest(is_disk_empty):
+    engines = dict.fromkeys(range(MEMBER_COUNT), create_retry_engine())
+    simulation = Simulation(MEMBER_COUNT, seed=1, cheaters=engines)
+    session, uninformed = FreightSession(simulation, dense=True), NEIGHBORS[:6]
+    informed = set(range(MEMBER_COUNT)) - {GUEST, *uninformed}
+    other_disk = {} if is_disk_empty else dict(simulation.nodes[GUEST].disk)
+    waive_guest_entries(session)
+    waived_disk = dict(simulation.nodes[GUEST].disk)
+
+    # Five neighbors answer the disk check, and are disconnected before it ends.
+    simulation.partition([GUEST], NEIGHBORS[5:])
+    replace_disk(simulation, GUEST, other_disk)
+    simulation.run_for(5)
+    simulation.heal()
+    simulation.partition(uninformed, informed | {GUEST})
+    simulation.run_until(lambda: simulation.nodes[GUEST].engine.owner.is_ready)
+    simulation.submit(GUEST, session.id, session.market.get_submission(GUEST))
+    simulation.run_for(10)
+    session.close()
+    is_counted = GUEST in session.list_counted(session.wait_for_result([0]))
+
+    replace_disk(simulation, GUEST, waived_disk)
+    simulation._blocked_links.clear()
+    simulation.partition([GUEST, *uninformed], informed)
+    acknowledgements = withdraw_input(session)
+    simulation.run_for(10)
+    assert not (is_counted and acknowledgements)

@@ -254,6 +254,9 @@ class Slot(Endpoint):
                 submission is not None and has_guest_waiver(environment.services.host, session_id)
                 for session_id, submission in zip(self.composition.session_ids, submissions, strict=True)
             )
+            if any(submission is not None for submission in submissions):
+                detector = environment.services.rollback_detector
+                instance.contribution.search.awaits_neighbor_witnesses = detector.is_replacement_unwitnessed
             instance.contribute(submissions)
 
     def _read_submission(self, session_id: bytes, part: SessionPart) -> Submission | None:

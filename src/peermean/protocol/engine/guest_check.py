@@ -11,6 +11,7 @@ that has consumed its session, or else for the head:
 4. This process is the member's first in the roster version; see `vote_witnesses`.
 5. The session is open, and this disk is current and has a witnessed waiver for it. The process that wrote the
    waiver had passed this check, and every disk from before it is exposed as old, so it discards its input.
+   Such a disk deals a new input as a guest only after a witnessed record, which exposes this disk in turn.
 
 Until then, a withdrawal also keeps its period locked.
 This covers processes that stopped before this one started, not a copy of the member that still runs.

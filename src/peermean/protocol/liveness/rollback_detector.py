@@ -172,6 +172,7 @@ class RollbackDetector:
         self._store_frame: bytes | None = None
         self._unsent_progress: Progress | None = None
         self._acknowledged_counters = dict.fromkeys(self.witnesses, 0)
+        self._is_start_witnessed = False
         self._startup_actions: list[Callback | None] = []
         """They wait for the first check, because a higher counter would hide a rollback."""
         self._recorded_actions: deque[tuple[int, Callback]] = deque()
@@ -189,6 +190,11 @@ class RollbackDetector:
     def may_lack_requests(self) -> bool:
         """Whether the disk may lack a request of the owner. A first submission may have left no record."""
         return self.is_disk_replaced or self.loss_cause is not None or self.is_unconfirmed
+
+    @property
+    def is_replacement_unwitnessed(self) -> bool:
+        """Whether a disk that this one has replaced could still pass as current."""
+        return self.may_lack_requests and not self._is_start_witnessed
 
     @property
     def is_disk_replaced(self) -> bool:
@@ -303,6 +309,7 @@ class RollbackDetector:
         if peer in counters and frame.epoch == self._progress.epoch and not self.is_superseded:
             counters[peer] = max(counters[peer], frame.counter)
             witnessed_counter = sorted(counters.values())[-RECEIPT_THRESHOLD]
+            self._is_start_witnessed |= witnessed_counter > 0
             while self._recorded_actions and self._recorded_actions[0][0] <= witnessed_counter:
                 self._recorded_actions.popleft()[1]()
 
@@ -410,7 +417,8 @@ class RollbackDetector:
             self._host.delete_prefix(RESTORED_KEY)
         self._acknowledged_counters = dict.fromkeys(self.witnesses, 0)  # Only those of one epoch add up.
         actions, self._startup_actions = self._startup_actions, []
-        for action in (None, *actions):
+        start_action = (lambda: None) if self.may_lack_requests else None  # It requests acknowledgements.
+        for action in (start_action, *actions):
             self._advance_counter(action)
         if (is_first_check and not has_reported_loss) or was_unconfirmed != self.is_unconfirmed:
             for listener in self.check_listeners:

@@ -41,6 +41,8 @@ class GuestSearch(Step):
         """By guest ID."""
         self.is_waived = False
         """Whether the batch has an input that this member must not deal as a guest. Set it before `start`."""
+        self.awaits_neighbor_witnesses = False
+        """Whether a replaced disk, which may have a waiver, must be exposed first. Set it before `start`."""
         self._own_dealer = own_dealer
         self._create_dealer = create_dealer
         self._on_change = on_change
@@ -92,6 +94,8 @@ class GuestSearch(Step):
             self._parents = {peer: get_linked_holders(roster, context.own_index, peer) for peer in parents}
             context.multicast(sorted(set().union(*self._parents.values())), HolderQuery())
             context.call_when_vote_witnessed(self._handle_witnesses)
+            if self.awaits_neighbor_witnesses:
+                context.call_when_witnessed(self._handle_neighbor_witnesses)
             self._are_replies_due = True
             self._timer.call_after_hedges(STALL_HEDGES / 4, self._handle_reply_timeout)
         if ranks := self._rank_parents():
@@ -111,6 +115,8 @@ class GuestSearch(Step):
     def _rank_parents(self) -> list[tuple[int, int, int]]:
         """Return each usable parent, after the smaller and the larger surplus of its holders and issuers."""
         context, ranks = self.context, []
+        if self.awaits_neighbor_witnesses:
+            return []
         if not (self._is_witnessed or (context.is_retry and is_isolated(context, context.neighbors))):
             return []
         may_include_neighbors = self._own_dealer.is_abandoned or not self._own_dealer.has_begun
@@ -139,6 +145,10 @@ class GuestSearch(Step):
 
     def _handle_witnesses(self) -> None:
         self._is_witnessed = True
+        self.update_search()
+
+    def _handle_neighbor_witnesses(self) -> None:
+        self.awaits_neighbor_witnesses = False
         self.update_search()
 
     def _handle_hedge(self) -> None:
