@@ -142,7 +142,7 @@ def remove_version(alliance, version):
 
 
 TOO_FEW_REPLIES = pytest.mark.xfail(
-    strict=True, raises=UnavailableError, reason="a node without the first roster version needs five replies"
+    strict=True, raises=AssertionError, reason="a node without the first roster version needs five replies"
 )
 
 
@@ -165,7 +165,10 @@ def test_member_without_the_first_version_takes_an_input_with_neighbors_down(tmp
         repeat_id = alliance.announce_session("van", grace_seconds=1)
         session_id = alliance.announce_session("van", "2027-02")
         kill_nodes(alliance.nodes[8 - absent_count : 8])
-        alliance.clients[8].submit_file(session_id, create_file(2000))
+        receipt = None
+        with contextlib.suppress(UnavailableError):
+            receipt = alliance.clients[8].submit_file(session_id, create_file(2000))
+        assert receipt is not None
         with pytest.raises(ConflictError, match=f"already have a submission in session {first_id}"):
             alliance.clients[8].submit_file(repeat_id, create_file(2000))
 

@@ -4,6 +4,7 @@ from collections import defaultdict
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from peermean.crypto.expansions import add_expansions, subtract_expansions
 from peermean.crypto.field import decode_vector
@@ -104,16 +105,18 @@ def count_leaks(session, messages_by_instance, key_owners):
     )
 
 
+@pytest.mark.parametrize("key_count", [7, 6, 5])
 @parametrize_trigger("pause_seconds", 0, 6, "an earlier attempt lacks the mask of the paused neighbor")
-def test_counted_member_with_one_uncompromised_neighbor_stays_private(pause_seconds):
+def test_counted_member_with_one_uncompromised_neighbor_stays_private(pause_seconds, key_count):
     simulation = create_simulation(MEMBER_COUNT)
     session = FreightSession(simulation, dense=True, grace_seconds=30)
     roster, recorder = simulation.roster, InstanceRecorder(simulation, VICTIM)
     hidden_neighbor = max(roster.neighbors[VICTIM])
-    key_owners = set(roster.neighbors[VICTIM]) - {hidden_neighbor}
+    key_owners = set(sorted(roster.neighbors[VICTIM])[:key_count])
     require_condition(key_owners.isdisjoint(roster.neighbors[hidden_neighbor]), "the two share a neighbor")
     messages_by_instance = record_messages(simulation)
-    pause_member(simulation, hidden_neighbor, pause_seconds)
+    for neighbor in sorted(roster.neighbors[VICTIM])[key_count:]:
+        pause_member(simulation, neighbor, pause_seconds)
     session.close()
     require_condition(not wait_for_exclusions(session), "a member is excluded")
     manifest = recorder.list_instances(session.id)[-1].manifest

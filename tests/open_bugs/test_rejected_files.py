@@ -23,3 +23,8 @@ def test_cost_merged_over_two_lanes_applies_to_both(kind):
 def test_cost_per_container_is_added_to_a_fee(unit):
     data = create_workbook([["lane", "Base", "Extra"], ["SEA-PDX", 1800, 75]], B2=f'0"/{unit}"')
     assert read_accepted_costs(data, cost_column=("Base", "Extra")) == {"SEA-PDX": 1875}
+
+
+@parametrize_trigger("unit", "load", "load all-in", "a word after a flat unit may make it another unit")
+def test_cost_per_load_is_added_to_a_fee(unit):
+    test_cost_per_container_is_added_to_a_fee(unit)

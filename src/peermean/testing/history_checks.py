@@ -152,12 +152,21 @@ def _check_result(history: History, session_id: str, result: dict[str, Any]) -> 
     opened = OpenedSession(history.roster, session.outcome)
     if ancestors := _list_ancestors(history, result):
         yield from check_band_origin(opened, history.roster, ancestors)
-        if not all(is_usable_history(history.roster, item) for item in ancestors):
-            results = (item for other in history.sessions.values() for item in other.list_results())
-            topic_results = (item for item in results if item["topic"] == result["topic"])
-            yield from check_band_sources(opened, history.roster, topic_results)
+        sources = _list_possible_sources(history, result)
+        if not all(is_usable_history(history.roster, item) for item in sources):
+            yield from check_band_sources(opened, history.roster, sources)
     yield from _check_reports(history, session, opened, candidates)
     yield from _check_contributions(history, opened, result["lanes"], lanes, candidates)
+
+
+def _list_possible_sources(history: History, result: dict[str, Any]) -> list[dict[str, Any]]:
+    """Return the earlier and concurrent results of the topic: all but `result` and its descendants."""
+    sessions = (item for item in history.sessions.values() if item.spec.topic == result["topic"])
+    sources, excluded_ids = [item for session in sessions for item in session.list_results()], {result["id"]}
+    while excluded_ids:
+        sources = [item for item in sources if item["id"] not in excluded_ids]
+        excluded_ids = {item["id"] for item in sources if item["history_session"] in excluded_ids}
+    return sources
 
 
 def _list_ancestors(history: History, result: dict[str, Any]) -> list[dict[str, Any]]:
