@@ -17,4 +17,6 @@ The node sees the same bytes in both cases. This also rules out limiting only va
 
 Each question takes an upload by the owner, who sees the error. A standing submission answers none.
 
+**Cost.** None, because the product is unchanged.
+
 **Tests.** `test_cost_that_recurs_in_a_new_file_is_an_error_under_other_ranges` in `tests/node/test_consent.py`. `tests/open_bugs/test_organizer_queries.py` shows the bisection.

@@ -48,4 +48,5 @@ A cheater chooses among 8 more masks after its challenge. The computed union bou
 
 A member also issues about 17 masks instead of 9 in every first attempt.
 
-- **Test.** Open: `test_counted_member_with_one_uncompromised_neighbor_stays_private` in `tests/open_bugs/test_compromised_neighbors.py`.
+- **Cost.** None, because the product is unchanged.
+- **Test.** Open: `test_counted_member_with_one_uncompromised_neighbor_stays_private` in `tests/open_bugs/test_compromised_neighbors.py`, with 7, 6 and 5 keys. The cases with 4 and 3 were not run.

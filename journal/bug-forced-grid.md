@@ -12,4 +12,6 @@
 
 **Why colluders cannot be stopped.** No node can tell four colluders and one honest carrier from five honest carriers with the same inputs, whose mean must be published. The colluders subtract their own inputs, and get the fifth with five times the mean's error. More noise or a higher `contributor_threshold` would break the promised accuracy, or withhold lanes that must be published.
 
+**Cost.** None, because the product is unchanged.
+
 **Test.** `tests/open_bugs/test_exposure.py`, expected to fail.

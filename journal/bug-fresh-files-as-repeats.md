@@ -13,4 +13,6 @@
 
 In 99 of those 101, both files have one lane, the same, with costs within 0.1%. That is the promised rule, and nothing distinguishes such a file from a repeat. In the other two, the one shared cost equals the earlier one up to rounding.
 
+**Cost.** A near repeat of a few costs among otherwise different lanes is accepted.
+
 **Test.** `test_fresh_files_with_a_few_of_100_lanes_are_no_repeats` in `tests/protocol/test_period_locks.py`.

@@ -16,4 +16,5 @@
   The promised 63% needs most shapes to be random. The trimmed mean removes only 20% on each side, which the limit on liars also needs.
 - **Second attempt,** only simulated. Each member sends its shape on a quarter of its lanes, so the attack is right on 63% of them. That quarter is still identified with certainty. A liar always sends its shape, and among 12 members gains 3.1% to 3.9% instead of 2.3% to 2.7% on symmetric curves. The lane also needs a count of the senders, which is a further opened field.
 - **Open.** One sum of the levels would still differ from the others' common level times `count`.
+- **Cost.** None, because the product is unchanged.
 - **Test.** `tests/open_bugs/test_statistics.py`.

@@ -6,4 +6,5 @@
 - **Failed attempt.** In a simulated prototype, members with the amendment voted for no manifest that counts a changed key. With 3 of 12 such members, the key was still counted. With 6 or 10, both of two sessions were still `delayed` after 120 s. A roster does not tell a replaced key from a rotated one, whose input must count, so rotations would stall sessions too.
 - **Rejected.** A second lookup before the new node deals misses a session that is announced after that.
 - **Open.** It needs a previous node that still runs, and an organizer and five holders without the amendment.
+- **Cost.** None, because the product is unchanged.
 - **Test.** `tests/open_bugs/test_previous_node.py`.

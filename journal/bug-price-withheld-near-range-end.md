@@ -5,4 +5,5 @@
 - **Cause.** Any majority within 20% of an end counted as having no minimizer.
 - **Fix.** Over 40% of the shapes must also be flat toward that end, as those of curves without a minimizer are. No further sum is opened.
 - **Open.** A floor near the maximum sends the same shape, so such a majority still conflicts with a distant minority. Two distant halves are withheld even if their curves are equal, where 0.3.0 was 0.5% off. Publishing them gave errors of 20% for slopes of 3 to 1, and the caps hide which half is steeper.
+- **Cost.** None in traffic or privacy, because the rule uses sums that are opened anyway.
 - **Tests.** `tests/statistics/test_conflicting_curves.py`; `tests/open_bugs/test_statistics.py` has the halves.

@@ -12,4 +12,6 @@
 
 **Why peers cannot help.** After the loss, a node has only its key file and what peers give to that key. If those could tell a repeat from a file that differs by 0.1%, anyone with the key file could test guesses in the same way, and read past costs without any recorded traffic. Encrypted summaries at the neighbors were therefore not built.
 
+**Cost.** None, because the product is unchanged.
+
 **Test.** `tests/open_bugs/test_exposure.py`, expected to fail.

@@ -7,4 +7,5 @@
 - **Failed attempt.** In a simulated prototype, members with the amendment accepted a cancellation by the new key, 0.1 s before two sessions closed. With 11 of 12 such members it worked, and with 3 it was ignored.
   With 6, both sessions were still `delayed` after 120 s, because one half required the cancellation in the manifest and the other rejected it.
 - **Open.** A sound close must carry the chain of rosters, which changes the peer protocol. The new node also needs a way to send it and to learn its outcome.
+- **Cost.** None, because the product is unchanged.
 - **Test.** `test_organizer_with_a_replaced_key_cancels_its_open_session` in `tests/open_bugs/test_stranded_sessions.py`.

@@ -6,4 +6,5 @@
 - **Not changed.** The member guide promises that rule. A check per selection would break it: two filters, or a column and its sum with another, can select the same cost,
   and each check shows an organizer whether that cost is in a range of its choice.
   Checking only columns that were never read has the same flaw: `Linehaul` and `Total` are separate columns, so each would give the organizer another query about nearly the same cost.
+- **Cost.** None, because the product is unchanged.
 - **Test.** `tests/open_bugs/test_unchecked_columns.py`.

@@ -22,4 +22,5 @@
 | 12 | 25% | 0 | 0.69 to 0.75 | 194 to 224 |
 | 40 | 20% | 25% | 1.43 to 1.55 | 387 to 454 |
 
+- **Cost.** None, because the product is unchanged.
 - **Tests.** Cases 1 and 3 are expected failures in `tests/open_bugs/test_progress.py`.

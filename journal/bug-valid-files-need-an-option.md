@@ -7,4 +7,5 @@
   - An added cost column that displays `/40HC` or `w/o fuel` counts as a rate with an unknown unit.
 - **Why it is open.** Accepting such cells stored wrong costs before: a load without its later surcharge, load `A` counted twice, and `75/stop` added as an amount. Only the meaning of a word distinguishes the cases:
   with `Floater` for the fee, `ABC` for `Steel`, or `/day` for `/40HC`, the same cells need the opposite answer. That includes accepting an unknown unit on only the largest term.
+- **Cost.** Such a file needs the option that its error names.
 - **Tests.** `tests/open_bugs/test_rejected_files.py`.

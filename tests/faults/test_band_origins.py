@@ -1,5 +1,7 @@
 """The history checker reports a band that a session below `min_history_share` has placed."""
 
+from types import SimpleNamespace
+
 import msgspec
 import numpy as np
 import pytest
@@ -8,6 +10,7 @@ from peermean.protocol.sessions import outcome
 from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
+from peermean.testing.history_checks import _list_possible_sources
 from peermean.testing.protection_checks import check_band_origin, check_band_sources
 from peermean.testing.simulator import Simulation
 from tests.protocol.test_low_turnout_history import LANES, LOW_TURNOUT, MEMBER_COUNT
@@ -36,3 +39,12 @@ def test_band_of_a_lane_that_only_a_low_turnout_opened_is_reported(
     opened = OpenedSession(roster, simulation.nodes[0].engine.owner.get_outcome(session_id))
     failures = [*check_band_origin(opened, roster, ancestors), *check_band_sources(opened, roster, ancestors)]
     assert [check for check, _ in failures] == expected
+
+
+def test_only_earlier_and_concurrent_results_can_be_the_source_of_a_band():
+    parent_ids = {"first": None, "own": "first", "concurrent": "first", "next": "own", "last": "next"}
+    results = {key: {"id": key, "topic": "van", "history_session": item} for key, item in parent_ids.items()}
+    spec = SimpleNamespace(topic="van")
+    sessions = {key: SimpleNamespace(spec=spec, list_results=[item].copy) for key, item in results.items()}
+    sources = _list_possible_sources(SimpleNamespace(sessions=sessions), results["own"])
+    assert [item["id"] for item in sources] == ["first", "concurrent"]

@@ -25,6 +25,6 @@ def test_cost_per_container_is_added_to_a_fee(unit):
     assert read_accepted_costs(data, cost_column=("Base", "Extra")) == {"SEA-PDX": 1875}
 
 
-@parametrize_trigger("unit", "load", "load all-in", "a word after a flat unit may make it another unit")
+@parametrize_trigger("unit", "load", "load net", "an unknown word after a flat unit may change it")
 def test_cost_per_load_is_added_to_a_fee(unit):
     test_cost_per_container_is_added_to_a_fee(unit)
