@@ -23,11 +23,11 @@ With 600 lanes, the second test passes on seed 0, and fails on 12 and 21 of the 
 **Replacements.**
 
 - The first period may have 1.6 / 1.57 times the error of format 3, over 24 seeds with the same persistent factors. Four seeds must stay within 1.7, and their third period within 1.1 instead of 1.6.
-- The market moves keep every limit, over four seeds.
+- The market moves keep every limit, over four seeds. The released case with 600 lanes also runs unchanged.
 - Widely spread costs have the lower limits 7.3 and 6.0, over eight seeds.
 - The moved lane's mean must be within its margin on both sides, and that within 3.5%.
 
-**What remains.** The limit of 3.5% for one liar among asymmetric curves also lies at the mean of its worst case. Three of that test's cases together fail on 9 of 16 other seeds, and on 10 before the [fix of the noise](bug-fresh-noise-between-knots.md).
+**What remains.** The limit of 3.5% for one liar among asymmetric curves also lies at the mean of its worst case. Three of that test's cases together fail on 9 of 16 other seeds, and on 10 before the [fix of the noise](bug-fresh-noise-between-knots.md). The worst shift of 14 seeds is 4.0%. The subtraction of two periods identifies 63.6% of the lanes over 8 seeds, where the docs of 0.3.0 state up to 63%.
 
 **Cost.** The replacements run more sessions.
 

@@ -179,9 +179,9 @@ def check_accuracy(sessions, table, max_errors, min_coverage):
     assert np.mean(np.abs(means - expected) <= margins) >= min_coverage
 
 
-@pytest.mark.parametrize("lane_count", [600, 2000])
-def test_the_mean_and_its_margin_follow_a_new_topic_and_market_moves(lane_count):
-    table, topics = generate_table(lane_count=lane_count), [Topic(seed=seed) for seed in range(4)]
+@pytest.mark.parametrize(("lane_count", "seed_count"), [(600, 1), (600, 4), (2000, 4)])
+def test_the_mean_and_its_margin_follow_a_new_topic_and_market_moves(lane_count, seed_count):
+    table, topics = generate_table(lane_count=lane_count), [Topic(seed=seed) for seed in range(seed_count)]
 
     def run_sessions(topics, table):
         spec = table.create_spec()
