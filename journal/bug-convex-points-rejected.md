@@ -5,5 +5,5 @@
 - **Cause.** The [local tolerance](bug-nonconvex-curve.md) recognized at most 6 decimals, and otherwise vanished with the cost.
 - **Fix.** It recognizes 15 decimals, and includes 10⁻¹⁴ of the largest cost, up to 10⁻⁹. Without that limit, a retest had a barrier of 10¹⁸ excuse any curve. A share of the steepest slope, as functions have, would again let one steep segment excuse the others.
 - **Cost.** A deviation from convexity below 10⁻⁹ can pass.
-- **Open.** As in 0.3.0, rounding to cents can exceed the global tolerance of a gentle curve (`tests/open_bugs/test_rounded_inputs.py`). There was no time to try a fix.
+- **Cents.** As in 0.3.0, rounding to cents exceeded the global tolerance of a gentle curve. That tolerance now covers rounding, up to 1% of the steepest slope, because small whole costs look coarsely rounded too.
 - **Test.** `tests/statistics/test_flat_curves.py`.

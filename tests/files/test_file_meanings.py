@@ -172,3 +172,17 @@ def test_file_is_read_correctly_or_its_error_names_a_working_option(name):
 def test_header_with_a_compound_unit_is_not_added_to_an_amount(name):
     with pytest.raises(InvalidInputError, match="different units"):
         read_costs(f"lane,Base,{name}\nCHI-ATL,1800,0.45\n", SPEC, cost_column=("Base", name))
+
+
+@pytest.mark.parametrize("name", ["Extra per truck day", "Extra $/truck/day", "Extra per day per truck"])
+def test_small_part_under_a_header_with_an_unknown_compound_unit_needs_an_option(name):
+    text, columns = f"lane,Base,{name}\nCHI-ATL,1800,45\n", ("Base", name)
+    with pytest.raises(InvalidInputError, match="set unit_rates to keep"):
+        read_costs(text, SPEC, cost_column=columns)
+    assert read_costs(text, SPEC, cost_column=columns, unit_rates="keep") == {"CHI-ATL": 1845}
+
+
+@pytest.mark.parametrize("name", ["Extra per load", "Extra per load (USD)", "Extra ($/load)", "Flat fee"])
+def test_small_part_under_a_header_with_a_flat_unit_is_added(name):
+    text = f"lane,Base,{name}\nCHI-ATL,1800,45\n"
+    assert read_costs(text, SPEC, cost_column=("Base", name)) == {"CHI-ATL": 1845}

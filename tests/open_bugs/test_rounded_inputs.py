@@ -1,22 +1,8 @@
-"""Neither a file's rounding nor a grid's coarse tiers change how an ordinary input is treated."""
+"""A grid's coarse tiers do not change how an ordinary input is treated."""
 
-import contextlib
-
-from peermean.errors import InvalidInputError
-from peermean.statistics.curves import tabulate_curves
-from peermean.statistics.spec import Objective
 from peermean.testing.topic import Topic
 from tests.open_bugs.support import parametrize_trigger
 from tests.statistics.support import create_spec, create_submissions
-
-
-@parametrize_trigger("decimals", 6, 2, "the global convexity tolerance ignores rounding")
-def test_convex_points_in_cents_are_accepted(decimals):
-    spec, submission = create_spec([(400, 6000)], objective=Objective("curve", max_slope=50)), None
-    points = [(price, round(abs(price - 1900) / 3, decimals)) for price in range(400, 6001, 50)]
-    with contextlib.suppress(InvalidInputError):
-        submission = tabulate_curves(spec, {"L0": points})
-    assert submission is not None
 
 
 @parametrize_trigger("period_count", 5, 1, "the cap between two tiers is underestimated")

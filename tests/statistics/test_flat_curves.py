@@ -125,3 +125,11 @@ def test_barrier_does_not_excuse_points_that_are_not_convex(barrier_cost):
 def test_points_given_as_text_are_ordered_by_their_numeric_price():
     points = [("400", "600"), ("1000", "0"), ("6000", "5000")]
     assert tabulate_curves(SPEC, {SPEC.lane_names[0]: points}).costs[0] == 100_000
+
+
+def test_rounding_excuses_a_gentle_curve_in_cents_but_no_concave_one_in_whole_numbers():
+    spec = create_spec([(400, 6000)], objective=Objective("curve", max_slope=50))
+    points = [(price, round(abs(price - 1900) / 3, 2)) for price in range(400, 6001, 50)]
+    assert tabulate_curves(spec, {"L0": points}).costs[0] == 190_000
+    with pytest.raises(InvalidInputError, match="not convex"):
+        tabulate_curves(spec, {"L0": [(400, 0), (3200, 2), (6000, 3)]})

@@ -157,12 +157,16 @@ class ChargeColumns:
         return None if self._table.has_group_name(indexes[0]) else indexes[0]
 
 
+def _list_denominators(text: str) -> list[str]:
+    return [part for part in _DENOMINATOR_START.split(text)[1:] if any(map(str.isalnum, part))]
+
+
 @lru_cache(maxsize=1024)
 def _find_displayed_unit(suffix: str) -> str | None:
     """Return the key of UNIT_PATTERNS for a format's `suffix`, or `suffix` itself for an unknown unit."""
     if is_unit_rate(unit := _find_unit(suffix)):
         return unit
-    if denominators := [text for text in _DENOMINATOR_START.split(suffix)[1:] if any(map(str.isalnum, text))]:
+    if denominators := _list_denominators(suffix):
         return "flat_rate" if all(map(_FLAT_DENOMINATOR.fullmatch, denominators)) else suffix
     return "flat_rate" if "flat" in suffix else unit and suffix
 
@@ -171,5 +175,8 @@ def _find_displayed_unit(suffix: str) -> str | None:
 def _find_unit(column_name: str) -> str | None:
     for unit, pattern in UNIT_PATTERNS.items():
         if re.search(rf"(?:(?<![a-z])|(?=/))(?!mileage)(?:{pattern})\b", column_name[:200]):
-            return None if unit == "flat_rate" else unit
+            if unit != "flat_rate":
+                return unit
+            denominators = _list_denominators(column_name[:200])
+            return None if all(map(_FLAT_DENOMINATOR.fullmatch, denominators)) else "unknown"
     return None

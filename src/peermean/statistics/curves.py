@@ -146,7 +146,9 @@ def _require_rising(
     rising = np.maximum.accumulate(slopes)
     errors = _LOCAL_CONVEXITY_TOLERANCE / 2 * np.abs(slopes) + rounding_errors
     is_falling = np.maximum.accumulate(slopes - errors) > slopes + errors
-    is_falling |= rising - slopes > CONVEXITY_TOLERANCE * np.abs(slopes).max()
+    # Small whole costs look coarsely rounded, so rounding excuses at most the local tolerance.
+    limits = np.abs(slopes).max() * np.array([CONVEXITY_TOLERANCE, _LOCAL_CONVEXITY_TOLERANCE])
+    is_falling |= rising - slopes > np.clip(2 * rounding_errors, *limits)
     for index in np.flatnonzero(is_falling)[:1]:
         raise InvalidInputError(
             f"lane {lane.lane!r}: the curve is not convex: its slope falls from {rising[index]:g} to "
