@@ -89,3 +89,15 @@ def test_waiver_acknowledges_no_input_that_another_disk_has_dealt_as_a_guest(is_
     acknowledgements = withdraw_input(session)
     simulation.run_for(10)
     assert not (is_counted and acknowledgements)
+
+
+def test_guest_with_a_waiver_is_counted_in_the_other_sessions_of_its_batch():
+    engines = dict.fromkeys(range(MEMBER_COUNT), create_retry_engine())
+    simulation = Simulation(MEMBER_COUNT, seed=1, cheaters=engines)
+    sessions = [FreightSession(simulation, number=number, dense=True) for number in range(2)]
+    waive_guest_entries(sessions[0])
+    simulation.partition(NEIGHBORS[:6], set(range(MEMBER_COUNT)) - set(NEIGHBORS[:6]))
+    simulation.run_for(10)
+    for session in sessions:
+        session.close()
+    assert [GUEST in item.list_counted(item.wait_for_result([0])) for item in sessions] == [False, True]

@@ -250,10 +250,11 @@ class Slot(Endpoint):
             instance.resume_without_contributing()
         elif is_checked:
             submissions = list(map(self._read_submission, self.composition.session_ids, instance.parts))
-            instance.contribution.search.is_waived = any(
-                submission is not None and has_guest_waiver(environment.services.host, session_id)
-                for session_id, submission in zip(self.composition.session_ids, submissions, strict=True)
-            )
+            instance.contribution.search.waived_indexes = {
+                index
+                for index, session_id in enumerate(self.composition.session_ids)
+                if submissions[index] is not None and has_guest_waiver(environment.services.host, session_id)
+            }
             if any(submission is not None for submission in submissions):
                 detector = environment.services.rollback_detector
                 instance.contribution.search.awaits_neighbor_witnesses = detector.is_replacement_unwitnessed

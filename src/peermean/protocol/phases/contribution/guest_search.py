@@ -39,8 +39,8 @@ class GuestSearch(Step):
         super().__init__(context)
         self.dealers: dict[int, Dealer] = {}
         """By guest ID."""
-        self.is_waived = False
-        """Whether the batch has an input that this member must not deal as a guest. Set it before `start`."""
+        self.waived_indexes: set[int] = set()
+        """The inputs that a guest entry omits. The quorum may need that entry. Set it before `start`."""
         self.awaits_neighbor_witnesses = False
         """Whether a replaced disk, which may have a waiver, must be exposed first. Set it before `start`."""
         self._own_dealer = own_dealer
@@ -60,7 +60,9 @@ class GuestSearch(Step):
         return {HolderReply: self._handle_reply}
 
     def start(self, submissions: Submissions) -> None:
-        self._submissions = None if self.is_waived else submissions
+        self._submissions = [
+            None if index in self.waived_indexes else item for index, item in enumerate(submissions)
+        ]
         self.update_search()
 
     def stop(self) -> None:
@@ -136,6 +138,9 @@ class GuestSearch(Step):
         context = self.context
         if self._includes_neighbors(parent):
             self._own_dealer.abandon_start()
+        if self.waived_indexes and not self.dealers:
+            description = "withheld its submission as a guest, because an amendment removed the organizer"
+            context.record_observation(context.own_index, description)
         nonce = context.generate_random_bytes(NONCE_SIZE)
         guest_id = create_guest_id(context.roster, context.own_index, parent, nonce)
         dealer = self._create_dealer(create_guest_context(context, guest_id, self._has_spare))
