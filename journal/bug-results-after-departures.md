@@ -7,3 +7,4 @@
 - **Cost.** One more list of results per such version.
 - **Open.** The owner must run the command, and the policy must set `share_earlier_results`.
 - **Tests.** `tests/alliance/test_results_after_departures.py` and `tests/open_bugs/test_unshared_results.py`.
+- **Repair.** A model that retested the fix showed that an unfinished own record hid the fetched copy from reports. The index now omits that record.

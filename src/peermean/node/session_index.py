@@ -12,7 +12,7 @@ from peermean.files.periods import has_date_order
 from peermean.membership.roster import Roster
 from peermean.node.announcement_order import ResultOrigin, sort_by_announcement
 from peermean.node.earlier_result_store import SESSION_PREFIX, EarlierSession
-from peermean.node.engines import EngineGroup
+from peermean.node.engines import EngineGroup, RosterEngine
 from peermean.node.host import get_key_prefix
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.statistics.names import normalize_session_name
@@ -137,5 +137,11 @@ class SessionIndex:
                 create_row(version.roster, record, statuses.get(record.session_id.hex()))
                 for state in ("finished", "unfinished")
                 for record in read_recent_records(self._store, version.roster, state)
+                if state == "finished" or not self._has_fetched_copy(version, record)
             ]
         return rows
+
+    def _has_fetched_copy(self, version: RosterEngine, record: SessionRecord) -> bool:
+        """The own record stays unfinished if the neighbors of its superseded `version` have left."""
+        key = SESSION_PREFIX + record.session_id.hex()
+        return version.transition is not None and self._store.read(key) is not None
