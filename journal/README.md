@@ -137,6 +137,7 @@ A superseded entry names its replacement in its first line.
 | [coarse-grid](bug-coarse-grid.md) | A wide range biased the first means of a large catalog |
 | [concurrent-histories](bug-concurrent-histories.md) | Of two sessions that closed together, one left no history |
 | [conflict-before-verdict](bug-conflict-before-verdict.md) | A node answered 409 before it knew the answer |
+| [convex-points-rejected](bug-convex-points-rejected.md) | Convex points with many decimals were rejected |
 | [coordinator-omits-members](bug-coordinator-omits-members.md) | A cheating coordinator can omit live members (open) |
 | [corner-reveals-member](bug-corner-reveals-member.md) | The corner fields of curves revealed a member's lanes and costs |
 | [correction-awaits-silent-neighbor](bug-correction-awaits-silent-neighbor.md) | One paused neighbor made a timely correction miss the close |
@@ -184,6 +185,7 @@ A superseded entry names its replacement in its first line.
 | [fork-hides-session](bug-fork-hides-session.md) | Forks hid a counted session from a member with an empty disk |
 | [forks-stall-other-organizers](bug-forks-stall-other-organizers.md) | Forks stalled the sessions of other organizers |
 | [fresh-files-as-repeats](bug-fresh-files-as-repeats.md) | Small exact sessions rejected fresh files as repeats |
+| [fresh-noise-between-knots](bug-fresh-noise-between-knots.md) | Fresh noise was below its minimum between two steps |
 | [fresh-noise-floor](bug-fresh-noise-floor.md) | Fresh noise was below its minimum on a grid |
 | [full-disk-prevents-start](bug-full-disk-prevents-start.md) | On a full disk, a node with an archive could neither start nor be backed up |
 | [gaps-in-partial-read-checks](bug-gaps-in-partial-read-checks.md) | The checks for partial reads missed some files, and rejected valid ones |
@@ -194,6 +196,7 @@ A superseded entry names its replacement in its first line.
 | [half-opened-session-waits](bug-half-opened-session-waits.md) | A session that an upgrade interrupted waits for a member that never returns |
 | [half-written-standing-file](bug-half-written-standing-file.md) | A standing submission took a half-written file |
 | [help-states-wrong-grace](bug-help-states-wrong-grace.md) | `session create --help` stated a default grace period of 1.2 s |
+| [history-of-missing-version](bug-history-of-missing-version.md) | Archived results of a version that does not run broke a topic's history |
 | [history-summary-digest](bug-history-summary-digest.md) | No digest covered a history's summary |
 | [honest-coordinator-observed](bug-honest-coordinator-observed.md) | `observations` blamed an honest coordinator |
 | [identical-empty-replies](bug-identical-empty-replies.md) | Three empty replies let a member be counted twice |
@@ -230,6 +233,7 @@ A superseded entry names its replacement in its first line.
 | [membership-check-timeout](bug-membership-check-timeout.md) | A timeout made a member with a replaced key look new |
 | [min-period-after-amendment](bug-min-period-after-amendment.md) | A new `min_period_hours` ignored earlier contributions |
 | [min-period-equals-interval](bug-min-period-equals-interval.md) | `min_period_hours` equal to a topic's interval rejected the next period |
+| [misreported-limits](bug-misreported-limits.md) | The contribution report misstated limited values |
 | [missing-cell-values](bug-missing-cell-values.md) | Missing results and dashes counted as 0, and merged costs twice |
 | [named-dates-unsorted](bug-named-dates-unsorted.md) | Periods such as `15 Jan 2027` were sorted by arrival |
 | [negative-range](bug-negative-range.md) | A negative `min` made small costs noise |
@@ -267,11 +271,13 @@ A superseded entry names its replacement in its first line.
 | [period-order-after-lost-disk](bug-period-order-after-lost-disk.md) | Periods without a date were misordered after a lost disk |
 | [period-queries-standing-file](bug-period-queries-standing-file.md) | An organizer queried a standing file through the period |
 | [persistent-noise-amendment](bug-persistent-noise-amendment.md) | An amendment revealed the persistent factor |
+| [previous-node-counted-again](bug-previous-node-counted-again.md) | A replaced key's previous node can be counted for a period that its new node has submitted to |
 | [price-tolerance](bug-price-tolerance.md) | `price_tolerance` omitted the winsorizing |
 | [price-withheld-near-range-end](bug-price-withheld-near-range-end.md) | Ordinary curves near an end of the range lost their price |
 | [privacy-rule-omits-live-members](bug-privacy-rule-omits-live-members.md) | The privacy rule omitted the same live members from every session |
 | [proposed-range-excludes-default-price](bug-proposed-range-excludes-default-price.md) | `propose-ranges` wrote a document that `create` rejects |
 | [prover-memory-test](bug-prover-memory-test.md) | The prover's memory test failed now and then |
+| [provisional-band-subtraction](bug-provisional-band-subtraction.md) | A provisional band omitted too many costs, and still revealed too much |
 | [range-check-not-durable](bug-range-check-not-durable.md) | After a kill, a rejected file was rejected again under other ranges |
 | [ranges-of-another-column](bug-ranges-of-another-column.md) | Another topic's ranges decided how a file's rows were read |
 | [rate-per-loaded-mile](bug-rate-per-loaded-mile.md) | A rate per loaded mile counted as a flat amount |
@@ -279,6 +285,7 @@ A superseded entry names its replacement in its first line.
 | [read-errors-look-like-damage](bug-read-errors-look-like-damage.md) | Sporadic read errors made an intact archive look damaged |
 | [reading-without-ranges](bug-reading-without-ranges.md) | Standing submissions and files seen before were read without ranges |
 | [reads-prevent-archive-repair](bug-reads-prevent-archive-repair.md) | Reads restarted the node in a loop, and prevented the archive's repair |
+| [reason-beside-benchmark](bug-reason-beside-benchmark.md) | A report called a published benchmark withheld |
 | [recurring-after-amendment](bug-recurring-after-amendment.md) | A recurring period was announced twice |
 | [rejected-announcement](bug-rejected-announcement.md) | An announcement that peers rejected blocked its organizer |
 | [rejected-combinations](bug-rejected-combinations.md) | Two unusable combinations of statistics were accepted |
@@ -304,6 +311,7 @@ A superseded entry names its replacement in its first line.
 | [restore-in-superseded-version](bug-restore-in-superseded-version.md) | A restore during a roster change went unreported |
 | [restore-shows-withdrawn-input](bug-restore-shows-withdrawn-input.md) | After a restore, a finished session showed a withdrawn input |
 | [restored-withdrawal](bug-restored-withdrawal.md) | A restored node acknowledged the withdrawal of a counted input |
+| [results-after-departures](bug-results-after-departures.md) | After a lost disk, the results of a version whose neighbors had left stayed missing |
 | [retries-never-lengthen-timeouts](bug-retries-never-lengthen-timeouts.md) | Retries never lengthened the timeouts |
 | [roster-chain-repair](bug-roster-chain-repair.md) | `roster install` could not replace a lost or damaged version |
 | [roster-file-time](bug-roster-file-time.md) | An old modification time of a roster file made open sessions late |
@@ -311,15 +319,18 @@ A superseded entry names its replacement in its first line.
 | [roster-read-error](bug-roster-read-error.md) | A read error or a broken link in `rosters/` hid versions for good |
 | [rosters-refused-after-rotation](bug-rosters-refused-after-rotation.md) | After a rotation, version 1 could not be installed again |
 | [rotation-answers-403](bug-rotation-answers-403.md) | An announcement answered 403 during its organizer's key rotation |
+| [rotation-during-close](bug-rotation-during-close.md) | A key rotation can exclude its running member from a session that closes meanwhile |
 | [rotation-with-suspension](bug-rotation-with-suspension.md) | A rotation and a suspension in one amendment cut the member off |
 | [running-copies](bug-running-copies.md) | A running copy of a node can count a withdrawn input, and a clone can vote twice |
 | [saved-options](bug-saved-options.md) | Saved options read the wrong column, period or rows |
 | [schedule-of-version1-session](bug-schedule-of-version1-session.md) | A schedule of a session of 0.1.0 announced sessions that took no input |
+| [second-period-cap](bug-second-period-cap.md) | The second period's cap is too low (open) |
 | [second-session-after-upgrade](bug-second-session-after-upgrade.md) | The second open session of a small price topic was refused after the upgrade |
 | [session-conflicts-with-itself](bug-session-conflicts-with-itself.md) | A status said that a session conflicts with itself |
 | [session-late-after-rotation](bug-session-late-after-rotation.md) | After its organizer's key rotation, a session rejected members that fetched it anew |
 | [session-without-quorum](bug-session-without-quorum.md) | A session without a quorum kept its period locked |
 | [shared-spec-file-and-small-volume](bug-shared-spec-file-and-small-volume.md) | A recurring rule hid another, and a small volume rejected a standing file |
+| [single-seed-accuracy-tests](bug-single-seed-accuracy-tests.md) | Accuracy tests of 0.3.0 depended on their seed |
 | [skipped-slot-withholds-input](bug-skipped-slot-withholds-input.md) | A member that skipped a slot withheld an acknowledged input |
 | [slope-outside-range](bug-slope-outside-range.md) | A slope outside the range got a curve rejected |
 | [slow-backfill](bug-slow-backfill.md) | Old results arrived slowly after a cancellation |
@@ -340,6 +351,7 @@ A superseded entry names its replacement in its first line.
 | [subtotal-or-load](bug-subtotal-or-load.md) | Subtotals counted as loads, and loads were skipped as totals |
 | [summed-volume-message](bug-summed-volume-message.md) | An error called a cost the sum of other rows, although only its volume was |
 | [surcharge-as-load](bug-surcharge-as-load.md) | Surcharges and positive credits counted as loads |
+| [suspended-member-late-session](bug-suspended-member-late-session.md) | A member that was suspended under 0.3.0 took late sessions as timely |
 | [test-run-did-not-end](bug-test-run-did-not-end.md) | A test run had not ended after 210 s |
 | [three-cheating-holders](bug-three-cheating-holders.md) | A cheater with three cheating neighbors shifts a sum |
 | [tolerance-ignores-corners](bug-tolerance-ignores-corners.md) | `price_tolerance` missed the optimum of curves with corners |
