@@ -86,10 +86,9 @@ class ComparisonService:
     def _has_result(self, row: SessionRow) -> bool:
         """The archive keeps the rows of a version whose key or roster file this node no longer has."""
         try:
-            self._sessions.get_session(row.id.hex())
+            return row.status == "done" and self._sessions.get_session(row.id.hex()) is not None
         except NotFoundError:
             return False
-        return row.status == "done"
 
     def _list_period_results(self, query: PeriodRange) -> list[SessionRow]:
         """Return one result per period: `query.last`, or the latest. A period sorts by its first result."""

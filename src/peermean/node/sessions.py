@@ -367,7 +367,9 @@ class SessionService:
 
     async def compute_contribution(self, session_id: str) -> ContributionReport:
         if self.earlier_results.find_session(session_id):
-            raise ConflictError(f"session {session_id} ran before this member joined")
+            raise ConflictError(
+                f"this node has only the fetched result of session {session_id}, and no input"
+            )
         owner = self._find_version(session_id).engine.owner
         return await asyncio.to_thread(owner.prepare_contribution_report(session_id))
 
@@ -512,7 +514,7 @@ class SessionService:
                 return version
         self._check_loaded()
         if self.earlier_results.find_session(session_id):
-            raise NotFoundError(f"this node took no part in session {session_id}, and has only its result")
+            raise NotFoundError(f"this node has only the fetched result of session {session_id}")
         raise NotFoundError(f"this node does not know session {session_id}")
 
     def _check_fetched(self, session_id: str) -> None:
