@@ -186,3 +186,9 @@ def test_small_part_under_a_header_with_an_unknown_compound_unit_needs_an_option
 def test_small_part_under_a_header_with_a_flat_unit_is_added(name):
     text = f"lane,Base,{name}\nCHI-ATL,1800,45\n"
     assert read_costs(text, SPEC, cost_column=("Base", name)) == {"CHI-ATL": 1845}
+
+
+@pytest.mark.parametrize("name", ["Rate per load in USD", "Cost per load 2026", "Flat rate w/ fuel"])
+def test_qualified_flat_header_admits_a_small_part(name):
+    text = f"lane,{name},Tolls\nCHI-ATL,1800,45\n"
+    assert read_costs(text, SPEC, cost_column=(name, "Tolls")) == {"CHI-ATL": 1845}

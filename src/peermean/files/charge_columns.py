@@ -157,6 +157,14 @@ class ChargeColumns:
         return None if self._table.has_group_name(indexes[0]) else indexes[0]
 
 
+@lru_cache(maxsize=1024)
+def may_have_compound_unit(column_name: str) -> bool:
+    """Return whether `column_name` has a flat unit and a word that may be another, as in `per truck day`."""
+    name = column_name[:200].lower()
+    has_flat_unit = re.search(rf"{_PER}{_FLAT_UNIT}\b", name) is not None and _find_unit(name) is None
+    return has_flat_unit and not all(map(_FLAT_DENOMINATOR.fullmatch, _list_denominators(name)))
+
+
 def _list_denominators(text: str) -> list[str]:
     return [part for part in _DENOMINATOR_START.split(text)[1:] if any(map(str.isalnum, part))]
 
@@ -175,8 +183,5 @@ def _find_displayed_unit(suffix: str) -> str | None:
 def _find_unit(column_name: str) -> str | None:
     for unit, pattern in UNIT_PATTERNS.items():
         if re.search(rf"(?:(?<![a-z])|(?=/))(?!mileage)(?:{pattern})\b", column_name[:200]):
-            if unit != "flat_rate":
-                return unit
-            denominators = _list_denominators(column_name[:200])
-            return None if all(map(_FLAT_DENOMINATOR.fullmatch, denominators)) else "unknown"
+            return None if unit == "flat_rate" else unit
     return None

@@ -12,7 +12,7 @@ from statistics import median_low
 import numpy as np
 
 from peermean.files.cells import Record
-from peermean.files.charge_columns import is_unit_rate
+from peermean.files.charge_columns import is_unit_rate, may_have_compound_unit
 from peermean.files.findings import Findings
 from peermean.files.options import ReadOptions
 from peermean.statistics.spec import FloatArray, SessionSpec
@@ -132,9 +132,12 @@ def _reject_mixed_units(
                 continue
         has_unit = marks.unit == "unknown" or (marks.has_unit_cell and marks.unit != "flat_rate")
         for name, limit, part in zip(options.cost_columns, limits, parts, strict=True):
-            if has_unit and 0 < part * _MIN_FLAT_TO_RATE_RATIO < max(parts):
+            is_small = 0 < part * _MIN_FLAT_TO_RATE_RATIO < max(parts)
+            if has_unit and is_small:
                 evidence = "the row states a unit"
-            elif 0 < part < limit and max(parts) >= _MAX_PERCENTAGE:
+            elif (0 < part < limit and max(parts) >= _MAX_PERCENTAGE) or (
+                is_small and may_have_compound_unit(name)
+            ):
                 evidence = f"its column is {name!r}"
             else:
                 continue
