@@ -174,7 +174,9 @@ def test_header_with_a_compound_unit_is_not_added_to_an_amount(name):
         read_costs(f"lane,Base,{name}\nCHI-ATL,1800,0.45\n", SPEC, cost_column=("Base", name))
 
 
-@pytest.mark.parametrize("name", ["Extra per truck day", "Extra $/truck/day", "Extra per day per truck"])
+@pytest.mark.parametrize(
+    "name", ["Extra per truck day", "rate_per_truck_day", "Extra $/truck/day", "Extra per day per truck"]
+)
 def test_small_part_under_a_header_with_an_unknown_compound_unit_needs_an_option(name):
     text, columns = f"lane,Base,{name}\nCHI-ATL,1800,45\n", ("Base", name)
     with pytest.raises(InvalidInputError, match="set unit_rates to keep"):
@@ -192,3 +194,9 @@ def test_small_part_under_a_header_with_a_flat_unit_is_added(name):
 def test_qualified_flat_header_admits_a_small_part(name):
     text = f"lane,{name},Tolls\nCHI-ATL,1800,45\n"
     assert read_costs(text, SPEC, cost_column=(name, "Tolls")) == {"CHI-ATL": 1845}
+
+
+def test_rate_with_a_compound_unit_is_not_multiplied_by_a_distance():
+    text = "lane,USD/truck/day,miles\nCHI-ATL,2.5,700\n"
+    with pytest.raises(InvalidInputError, match="rate per another unit"):
+        read_costs(text, SPEC, cost_column="USD/truck/day", distance_column="miles")

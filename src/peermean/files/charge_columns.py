@@ -73,6 +73,8 @@ class ChargeColumns:
             raise InvalidInputError(
                 f"columns {quote_cells(names)} have different units, so they cannot be added up"
             )
+        if options.distance_column and any(map(may_have_compound_unit, names)):
+            units.append("unknown")
         self._column_marks = ChargeMarks(next(filter(None, units), None))
         self._cost_indexes = source.cost_indexes
         self._has_several_costs = len(names) > 1
@@ -160,7 +162,7 @@ class ChargeColumns:
 @lru_cache(maxsize=1024)
 def may_have_compound_unit(column_name: str) -> bool:
     """Return whether `column_name` has a flat unit and a word that may be another, as in `per truck day`."""
-    name = column_name[:200].lower()
+    name = column_name[:200].lower().replace("_", " ")
     has_flat_unit = re.search(rf"{_PER}{_FLAT_UNIT}\b", name) is not None and _find_unit(name) is None
     return has_flat_unit and not all(map(_FLAT_DENOMINATOR.fullmatch, _list_denominators(name)))
 
