@@ -199,6 +199,7 @@ A superseded entry names its replacement in its first line.
 | [history-of-missing-version](bug-history-of-missing-version.md) | Archived results of a version that does not run broke a topic's history |
 | [history-summary-digest](bug-history-summary-digest.md) | No digest covered a history's summary |
 | [honest-coordinator-observed](bug-honest-coordinator-observed.md) | `observations` blamed an honest coordinator |
+| [honest-proposer-blamed](bug-honest-proposer-blamed.md) | An honest proposer was blamed for two compositions |
 | [identical-empty-replies](bug-identical-empty-replies.md) | Three empty replies let a member be counted twice |
 | [implied-statistic-not-offered](bug-implied-statistic-not-offered.md) | A published mean or median was said not to be published |
 | [incomplete-backup-succeeds](bug-incomplete-backup-succeeds.md) | `node backup` exited with 0 although its copy lacked a value |
@@ -322,6 +323,7 @@ A superseded entry names its replacement in its first line.
 | [rotation-during-close](bug-rotation-during-close.md) | A key rotation can exclude its running member from a session that closes meanwhile |
 | [rotation-with-suspension](bug-rotation-with-suspension.md) | A rotation and a suspension in one amendment cut the member off |
 | [running-copies](bug-running-copies.md) | A running copy of a node can count a withdrawn input, and a clone can vote twice |
+| [running-session-reads-open](bug-running-session-reads-open.md) | A running session reads `open` after a crash (open) |
 | [saved-options](bug-saved-options.md) | Saved options read the wrong column, period or rows |
 | [schedule-of-version1-session](bug-schedule-of-version1-session.md) | A schedule of a session of 0.1.0 announced sessions that took no input |
 | [second-period-cap](bug-second-period-cap.md) | The second period's cap is too low (open) |

@@ -9,7 +9,7 @@
 - **Repair.** A model that attacked the fix ran an older disk once, with only 2 witnesses, and had it deal a new input as a guest. The waiver's disk then returned and acknowledged a withdrawal of that counted input.
   A replaced disk now deals as a guest only once 5 neighbors have recorded its start, which exposes the other disk.
   That model also stalled a batch, which lacked a quorum of entries because members with a waiver dealt none. A guest entry now omits only the waived input.
-- **Cost.** A member with a replaced disk is excluded if 4 neighbors stop during its disk check. A member with such an input and 4 neighbors down is excluded from the removed organizer's session, with the reason `no input`. An observation names the cause.
+- **Cost.** A member with a replaced disk is excluded if 4 neighbors stop during its disk check. A member with such an input and 4 neighbors down is excluded from the removed organizer's session, with the reason `no input`. An observation names the cause. That also holds after the organizer is reinstated, and 0.3.0 counted the member (`tests/open_bugs/test_reported_states.py`).
 - **Open.** The period stays locked after a restore, or if the holders had left before the process that installs the amendment started. That disk is the same as one that lacks a guest entry which the 3 holders and 2 cheaters have signed.
 - **Tests.** `tests/faults/test_guest_waivers.py`, and the expelled holders in `tests/alliance/test_sessions_without_quorum.py`. Open: `tests/open_bugs/test_removed_holders.py`.
 

@@ -110,7 +110,11 @@ class CompositionExchange(Step):
                 self.context.record_observation(proposer, "proposed two compositions for one slot")
             self.proposals.append(proposal)
             self.context.store(PROPOSALS_KEY, encode(self.proposals))
-            self._flood_proposal(proposal)
+            if self.clock.get_leader(proposal.view) == self.context.own_index:
+                # After a crash, a proposer without this record would sign another composition.
+                self.context.call_when_durable(lambda: self._flood_proposal(proposal))
+            else:
+                self._flood_proposal(proposal)
 
     def _flood_proposal(self, proposal: CompositionProposal) -> None:
         """The clock keeps following the views of others, whose later proposer may name other sessions."""

@@ -1,0 +1,8 @@
+# An honest proposer was blamed for two compositions
+
+- **Found by** a model that checked the record of clients' requests.
+- **Symptom.** After one power loss, the `observations` of 14 of 16 nodes named an honest member. It was not excluded. 0.3.0 did the same.
+- **Cause.** A proposer sent its proposal before storing it, so after a crash it could sign another for the same view.
+- **Fix.** It sends the proposal once that is durable.
+- **Cost.** One commit per slot. A proposer that loses its disk within the slot has no such record, so by the code it can still be named.
+- **Test.** `tests/faults/test_proposer_crash.py`.
