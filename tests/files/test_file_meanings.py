@@ -200,3 +200,16 @@ def test_rate_with_a_compound_unit_is_not_multiplied_by_a_distance():
     text = "lane,USD/truck/day,miles\nCHI-ATL,2.5,700\n"
     with pytest.raises(InvalidInputError, match="rate per another unit"):
         read_costs(text, SPEC, cost_column="USD/truck/day", distance_column="miles")
+
+
+@pytest.mark.parametrize("separator", ["  ", "\u00a0", "\n"])
+def test_compound_unit_is_recognized_with_any_whitespace(separator):
+    name = f"Rate per{separator}truck day"
+    with pytest.raises(InvalidInputError, match="set unit_rates to keep"):
+        read_costs(f'lane,Base,"{name}"\nCHI-ATL,1800,45\n', SPEC, cost_column=("Base", name))
+
+
+@pytest.mark.parametrize("name", ["Tolls per load\nUSD", "tolls__per_load__usd"])
+def test_flat_unit_is_recognized_with_any_whitespace(name):
+    text = f'lane,Base,"{name}"\nCHI-ATL,1800,45\n'
+    assert read_costs(text, SPEC, cost_column=("Base", name)) == {"CHI-ATL": 1845}

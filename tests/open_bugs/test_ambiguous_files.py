@@ -47,3 +47,8 @@ def test_second_table_beside_the_first_is_not_dropped(headers):
 def test_loads_that_share_a_word_are_not_added_up(code):
     text = f"load,lane,cost\n{code},SEA-PDX,1700\nMANUAL,SEA-PDX,2500\nMANUAL,SEA-PDX,1200\n"
     assert read_accepted_costs(text, load_column="load", duplicates="mean") in (None, {"SEA-PDX": 1800})
+
+
+@parametrize_trigger("name", "Rate per truck day", "RatePerTruckDay", "a unit must begin a word")
+def test_rate_in_a_header_is_not_added_to_an_amount(name):
+    assert read_accepted_costs(f"lane,Base,{name}\nSEA-PDX,1800,45\n", cost_column=("Base", name)) is None

@@ -7,7 +7,7 @@ from functools import lru_cache
 
 from peermean.errors import InvalidInputError
 from peermean.files.alignment import NOTE_COLUMN
-from peermean.files.cells import Cell, ChargeMarks, get_format_suffix, quote_cells
+from peermean.files.cells import Cell, ChargeMarks, get_format_suffix, normalize_column_name, quote_cells
 from peermean.files.cost_tables import CostTable
 from peermean.files.numbers import NumberFormatError, NumberParser
 from peermean.files.options import ReadOptions
@@ -162,7 +162,7 @@ class ChargeColumns:
 @lru_cache(maxsize=1024)
 def may_have_compound_unit(column_name: str) -> bool:
     """Return whether `column_name` has a flat unit and a word that may be another, as in `per truck day`."""
-    name = column_name[:200].lower().replace("_", " ")
+    name = normalize_column_name(column_name[:200])
     has_flat_unit = re.search(rf"{_PER}{_FLAT_UNIT}\b", name) is not None and _find_unit(name) is None
     return has_flat_unit and not all(map(_FLAT_DENOMINATOR.fullmatch, _list_denominators(name)))
 
