@@ -105,8 +105,8 @@ def test_quorum_below_minimum_inputs_opens_nothing(monkeypatch, role, return_sec
 
 
 @pytest.mark.parametrize("fault", ["pause", "restart"])
-@pytest.mark.parametrize("return_seconds", [550, None])
-def test_session_with_enough_inputs_waits_600_seconds_under_every_coordinator(fault, return_seconds):
+@pytest.mark.parametrize("return_seconds", [220, None])
+def test_session_with_enough_inputs_waits_240_seconds_under_every_coordinator(fault, return_seconds):
     """The first absent submitter skips the decisions that count the second, and later coordinates."""
     simulation, first_member, second_member = create_simulation(9), *SUBMITTERS[-2:]
     session = FreightSession(simulation, submitters=SUBMITTERS)
@@ -117,13 +117,13 @@ def test_session_with_enough_inputs_waits_600_seconds_under_every_coordinator(fa
         simulation.call_later(45, partial(simulation.restart, first_member))
     session.close()
     simulation.call_later(15, partial(simulation.crash, second_member))
-    assert wait_for_status(session, timeout_seconds=550).status == "delayed"
+    assert wait_for_status(session, timeout_seconds=220).status == "delayed"
     if return_seconds:
         simulation.restart(second_member)
     assert wait_for_status(session, timeout_seconds=150).status == ("done" if return_seconds else "refused")
 
 
-def test_voters_reject_a_refusal_before_600_seconds_if_the_attempts_had_enough_inputs(monkeypatch):
+def test_voters_reject_a_refusal_before_240_seconds_if_the_attempts_had_enough_inputs(monkeypatch):
     monkeypatch.setattr("peermean.protocol.chain.grace.GracePeriod.should_await_inputs", lambda *_: False)
     simulation = create_simulation(9)
     session = FreightSession(simulation, submitters=SUBMITTERS)

@@ -36,7 +36,7 @@ REDIAL_SECONDS = 5.0
 """However long an outage was, the transport has replaced a silent link this long after it."""
 MIN_SHORTFALL_SECONDS = 2 * MAX_DEFERRAL_SECONDS
 """From the close to the first attempt that may refuse a session while absent members may have inputs."""
-MAX_SHORTFALL_SECONDS = 20 * MAX_DEFERRAL_SECONDS
+MAX_SHORTFALL_SECONDS = 8 * MAX_DEFERRAL_SECONDS
 """The same, if its attempts together have shown enough inputs."""
 
 

@@ -1,0 +1,10 @@
+"""A session ends soon if a submitter that an earlier attempt has seen never returns."""
+
+import pytest
+
+from peermean.testing.fault_run import FaultRun
+
+
+@pytest.mark.parametrize("seed", [4207858, 4218383])
+def test_session_without_a_departed_submitter_ends_within_the_progress_timeout(seed):
+    assert FaultRun(seed).run().violations == []
