@@ -10,7 +10,8 @@ from peermean.protocol.sessions import outcome
 from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
-from peermean.testing.history_checks import _list_possible_sources
+from peermean.testing.fault_run import FaultRun, RunOptions
+from peermean.testing.history_checks import _iterate_merged_ancestors, _list_possible_sources
 from peermean.testing.protection_checks import check_band_origin, check_band_sources
 from peermean.testing.simulator import Simulation
 from tests.protocol.test_low_turnout_history import LANES, LOW_TURNOUT, MEMBER_COUNT
@@ -48,3 +49,27 @@ def test_only_earlier_and_concurrent_results_can_be_the_source_of_a_band():
     sessions = {key: SimpleNamespace(spec=spec, list_results=[item].copy) for key, item in results.items()}
     sources = _list_possible_sources(SimpleNamespace(sessions=sessions), results["own"])
     assert [item["id"] for item in sources] == ["first", "concurrent"]
+
+
+@pytest.mark.parametrize(
+    ("own_parent_ids", "expected"),
+    [
+        (["b"], ["b", "a"]),
+        (["b", "d", "c"], ["b", "d", "c", "a"]),
+        (["e", "c"], ["e", "b", "c", "a"]),
+    ],
+)
+def test_ancestors_are_ordered_by_age_and_then_by_parent_index(own_parent_ids, expected):
+    parent_ids = {"a": [None], "b": ["a"], "c": ["a"], "d": ["a"], "e": ["b"], "own": own_parent_ids}
+    results = {key: {"id": key, "history_session": item[0]} for key, item in parent_ids.items()}
+    sessions = {
+        key: SimpleNamespace(concurrent_ids=parent_ids[key][1:], list_results=[item].copy)
+        for key, item in results.items()
+    }
+    ancestors = _iterate_merged_ancestors(SimpleNamespace(sessions=sessions), results["own"])
+    assert [item["id"] for item in ancestors] == expected
+
+
+@pytest.mark.parametrize("seed", [4300413, 4300779])
+def test_concurrent_result_supplies_the_band_after_a_low_turnout(seed):
+    assert FaultRun(seed, RunOptions(40, absent_share=0.25)).run().violations == []

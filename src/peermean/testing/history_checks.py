@@ -26,6 +26,7 @@ the outcome (`contribution_checks`).
 | `progress` | After the faults stop, an honest member has no final answer for a closed session |
 """
 
+import heapq
 import itertools
 import math
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator
@@ -150,8 +151,8 @@ def _check_result(history: History, session_id: str, result: dict[str, Any]) -> 
         yield "exactness", "the record lacks the outcome or the keys, so the figures cannot be checked"
         return
     opened = OpenedSession(history.roster, session.outcome)
-    if ancestors := _list_ancestors(history, result):
-        yield from check_band_origin(opened, history.roster, ancestors)
+    if _list_ancestors(history, result):
+        yield from check_band_origin(opened, history.roster, _iterate_merged_ancestors(history, result))
         sources = _list_possible_sources(history, result)
         if not all(is_usable_history(history.roster, item) for item in sources):
             yield from check_band_sources(opened, history.roster, sources)
@@ -167,6 +168,29 @@ def _list_possible_sources(history: History, result: dict[str, Any]) -> list[dic
         sources = [item for item in sources if item["id"] not in excluded_ids]
         excluded_ids = {item["id"] for item in sources if item["history_session"] in excluded_ids}
     return sources
+
+
+def _iterate_merged_ancestors(history: History, result: dict[str, Any]) -> Iterator[dict[str, Any]]:
+    """Yield the ancestors through `history_session` and `concurrent_ids`, in their bands' precedence.
+
+    The lowest age is first, then the parent that is named first. Each link adds 1 to the age, plus the number
+    of generations by which the parent is behind the `history_session`.
+    """
+    heap: list[tuple[int, tuple[int, ...], dict[str, Any]]] = [(0, (), result)]
+    visited_ids = set()
+    while heap:
+        age, path, child = heapq.heappop(heap)
+        if child["id"] in visited_ids:
+            continue
+        visited_ids.add(child["id"])
+        if path:
+            yield child
+        session, generation = history.sessions.get(child["id"]), len(_list_ancestors(history, child))
+        parent_ids = (child["history_session"], *(session.concurrent_ids if session else ()))
+        for index, parent_session in enumerate(map(history.sessions.get, parent_ids)):
+            for parent in parent_session.list_results()[:1] if parent_session else ():
+                added_age = max(generation - len(_list_ancestors(history, parent)), 1)
+                heapq.heappush(heap, (age + added_age, (*path, index), parent))
 
 
 def _list_ancestors(history: History, result: dict[str, Any]) -> list[dict[str, Any]]:

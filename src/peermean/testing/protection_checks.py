@@ -23,7 +23,7 @@ def is_usable_history(roster: Roster, result: Result, share_factor: float = 1.0)
 def check_band_origin(
     opened: OpenedSession, roster: Roster, ancestors: Iterable[Result]
 ) -> Iterator[Failure]:
-    """Only a result with `min_history_share` places bands. `ancestors` follow `history_session` links."""
+    """Only a result with `min_history_share` places bands. `ancestors` are in order of precedence."""
     origin = next((item for item in ancestors if is_usable_history(roster, item)), None)
     if origin is not None:
         yield from check_band_centers(opened, origin)
