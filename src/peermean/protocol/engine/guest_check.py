@@ -152,12 +152,13 @@ class GuestCheck:
             return True
         chain, detector = self._chain, self._rollback_detector
         number = record.slot_number if chain.eligibility.may_be_consumed(record) else chain.head.number
-        has_witnessed_entry = False
+        has_known_entry = False
         if (slot := chain.find_slot(record.session_id)) and slot.decided:
-            number, has_witnessed_entry = slot.number, self._has_witnessed_entry(slot)
+            number = slot.number
+            has_known_entry = self._has_witnessed_entry(slot) or self._has_own_guest_entry(slot)
         if number is None or not detector.is_ready or number <= detector.lost_slot_number:
             return False
-        if has_witnessed_entry or self._entry_slot_number <= number or detector.is_first_process:
+        if has_known_entry or self._entry_slot_number <= number or detector.is_first_process:
             return True
         if has_witnessed_guest_waiver(self._host, record.session_id) and not (
             detector.may_lack_requests or chain.is_session_closed(record)
@@ -185,6 +186,16 @@ class GuestCheck:
 
     def _has_witnessed_entry(self, slot: Slot) -> bool:
         return slot.decided is not None and bool(slot.decided.manifest.entry_mask[self._own_index])
+
+    def _has_own_guest_entry(self, slot: Slot) -> bool:
+        """Return whether this process has dealt the member's guest entry. A manifest has at most one."""
+        if slot.decided is None or slot.instance is None:
+            return False
+        guests = slot.decided.manifest.guests
+        return any(
+            guest_id in guests and guests[guest_id].dealing_digest == dealer.dealing_digest
+            for guest_id, dealer in slot.instance.contribution.search.dealers.items()
+        )
 
     def send_queries(self) -> None:
         for peer in sorted(self._awaited_peers):

@@ -91,6 +91,8 @@ class Dealer(Step):
         self.issuers = scheme.get_mask_issuers(context.own_index)
         self.suspension = Suspension(context)
         self.on_blocked: Callback = lambda: None
+        self.dealing_digest: bytes | None = None
+        """Set only if this process has created the dealing."""
         self._is_guest = is_guest(context.roster, context.own_index)
         self._active_issuers = self.issuers if context.is_retry else self.holders
         self._directory = directory
@@ -297,6 +299,7 @@ class Dealer(Step):
         header = builder.create_header(commitment, list(map(self._user_seeds.get, self.masks.users)))
         dealing = PublicDealing(self.scheme, context.own_index, header)
         self.records.store_dealing(dealing, builder.difference)
+        self.dealing_digest = dealing.digest
         holding = Holding(dealing, None, derive_block_keys(builder.master_seed))
         justifier = self.justifier_class(context, dealing, builder.offers, self._certified_masks)
         on_certificate = partial(self._certify_dealing, justifier)
