@@ -129,6 +129,7 @@ A superseded entry names its replacement in its first line.
 | [catalog-rows](bug-catalog-rows.md) | Catalogs lost lanes, and announced hidden ranges and totals |
 | [certificate-replay](bug-certificate-replay.md) | A replayed refusal certificate stopped a decided batch |
 | [charge-hides-unit](bug-charge-hides-unit.md) | A row's charge word hid its unit |
+| [checker-concurrent-band](bug-checker-concurrent-band.md) | The checker ignored concurrent histories as the origin of a band |
 | [checker-ignores-substitutes](bug-checker-ignores-substitutes.md) | The fault checker reported a right price as wrong |
 | [client-casts-arrays](bug-client-casts-arrays.md) | The Python client changed the arrays of a submission |
 | [client-waits](bug-client-waits.md) | Waits failed at a restart, and ignored their timeout |
@@ -260,6 +261,7 @@ A superseded entry names its replacement in its first line.
 | [oversized-batch](bug-oversized-batch.md) | Small sessions formed a batch that could not be dealt |
 | [oversized-outcome](bug-oversized-outcome.md) | An outcome above 16 MiB could never be fetched |
 | [own-clock-closes-session](bug-own-clock-closes-session.md) | A wrong clock closed a session for good |
+| [own-guest-entry](bug-own-guest-entry.md) | A guest discarded the input that it had just contributed |
 | [own-session-blocks-replaced-key](bug-own-session-blocks-replaced-key.md) | An organizer with a replaced key was blocked by its own session |
 | [pages-with-fetched-copies](bug-pages-with-fetched-copies.md) | The session list's pages never ended while an own roster file was missing |
 | [parallel-announcements](bug-parallel-announcements.md) | Parallel large announcements excluded their organizer |

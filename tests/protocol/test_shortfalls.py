@@ -120,7 +120,7 @@ def test_session_with_enough_inputs_waits_240_seconds_under_every_coordinator(fa
     assert wait_for_status(session, timeout_seconds=220).status == "delayed"
     if return_seconds:
         simulation.restart(second_member)
-    assert wait_for_status(session, timeout_seconds=150).status == ("done" if return_seconds else "refused")
+    assert wait_for_status(session, timeout_seconds=120).status == ("done" if return_seconds else "refused")
 
 
 def test_voters_reject_a_refusal_before_240_seconds_if_the_attempts_had_enough_inputs(monkeypatch):

@@ -165,7 +165,7 @@ class SlotRules:
 
     def _compute_shortfall_waits(self, manifest: Manifest) -> dict[bytes, float]:
         return {
-            session_id: MAX_SHORTFALL_SECONDS
+            session_id: max(MAX_SHORTFALL_SECONDS, self._parts[session_id].plan.spec.grace_seconds)
             if mask.sum() >= self.get_min_input_count(self._parts[session_id])
             else MIN_SHORTFALL_SECONDS
             for session_id, mask in self._merge_submitters(manifest).items()
