@@ -24,9 +24,14 @@ def check_band_origin(
     opened: OpenedSession, roster: Roster, ancestors: Iterable[Result]
 ) -> Iterator[Failure]:
     """Only a result with `min_history_share` places bands. `ancestors` are in order of precedence."""
-    origin = next((item for item in ancestors if is_usable_history(roster, item)), None)
-    if origin is not None:
-        yield from check_band_centers(opened, origin)
+    if origins := [item for item in ancestors if is_usable_history(roster, item)]:
+        threshold = roster.policy.contributor_threshold
+        # Each lane has the first origin that opened it, which comes last here.
+        lanes = [lane for item in origins[:0:-1] for lane in item["lanes"] if lane["count"] >= threshold]
+        lanes += [
+            lane for lane in origins[0]["lanes"] if lane["count"] >= threshold or lane.get("mean") is not None
+        ]
+        yield from check_band_centers(opened, {"lanes": lanes})
     elif isinstance(opened.layout, ProtectedLayout) and opened.layout.bands.has_band.any():
         yield "protection", "a lane has a band, but no earlier result counted min_history_share"
 
