@@ -24,8 +24,8 @@ import psutil
 from peermean.cluster.plan import create_plan
 from peermean.cluster.processes import create_cluster
 from peermean.errors import PeermeanError
-from peermean.files.export import export_tables
 from peermean.files.options import ReadOptions
+from peermean.files.reports.export import export_tables
 
 LANE_NAMES = [f"A{index // 50}-B{index % 50}" for index in range(2000)]
 MEAN = ReadOptions(duplicates="mean")

@@ -45,10 +45,10 @@ from peermean.api.documents import (
     Turnout,
 )
 from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError, PeermeanError, UnavailableError
-from peermean.files.comparisons import Comparison
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
 from peermean.files.previews import SubmissionPreview, SubmittedLane
-from peermean.files.results import export_dataframe
+from peermean.files.reports.comparisons import Comparison
+from peermean.files.reports.results import export_dataframe
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.exposure_report import ExposureReport
 from peermean.statistics.results import SessionResult

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from peermean.errors import ConflictError, InvalidInputError
-from peermean.files.submissions import read_submission
+from peermean.files.costs.submissions import read_submission
 from peermean.membership.policy import Policy, SessionPolicy
 from peermean.membership.roster import create_local_roster
 from peermean.protocol.core.step import ProtocolViolationError

@@ -3,8 +3,8 @@ import zipfile
 
 import openpyxl
 
+from peermean.files.costs.submissions import build_preview, parse_file
 from peermean.files.options import ReadOptions
-from peermean.files.submissions import build_preview, parse_file
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.spec import SessionSpec
 

@@ -5,8 +5,8 @@ import zipfile
 import openpyxl
 import pytest
 
-from peermean.files.export import export_tables
-from peermean.files.results import export_result, is_export_of
+from peermean.files.reports.export import export_tables
+from peermean.files.reports.results import export_result, is_export_of
 
 LANES_PART = "xl/worksheets/sheet1.xml"
 LEGACY_RESULT = {

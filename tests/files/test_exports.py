@@ -5,9 +5,9 @@ import openpyxl
 import pytest
 
 from peermean.errors import InvalidInputError
-from peermean.files.results import export_dataframe, export_result
-from peermean.files.submissions import read_submission
-from peermean.files.templates import export_template
+from peermean.files.costs.submissions import read_submission
+from peermean.files.reports.results import export_dataframe, export_result
+from peermean.files.reports.templates import export_template
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.spec import SessionSpec
 

@@ -8,8 +8,8 @@ from datetime import date
 import pytest
 
 from peermean.errors import InvalidInputError
+from peermean.files.costs.submissions import parse_file
 from peermean.files.options import ReadOptions
-from peermean.files.submissions import parse_file
 from peermean.statistics.catalog import LaneSpec
 from tests.files.support import (
     SPEC,

@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from peermean.files.numbers import NumberFormatError, NumberParser
+from peermean.files.readers.numbers import NumberFormatError, NumberParser
 
 
 def parse_cells(*cells, decimal_separator=None):

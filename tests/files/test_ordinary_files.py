@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from peermean.errors import InvalidInputError
+from peermean.files.costs.submissions import parse_file
+from peermean.files.costs.unit_rates import select_rate_ranges
 from peermean.files.options import ReadOptions
-from peermean.files.submissions import parse_file
-from peermean.files.unit_rates import select_rate_ranges
 from peermean.statistics.catalog import LaneSpec
 from tests.files.support import build_workbook, create_spec, read_costs, save_workbook
 

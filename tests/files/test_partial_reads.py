@@ -4,8 +4,8 @@ import pytest
 
 from peermean.errors import InvalidInputError
 from peermean.files.catalogs import read_catalog
+from peermean.files.costs.submissions import parse_file
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
-from peermean.files.submissions import parse_file
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.spec import Objective
 from tests.files.support import create_spec, create_workbook, preview_file, read_costs

@@ -5,9 +5,9 @@ import pickle
 import pytest
 
 from peermean.errors import InvalidInputError
+from peermean.files.costs.saved_options import SavedOptions
+from peermean.files.costs.submissions import parse_file
 from peermean.files.options import ReadOptions, parse_option_pairs
-from peermean.files.saved_options import SavedOptions
-from peermean.files.submissions import parse_file
 from tests.files.support import create_spec, preview_file
 
 WEIGHTED = {"statistics": ("weighted_mean",), "max_volume": 1000}

@@ -8,9 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.errors import InvalidInputError, LimitExceededError
+from peermean.files.costs.plain import read_plain_submission
+from peermean.files.costs.submissions import build_preview, describe_submission, parse_file, read_submission
 from peermean.files.options import ReadOptions, get_option_descriptions, parse_read_options
-from peermean.files.plain import read_plain_submission
-from peermean.files.submissions import build_preview, describe_submission, parse_file, read_submission
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.spec import Objective, SessionSpec
 

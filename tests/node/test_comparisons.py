@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from peermean.api.documents import ComparisonQuery
-from peermean.files.comparisons import tabulate_comparison
+from peermean.files.reports.comparisons import tabulate_comparison
 from peermean.node import result_figures
 from peermean.node.comparisons import ComparisonService
 from peermean.node.result_figures import FIGURES_PREFIX, FigureCache, extract_figures, round_figures

@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from peermean.files.submissions import describe_submission, parse_file
+from peermean.files.costs.submissions import describe_submission, parse_file
 from peermean.node.pending_exports import PendingExportStore
 from tests.files.support import SPEC
 from tests.node.test_standing_passes import Node

@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from peermean.errors import InvalidInputError
+from peermean.files.costs.submissions import read_submission
 from peermean.files.options import ReadOptions
-from peermean.files.submissions import read_submission
 from peermean.membership.policy import SessionPolicy
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.curves import tabulate_curves

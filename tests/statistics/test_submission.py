@@ -3,7 +3,7 @@ import numpy as np
 import pytest
 
 from peermean.errors import InvalidInputError
-from peermean.files.submissions import read_submission
+from peermean.files.costs.submissions import read_submission
 from peermean.statistics.curves import tabulate_curves
 from peermean.statistics.differencing import is_repeat, summarize_submission
 from peermean.statistics.repeat_filter import RepeatFilter, decode_filter

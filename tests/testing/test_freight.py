@@ -4,7 +4,7 @@ from decimal import Decimal
 
 import numpy as np
 
-from peermean.files.submissions import read_submission
+from peermean.files.costs.submissions import read_submission
 from peermean.statistics.spec import decode_spec
 from peermean.statistics.validation import validate_spec
 from peermean.testing.freight import MAX_VOLUME, generate_market

@@ -9,7 +9,7 @@ import sys
 import tarfile
 from pathlib import Path
 
-from peermean.files.results import export_result
+from peermean.files.reports.results import export_result
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 SELECTED_NAMES = ("mean", "prices", "mean 1", "weighted price 1")

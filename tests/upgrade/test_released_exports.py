@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from peermean.files.results import is_export_of
+from peermean.files.reports.results import is_export_of
 
 
 @pytest.mark.parametrize("release", ["exports-0.1.0", "exports-0.2.0", "exports-0.3.0"], indirect=True)

@@ -12,8 +12,8 @@ from peermean.cli.sessions import OutputOption, SessionArgument, resolve_session
 from peermean.client import Client, check_not_refused
 from peermean.documents import write_file_atomically
 from peermean.errors import InvalidInputError
-from peermean.files.comparisons import Comparison, export_comparison, list_notes, tabulate_comparison
-from peermean.files.export import MEDIA_TYPES
+from peermean.files.reports.comparisons import Comparison, export_comparison, list_notes, tabulate_comparison
+from peermean.files.reports.export import MEDIA_TYPES
 from peermean.statistics.results import WITHHELD_DESCRIPTIONS, WithheldReason
 
 StatisticOption = Annotated[str | None, typer.Option(help="The benchmark; default: the session's first.")]

@@ -18,7 +18,7 @@ from peermean.cli.progress import show_activity
 from peermean.cluster.plan import ClusterPlan, create_plan
 from peermean.cluster.processes import Cluster, create_cluster
 from peermean.errors import PeermeanError
-from peermean.files.results import describe_protections
+from peermean.files.reports.results import describe_protections
 from peermean.statistics.results import SessionResult
 from peermean.testing.freight import CENTS_PER_DOLLAR, MAX_VOLUME, Market, generate_market
 

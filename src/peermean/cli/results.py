@@ -32,7 +32,7 @@ from peermean.cli.sessions import (
 )
 from peermean.client import Client, SessionRefusedError, check_not_refused, read_file, retry_requests
 from peermean.errors import ConflictError, InvalidInputError, PeermeanError, UnavailableError
-from peermean.files.results import describe_protections, export_result, is_export_of
+from peermean.files.reports.results import describe_protections, export_result, is_export_of
 from peermean.statistics.results import WITHHELD_DESCRIPTIONS
 
 if TYPE_CHECKING:

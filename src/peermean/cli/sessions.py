@@ -25,9 +25,9 @@ from peermean.cli.common import (
 from peermean.cli.progress import describe_state, watch_session
 from peermean.client import Client, check_not_refused, retry_requests
 from peermean.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
-from peermean.files.cells import format_row_number
 from peermean.files.options import ReadOptions, get_option_descriptions, parse_option_pairs
 from peermean.files.previews import ReadReport, SubmissionPreview
+from peermean.files.readers.cells import format_row_number
 from peermean.statistics.contribution import Limit
 from peermean.statistics.exposure_report import Exposure
 

@@ -5,15 +5,15 @@ import re
 from collections.abc import Container, Iterable, Sequence
 
 from peermean.errors import InvalidInputError, LimitExceededError
-from peermean.files.alignment import check_quoting
-from peermean.files.cells import Cell, Grid, quote_cell, quote_cells
-from peermean.files.currency_columns import CurrencyColumns
-from peermean.files.grids import open_grids
-from peermean.files.numbers import NumberFormatError, NumberParser, has_currency, is_number
+from peermean.files.costs.alignment import check_quoting
+from peermean.files.costs.currency_columns import CurrencyColumns
+from peermean.files.costs.side_tables import check_catalog_side_table
+from peermean.files.costs.totals import find_total_label
 from peermean.files.options import ReadOptions
-from peermean.files.side_tables import check_catalog_side_table
-from peermean.files.tables import Table, TableNotFoundError, find_tables, normalize_column_name
-from peermean.files.totals import find_total_label
+from peermean.files.readers.cells import Cell, Grid, quote_cell, quote_cells
+from peermean.files.readers.grids import open_grids
+from peermean.files.readers.numbers import NumberFormatError, NumberParser, has_currency, is_number
+from peermean.files.readers.tables import Table, TableNotFoundError, find_tables, normalize_column_name
 from peermean.statistics.catalog import DISTANCE_ATTRIBUTES, LaneSpec
 from peermean.statistics.names import normalize_name
 from peermean.statistics.validation import MAX_LANE_COUNT

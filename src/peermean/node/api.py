@@ -33,11 +33,11 @@ from peermean.api.documents import (
 )
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError, LimitExceededError
-from peermean.files.comparisons import export_comparison
-from peermean.files.export import MEDIA_TYPES
+from peermean.files.costs.submissions import describe_submission
 from peermean.files.options import ReadOptions, parse_option_pairs
-from peermean.files.submissions import describe_submission
-from peermean.files.templates import export_template
+from peermean.files.reports.comparisons import export_comparison
+from peermean.files.reports.export import MEDIA_TYPES
+from peermean.files.reports.templates import export_template
 from peermean.node.announcements import read_announcement
 from peermean.node.comparisons import ComparisonService
 from peermean.node.dashboard.routes import mount_dashboard

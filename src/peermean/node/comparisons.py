@@ -15,7 +15,7 @@ import numpy as np
 
 from peermean.api.documents import ComparisonQuery
 from peermean.errors import InvalidInputError, LimitExceededError, NotFoundError
-from peermean.files.comparisons import ComparedLane, ComparedPeriod, Comparison
+from peermean.files.reports.comparisons import ComparedLane, ComparedPeriod, Comparison
 from peermean.node.result_figures import EXTRA_DECIMALS, FigureCache, ResultFigures, round_figures
 from peermean.node.sessions import SessionService
 from peermean.statistics.catalog import DISTANCE_ATTRIBUTES

@@ -12,7 +12,7 @@ from typing import TypeVar
 import msgspec
 
 from peermean.errors import LimitExceededError
-from peermean.files.results import export_result
+from peermean.files.reports.results import export_result
 from peermean.node.uploads import run_worker
 
 Document = TypeVar("Document")

@@ -7,10 +7,10 @@ from typing import Any
 import msgspec
 
 from peermean.api import documents
-from peermean.files.comparisons import Comparison
-from peermean.files.export import MEDIA_TYPES
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
+from peermean.files.reports.comparisons import Comparison
+from peermean.files.reports.export import MEDIA_TYPES
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.exposure_report import ExposureReport
 from peermean.statistics.results import SessionResult

@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 import msgspec
 
+from peermean.files.costs.submissions import ParsedFile
 from peermean.files.previews import ReadReport
-from peermean.files.submissions import ParsedFile
 from peermean.statistics.submission import Submission
 from peermean.storage.store import Store
 

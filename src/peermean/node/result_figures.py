@@ -13,7 +13,7 @@ import numpy as np
 
 from peermean.api.documents import DEFAULT_PERIOD_COUNT
 from peermean.crypto.hashing import compute_digest
-from peermean.files.results import ResultDocument, describe_protections, label_protections
+from peermean.files.reports.results import ResultDocument, describe_protections, label_protections
 from peermean.membership.roster import Roster
 from peermean.node.sessions import SessionService
 from peermean.protocol.instance.session_part import SessionPart

@@ -22,9 +22,9 @@ from peermean.api.documents import (
     SubmissionReceipt,
 )
 from peermean.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError, UnavailableError
+from peermean.files.costs.submissions import ParsedFile, build_preview
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
-from peermean.files.submissions import ParsedFile, build_preview
 from peermean.membership.policy import SessionPolicy
 from peermean.membership.roster import Roster
 from peermean.node.consent import ConsentStore, FirstRanges

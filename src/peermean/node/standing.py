@@ -29,10 +29,10 @@ from peermean.api.config import StandingSubmission
 from peermean.api.documents import SessionInfo
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError, RepeatedDataError
-from peermean.files.dates import parse_period
-from peermean.files.filters import PeriodPassedError
+from peermean.files.costs.filters import PeriodPassedError
+from peermean.files.costs.submissions import ParsedFile
 from peermean.files.options import ReadOptions, parse_read_options
-from peermean.files.submissions import ParsedFile
+from peermean.files.readers.dates import parse_period
 from peermean.node.sessions import SessionService
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.submission import create_empty_submission

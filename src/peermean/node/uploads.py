@@ -21,10 +21,15 @@ import msgspec
 
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import LimitExceededError, PeermeanError, UnavailableError
+from peermean.files.costs.saved_options import SavedOptions
+from peermean.files.costs.submissions import (
+    ParsedFile,
+    parse_file,
+    parse_file_for_encoded_spec,
+    parse_plain_file,
+)
 from peermean.files.options import ReadOptions
-from peermean.files.saved_options import SavedOptions
-from peermean.files.submissions import ParsedFile, parse_file, parse_file_for_encoded_spec, parse_plain_file
-from peermean.files.workbooks import is_workbook
+from peermean.files.readers.workbooks import is_workbook
 from peermean.files.worker import LIMIT_HINT, MAX_DURATION_SECONDS, MAX_MEMORY_BYTES, WorkerRequest
 from peermean.statistics.spec import FloatArray, SessionSpec, encode_spec
 from peermean.storage.store import Store

@@ -5,11 +5,11 @@ from collections.abc import Sequence
 from datetime import date
 
 from peermean.errors import InvalidInputError
-from peermean.files.cells import Cell, normalize_text
-from peermean.files.dates import DateParser, parse_period
-from peermean.files.findings import Findings
+from peermean.files.costs.findings import Findings
 from peermean.files.options import ReadOptions
-from peermean.files.tables import Table
+from peermean.files.readers.cells import Cell, normalize_text
+from peermean.files.readers.dates import DateParser, parse_period
+from peermean.files.readers.tables import Table
 
 
 class PeriodPassedError(InvalidInputError):

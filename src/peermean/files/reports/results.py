@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from peermean.errors import InvalidInputError
-from peermean.files.equivalence import is_same_json, is_same_workbook
-from peermean.files.export import MEDIA_TYPES, Table, export_tables
+from peermean.files.reports.equivalence import is_same_json, is_same_workbook
+from peermean.files.reports.export import MEDIA_TYPES, Table, export_tables
 
 if TYPE_CHECKING:
     import pandas

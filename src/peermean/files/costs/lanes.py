@@ -4,10 +4,10 @@ import re
 from collections.abc import Sequence
 from functools import cached_property, lru_cache
 
-from peermean.files.cells import Cell
-from peermean.files.export import TEXT_PREFIX
-from peermean.files.grids import DELIMITERS
-from peermean.files.numbers import is_number
+from peermean.files.readers.cells import Cell
+from peermean.files.readers.grids import DELIMITERS
+from peermean.files.readers.numbers import is_number
+from peermean.files.reports.export import TEXT_PREFIX
 from peermean.statistics.names import normalize_name
 from peermean.statistics.spec import SessionSpec
 

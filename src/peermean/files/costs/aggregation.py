@@ -6,12 +6,12 @@ from fractions import Fraction
 
 import numpy as np
 
-from peermean.files.cells import Record, describe_rows
-from peermean.files.charges import PARTIAL_COST_HINT
-from peermean.files.findings import Findings
+from peermean.files.costs.charges import PARTIAL_COST_HINT
+from peermean.files.costs.findings import Findings
+from peermean.files.costs.outliers import OUTLIER_RATIO, find_outliers
 from peermean.files.options import ReadOptions
-from peermean.files.outliers import OUTLIER_RATIO, find_outliers
 from peermean.files.previews import Outlier
+from peermean.files.readers.cells import Record, describe_rows
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import MAX_SUBMITTED_VOLUME, Submission
 

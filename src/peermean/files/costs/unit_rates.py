@@ -11,10 +11,10 @@ from statistics import median_low
 
 import numpy as np
 
-from peermean.files.cells import Record
-from peermean.files.charge_columns import is_unit_rate, may_have_compound_unit
-from peermean.files.findings import Findings
+from peermean.files.costs.charge_columns import is_unit_rate, may_have_compound_unit
+from peermean.files.costs.findings import Findings
 from peermean.files.options import ReadOptions
+from peermean.files.readers.cells import Record
 from peermean.statistics.spec import FloatArray, SessionSpec
 
 _MIN_RANGE_TO_RATE_RATIO = 100

@@ -15,11 +15,11 @@ import msgspec
 import numpy as np
 
 from peermean.errors import InvalidInputError
-from peermean.files.cells import normalize_column_name
-from peermean.files.cost_tables import CostFile
-from peermean.files.dates import parse_period
-from peermean.files.numbers import is_number
+from peermean.files.costs.cost_tables import CostFile
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions, parse_read_options
+from peermean.files.readers.cells import normalize_column_name
+from peermean.files.readers.dates import parse_period
+from peermean.files.readers.numbers import is_number
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 

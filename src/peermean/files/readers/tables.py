@@ -8,10 +8,10 @@ from dataclasses import dataclass, replace
 from itertools import dropwhile, takewhile
 
 from peermean.errors import InvalidInputError
-from peermean.files.cells import Grid, Row, normalize_column_name, quote_cells
-from peermean.files.grids import TableNotFoundError
-from peermean.files.headers import Header, HeaderMatch, RowPredicate, find_header
 from peermean.files.options import ReadOptions
+from peermean.files.readers.cells import Grid, Row, normalize_column_name, quote_cells
+from peermean.files.readers.grids import TableNotFoundError
+from peermean.files.readers.headers import Header, HeaderMatch, RowPredicate, find_header
 
 __all__ = ["Table", "TableNotFoundError", "find_tables", "normalize_column_name"]
 

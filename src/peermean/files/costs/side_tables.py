@@ -12,14 +12,14 @@ from decimal import Decimal
 from itertools import groupby
 
 from peermean.errors import InvalidInputError
-from peermean.files.cells import Cell, Record, Row, normalize_column_name, quote_cells
-from peermean.files.cost_tables import CostTable
-from peermean.files.findings import Findings
-from peermean.files.matrices import COST_WORD
-from peermean.files.numbers import is_number, parse_possible_values
+from peermean.files.costs.cost_tables import CostTable
+from peermean.files.costs.findings import Findings
+from peermean.files.costs.matrices import COST_WORD
+from peermean.files.costs.unread_rows import PIVOT_COLUMN, is_amount, is_other_quantity
 from peermean.files.options import ReadOptions
-from peermean.files.tables import Table
-from peermean.files.unread_rows import PIVOT_COLUMN, is_amount, is_other_quantity
+from peermean.files.readers.cells import Cell, Record, Row, normalize_column_name, quote_cells
+from peermean.files.readers.numbers import is_number, parse_possible_values
+from peermean.files.readers.tables import Table
 from peermean.statistics.names import normalize_name
 from peermean.statistics.spec import SessionSpec
 

@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping, Sequence
 
 from openpyxl.utils.cell import coordinate_to_tuple
 
-from peermean.files.cells import Cell, Number
+from peermean.files.readers.cells import Cell, Number
 
 _MAX_FORMULA_LENGTH = 200
 _OPERATORS: dict[type[ast.operator], Callable[[float, float], float]] = {

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from peermean.files.export import Table, export_tables
+from peermean.files.reports.export import Table, export_tables
 
 _SPARSE_FIELDS = ("margin", "withheld_reason")
 """A table has these columns only if a row has a value."""

@@ -13,9 +13,9 @@ from itertools import pairwise
 from statistics import multimode
 from typing import NamedTuple
 
-from peermean.files.cells import Record, normalize_text
-from peermean.files.findings import Findings
-from peermean.files.numbers import is_placeholder
+from peermean.files.costs.findings import Findings
+from peermean.files.readers.cells import Record, normalize_text
+from peermean.files.readers.numbers import is_placeholder
 from peermean.statistics.spec import SessionSpec
 
 TOTAL_ROW = "a total row"

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from peermean.errors import InvalidInputError, LimitExceededError, PeermeanError
-from peermean.files.cells import MAX_COLUMN_COUNT
+from peermean.files.readers.cells import MAX_COLUMN_COUNT
 
 MAX_UNCOMPRESSED_BYTES = 256 * 2**20
 MAX_PART_COUNT = 5_000

@@ -7,8 +7,8 @@ from collections.abc import Iterable
 from datetime import date, timedelta
 from functools import cached_property, lru_cache
 
-from peermean.files.cells import Cell, DateText
 from peermean.files.options import DateOrder
+from peermean.files.readers.cells import Cell, DateText
 
 _MONTH_NAMES = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 _MONTH_COUNT = len(_MONTH_NAMES)

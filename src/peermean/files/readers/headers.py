@@ -11,10 +11,10 @@ from dataclasses import dataclass
 from functools import cached_property
 from itertools import takewhile, zip_longest
 
-from peermean.files.cells import Cell, DateText, Row, normalize_column_name
-from peermean.files.currencies import find_currency_code
-from peermean.files.dates import format_date_cell, is_same_date
-from peermean.files.numbers import is_number, is_placeholder
+from peermean.files.readers.cells import Cell, DateText, Row, normalize_column_name
+from peermean.files.readers.currencies import find_currency_code
+from peermean.files.readers.dates import format_date_cell, is_same_date
+from peermean.files.readers.numbers import is_number, is_placeholder
 
 MAX_HEADER_ROW = 50
 

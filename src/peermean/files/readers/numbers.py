@@ -12,9 +12,9 @@ from collections.abc import Iterable
 from decimal import Decimal
 from functools import cached_property
 
-from peermean.files.cells import UNCALCULATED_FORMULA, Cell, Number
-from peermean.files.currencies import CurrencyChecker, CurrencyError, find_currency_code
 from peermean.files.options import DecimalSeparator
+from peermean.files.readers.cells import UNCALCULATED_FORMULA, Cell, Number
+from peermean.files.readers.currencies import CurrencyChecker, CurrencyError, find_currency_code
 
 MAX_CELL_LENGTH = 64
 UNCALCULATED_FORMULA_PROBLEM = (

@@ -8,7 +8,12 @@ from collections.abc import Container, Mapping, Sequence
 from decimal import Decimal
 
 from peermean.errors import InvalidInputError
-from peermean.files.cells import (
+from peermean.files.costs.cost_tables import CostTable
+from peermean.files.costs.findings import Findings
+from peermean.files.costs.lanes import LaneMatcher
+from peermean.files.costs.matrices import COST_WORD, OTHER_QUANTITY
+from peermean.files.costs.totals import Run, is_mean, is_sum
+from peermean.files.readers.cells import (
     UNCALCULATED_FORMULA,
     Cell,
     Grid,
@@ -17,12 +22,7 @@ from peermean.files.cells import (
     normalize_column_name,
     quote_cells,
 )
-from peermean.files.cost_tables import CostTable
-from peermean.files.findings import Findings
-from peermean.files.lanes import LaneMatcher
-from peermean.files.matrices import COST_WORD, OTHER_QUANTITY
-from peermean.files.numbers import is_number
-from peermean.files.totals import Run, is_mean, is_sum
+from peermean.files.readers.numbers import is_number
 
 PIVOT_COLUMN = re.compile(r"(?:sum|average|count|min|max) of ")
 

@@ -26,7 +26,7 @@ from openpyxl.worksheet.cell_range import CellRange
 from openpyxl.xml.constants import ARC_STYLE
 
 from peermean.errors import InvalidInputError, LimitExceededError
-from peermean.files.cells import (
+from peermean.files.readers.cells import (
     MAX_COLUMN_COUNT,
     MAX_ROW_COUNT,
     UNCALCULATED_FORMULA,
@@ -40,9 +40,13 @@ from peermean.files.cells import (
     Row,
     normalize_text,
 )
-from peermean.files.currencies import find_currency_code
-from peermean.files.formulas import is_result_stale
-from peermean.files.workbooks import check_workbook_limits, convert_strict_workbook, translate_workbook_errors
+from peermean.files.readers.currencies import find_currency_code
+from peermean.files.readers.formulas import is_result_stale
+from peermean.files.readers.workbooks import (
+    check_workbook_limits,
+    convert_strict_workbook,
+    translate_workbook_errors,
+)
 
 _MAX_PARAMETER_ROW = 50  # Formulas are checked against their own row, and the rows above it up to this one.
 _TRUE_VALUES = ("1", "true")

@@ -4,13 +4,13 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from peermean.errors import InvalidInputError
-from peermean.files.cells import Cell, Grid
-from peermean.files.filters import list_filter_columns
-from peermean.files.grids import TableNotFoundError, open_grids
-from peermean.files.lanes import LaneMatcher
-from peermean.files.matrices import unpivot_matrix
+from peermean.files.costs.filters import list_filter_columns
+from peermean.files.costs.lanes import LaneMatcher
+from peermean.files.costs.matrices import unpivot_matrix
 from peermean.files.options import ReadOptions
-from peermean.files.tables import Table, find_tables
+from peermean.files.readers.cells import Cell, Grid
+from peermean.files.readers.grids import TableNotFoundError, open_grids
+from peermean.files.readers.tables import Table, find_tables
 from peermean.statistics.spec import SessionSpec
 
 PRICE_COLUMN = "price"

@@ -10,21 +10,21 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from peermean.files.aggregation import LaneAggregator
-from peermean.files.cells import Record, describe_rows
-from peermean.files.charges import combine_charges
-from peermean.files.cost_tables import CostFile, open_cost_file
-from peermean.files.findings import Findings
-from peermean.files.grids import TableNotFoundError
-from peermean.files.numbers import NumberParser
+from peermean.files.costs.aggregation import LaneAggregator
+from peermean.files.costs.charges import combine_charges
+from peermean.files.costs.cost_tables import CostFile, open_cost_file
+from peermean.files.costs.findings import Findings
+from peermean.files.costs.plain import read_plain_submission
+from peermean.files.costs.records import RecordReader
+from peermean.files.costs.saved_options import SavedOptions, create_saved_options, describe_selection
+from peermean.files.costs.totals import remove_subtotals
+from peermean.files.costs.unit_rates import convert_unit_rates, select_rate_ranges
+from peermean.files.costs.unread_rows import check_rows_above_header, check_unread_worksheet
 from peermean.files.options import DEFAULT_OPTIONS, DecimalSeparator, ReadOptions, parse_read_options
-from peermean.files.plain import read_plain_submission
 from peermean.files.previews import ReadReport, SubmissionPreview, SubmittedLane
-from peermean.files.records import RecordReader
-from peermean.files.saved_options import SavedOptions, create_saved_options, describe_selection
-from peermean.files.totals import remove_subtotals
-from peermean.files.unit_rates import convert_unit_rates, select_rate_ranges
-from peermean.files.unread_rows import check_rows_above_header, check_unread_worksheet
+from peermean.files.readers.cells import Record, describe_rows
+from peermean.files.readers.grids import TableNotFoundError
+from peermean.files.readers.numbers import NumberParser
 from peermean.statistics.spec import FloatArray, SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, remove_limits, replace_ranges, validate_submission
 

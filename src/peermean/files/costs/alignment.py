@@ -14,11 +14,11 @@ from statistics import median
 from typing import cast
 
 from peermean.errors import InvalidInputError
-from peermean.files.cells import Cell, Record, quote_cells
-from peermean.files.findings import MAX_REPORTED_ERRORS, Findings
-from peermean.files.lanes import LaneMatcher
-from peermean.files.numbers import is_number
-from peermean.files.tables import Table
+from peermean.files.costs.findings import MAX_REPORTED_ERRORS, Findings
+from peermean.files.costs.lanes import LaneMatcher
+from peermean.files.readers.cells import Cell, Record, quote_cells
+from peermean.files.readers.numbers import is_number
+from peermean.files.readers.tables import Table
 from peermean.statistics.catalog import LaneSpec
 
 _SPLIT_THOUSANDS = re.compile(r"\D{0,4}[1-9][0-9]{0,2},[0-9]{3}(?:\.[0-9]+)?\D{0,4}")

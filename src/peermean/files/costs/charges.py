@@ -12,10 +12,10 @@ from statistics import median_high
 
 from msgspec.structs import replace
 
-from peermean.files.cells import Record
-from peermean.files.findings import Findings
-from peermean.files.numbers import is_placeholder
+from peermean.files.costs.findings import Findings
 from peermean.files.options import ReadOptions
+from peermean.files.readers.cells import Record
+from peermean.files.readers.numbers import is_placeholder
 from peermean.statistics.spec import SessionSpec
 
 PARTIAL_COST_HINT = (

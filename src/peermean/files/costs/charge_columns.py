@@ -6,11 +6,17 @@ from decimal import Decimal
 from functools import lru_cache
 
 from peermean.errors import InvalidInputError
-from peermean.files.alignment import NOTE_COLUMN
-from peermean.files.cells import Cell, ChargeMarks, get_format_suffix, normalize_column_name, quote_cells
-from peermean.files.cost_tables import CostTable
-from peermean.files.numbers import NumberFormatError, NumberParser
+from peermean.files.costs.alignment import NOTE_COLUMN
+from peermean.files.costs.cost_tables import CostTable
 from peermean.files.options import ReadOptions
+from peermean.files.readers.cells import (
+    Cell,
+    ChargeMarks,
+    get_format_suffix,
+    normalize_column_name,
+    quote_cells,
+)
+from peermean.files.readers.numbers import NumberFormatError, NumberParser
 
 _PER = r"(?:(?:[$€£]|usd|cad|eur|rate|cost|price|fuel|fsc|linehaul)? ?/ ?|(?:[^\n ]{1,20} )?per[ _-]?)"
 _FLAT_UNIT = "(?:load|trip|shipment|truck|container)"

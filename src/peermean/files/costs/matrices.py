@@ -7,11 +7,11 @@ from dataclasses import dataclass
 from itertools import islice, pairwise, takewhile
 
 from peermean.errors import InvalidInputError
-from peermean.files.alignment import NOTE_COLUMN, describe_misaligned_row
-from peermean.files.cells import Cell, Grid, HiddenCells, Number, Row, normalize_column_name
-from peermean.files.headers import MAX_HEADER_ROW
-from peermean.files.lanes import LaneMatcher
-from peermean.files.numbers import is_number, is_placeholder
+from peermean.files.costs.alignment import NOTE_COLUMN, describe_misaligned_row
+from peermean.files.costs.lanes import LaneMatcher
+from peermean.files.readers.cells import Cell, Grid, HiddenCells, Number, Row, normalize_column_name
+from peermean.files.readers.headers import MAX_HEADER_ROW
+from peermean.files.readers.numbers import is_number, is_placeholder
 from peermean.statistics.catalog import DISTANCE_ATTRIBUTES, Catalog
 
 COST_WORD = re.compile(r"cost|rate|price|amount|charge|total|line ?haul")

@@ -6,8 +6,8 @@ from decimal import Decimal
 from typing import Any
 
 from peermean.errors import InvalidInputError
-from peermean.files.cells import MAX_QUOTED_LENGTH, Cell, Record, describe_rows
 from peermean.files.previews import MAX_LISTED_ROWS, Outlier, ReadReport, SkippedRow
+from peermean.files.readers.cells import MAX_QUOTED_LENGTH, Cell, Record, describe_rows
 
 MAX_REPORTED_ERRORS = 20
 MAX_ERROR_COUNT = 10_000

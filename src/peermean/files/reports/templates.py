@@ -2,7 +2,7 @@
 
 from decimal import Decimal
 
-from peermean.files.export import export_tables
+from peermean.files.reports.export import export_tables
 from peermean.statistics.spec import SessionSpec
 
 

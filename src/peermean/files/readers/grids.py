@@ -6,9 +6,9 @@ from collections.abc import Iterator
 from functools import partial
 
 from peermean.errors import InvalidInputError, LimitExceededError
-from peermean.files.cells import MAX_COLUMN_COUNT, MAX_ROW_COUNT, Grid, Row
 from peermean.files.options import ReadOptions
-from peermean.files.workbooks import is_workbook
+from peermean.files.readers.cells import MAX_COLUMN_COUNT, MAX_ROW_COUNT, Grid, Row
+from peermean.files.readers.workbooks import is_workbook
 
 MAX_LINE_LENGTH = 1_000_000
 DELIMITERS = ",;\t|"
@@ -27,7 +27,7 @@ class TableNotFoundError(InvalidInputError):
 def open_grids(data: bytes, options: ReadOptions) -> list[Grid]:
     """Return the selected or else the visible worksheets, or the text under each candidate delimiter."""
     if is_workbook(data):
-        from peermean.files.worksheets import open_worksheets  # Loads openpyxl.
+        from peermean.files.readers.worksheets import open_worksheets  # Loads openpyxl.
 
         return open_worksheets(data, options.sheets)
     text = _decode_text(data, options.encoding)

@@ -5,9 +5,9 @@ from collections import Counter
 from collections.abc import Sequence
 from itertools import islice
 
-from peermean.files.cells import Cell
-from peermean.files.currencies import COMMON_CODES, SHARED_SIGNS, find_currency_code
-from peermean.files.tables import Table
+from peermean.files.readers.cells import Cell
+from peermean.files.readers.currencies import COMMON_CODES, SHARED_SIGNS, find_currency_code
+from peermean.files.readers.tables import Table
 
 _CURRENCY_COLUMN = re.compile(
     r"(?:.*currency|(?:.* )?(?:curr?|ccy|währung|devise|moneda|waluta|valuta))(?: ?code| ?cd)?"

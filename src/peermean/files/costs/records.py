@@ -7,9 +7,16 @@ from decimal import Decimal
 from itertools import compress
 from typing import cast
 
-from peermean.files import totals
-from peermean.files.alignment import AlignmentChecker, check_quoting, describe_misaligned_row
-from peermean.files.cells import (
+from peermean.files.costs import totals
+from peermean.files.costs.alignment import AlignmentChecker, check_quoting, describe_misaligned_row
+from peermean.files.costs.charge_columns import ChargeColumns
+from peermean.files.costs.cost_tables import CostTable
+from peermean.files.costs.currency_columns import CurrencyColumns
+from peermean.files.costs.filters import FilterGapChecker, RowFilter
+from peermean.files.costs.findings import Findings
+from peermean.files.costs.side_tables import SideTableChecker
+from peermean.files.options import ReadOptions
+from peermean.files.readers.cells import (
     UNCALCULATED_FORMULA,
     Cell,
     HiddenCells,
@@ -19,21 +26,14 @@ from peermean.files.cells import (
     quote_cell,
     quote_cells,
 )
-from peermean.files.charge_columns import ChargeColumns
-from peermean.files.cost_tables import CostTable
-from peermean.files.currency_columns import CurrencyColumns
-from peermean.files.dates import DateFormatError
-from peermean.files.filters import FilterGapChecker, RowFilter
-from peermean.files.findings import Findings
-from peermean.files.numbers import (
+from peermean.files.readers.dates import DateFormatError
+from peermean.files.readers.numbers import (
     UNCALCULATED_FORMULA_PROBLEM,
     NumberFormatError,
     NumberParser,
     is_number,
     is_placeholder,
 )
-from peermean.files.options import ReadOptions
-from peermean.files.side_tables import SideTableChecker
 from peermean.statistics.spec import SessionSpec
 
 _NONZERO_DIGIT = re.compile("[1-9]")

@@ -1,0 +1,1 @@
+"""Reads delimited text and xlsx workbooks into tables of cells, numbers and dates."""

@@ -1,0 +1,1 @@
+"""Writes results, comparisons and templates as CSV, xlsx or JSON."""
