@@ -40,7 +40,7 @@ from peermean.protocol.sessions.outcome import Outcome, describe_outcome
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry
 from peermean.protocol.sessions.submissions import SubmissionStore
-from peermean.statistics.differencing import summarize_submission
+from peermean.statistics.repeats.differencing import summarize_submission
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec, decode_spec, encode_spec
 from peermean.statistics.submission import Submission
 from peermean.statistics.versions import FORMAT_VERSION

@@ -50,7 +50,7 @@ from peermean.files.previews import SubmissionPreview, SubmittedLane
 from peermean.files.reports.comparisons import Comparison
 from peermean.files.reports.results import export_dataframe
 from peermean.statistics.contribution_report import ContributionReport
-from peermean.statistics.exposure_report import ExposureReport
+from peermean.statistics.repeats.exposure_report import ExposureReport
 from peermean.statistics.results import SessionResult
 
 if TYPE_CHECKING:

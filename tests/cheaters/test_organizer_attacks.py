@@ -11,8 +11,8 @@ from peermean.membership.policy import Policy, SessionPolicy
 from peermean.membership.roster import create_local_roster
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.sessions.announcement import sign_announcement, verify_announcement
-from peermean.statistics.channels import compute_capacity
 from peermean.statistics.spec import decode_spec, encode_spec
+from peermean.statistics.vector.channels import compute_capacity
 from peermean.testing import organizer_attacks as attacks
 from peermean.testing.simulator import Simulation, create_members
 

@@ -11,7 +11,7 @@ from peermean.node.archiver import Archiver
 from peermean.node.host import NodeHost
 from peermean.protocol.sessions.repeats import FILTER_PREFIX, SUMMARY_PREFIX, RepeatSearch
 from peermean.statistics.catalog import LaneSpec
-from peermean.statistics.differencing import is_repeat, summarize_submission
+from peermean.statistics.repeats.differencing import is_repeat, summarize_submission
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 from peermean.storage.database import DATABASE_FILE_NAME
@@ -26,7 +26,7 @@ RECORD_SIZE = 16
 
 @pytest.fixture(autouse=True)
 def limit_filter_size(monkeypatch):
-    monkeypatch.setattr("peermean.statistics.repeat_filter.MAX_FILTER_BYTES", 2500)
+    monkeypatch.setattr("peermean.statistics.repeats.repeat_filter.MAX_FILTER_BYTES", 2500)
 
 
 def generate_summary(seed):

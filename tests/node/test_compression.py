@@ -9,8 +9,8 @@ import pytest
 from peermean.node import archive_tables
 from peermean.node.result_figures import describe_figures, extract_figures
 from peermean.protocol.sessions.history import HistoryRecord
-from peermean.statistics.differencing import summarize_submission
 from peermean.statistics.plan import PassTotals
+from peermean.statistics.repeats.differencing import summarize_submission
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import decode_spec
 from peermean.storage import compression

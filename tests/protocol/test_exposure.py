@@ -14,7 +14,7 @@ from peermean.protocol.sessions import exposure
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.statistics.catalog import LaneSpec
-from peermean.statistics.differencing import summarize_submission
+from peermean.statistics.repeats.differencing import summarize_submission
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 from peermean.testing.organizer_attacks import respell_name

@@ -17,7 +17,7 @@ from peermean.protocol.consensus.messages import Proposal
 from peermean.protocol.core.frames import Gossip, decode_frame
 from peermean.protocol.instance.endpoint import decode_message
 from peermean.protocol.phases.prices.phase import FIRST_WITHHOLDING_VIEW, PRICES_ROLE, WITHHELD_PRICES
-from peermean.statistics import solver
+from peermean.statistics.pricing import solver
 from peermean.statistics.spec import decode_spec
 from peermean.testing.freight import generate_market
 from peermean.testing.scenario import FreightSession

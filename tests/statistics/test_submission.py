@@ -5,8 +5,8 @@ import pytest
 from peermean.errors import InvalidInputError
 from peermean.files.costs.submissions import read_submission
 from peermean.statistics.curves import tabulate_curves
-from peermean.statistics.differencing import is_repeat, summarize_submission
-from peermean.statistics.repeat_filter import RepeatFilter, decode_filter
+from peermean.statistics.repeats.differencing import is_repeat, summarize_submission
+from peermean.statistics.repeats.repeat_filter import RepeatFilter, decode_filter
 from peermean.statistics.spec import Objective
 from peermean.statistics.submission import Submission, validate_submission
 from tests.statistics.support import create_spec, create_submissions

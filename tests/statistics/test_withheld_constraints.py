@@ -9,9 +9,9 @@ import pytest
 from peermean.crypto.field import encode_vector, sum_vectors
 from peermean.errors import InvalidInputError
 from peermean.statistics.catalog import LaneSpec
-from peermean.statistics.constraints import PriceConstraints
-from peermean.statistics.joint_problem import decode_solution
 from peermean.statistics.plan import PassTotals, Plan
+from peermean.statistics.pricing.constraints import PriceConstraints
+from peermean.statistics.pricing.joint_problem import decode_solution
 from peermean.statistics.protected.history import History
 from peermean.statistics.spec import Constraint, Coupling, Objective, SessionSpec, encode_spec
 from peermean.statistics.validation import validate_spec, verify_encoded_spec

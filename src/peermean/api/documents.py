@@ -9,7 +9,7 @@ from msgspec import Meta
 from peermean import errors
 from peermean.files.previews import ReadReport, SubmittedLane
 from peermean.protocol.status import LossCause, SessionStatus, Status
-from peermean.statistics.exposure_report import Exposure
+from peermean.statistics.repeats.exposure_report import Exposure
 
 MAX_WAIT_SECONDS = 300.0
 DEFAULT_PERIOD_COUNT = 12

@@ -29,7 +29,7 @@ from peermean.files.options import ReadOptions, get_option_descriptions, parse_o
 from peermean.files.previews import ReadReport, SubmissionPreview
 from peermean.files.readers.cells import format_row_number
 from peermean.statistics.contribution import Limit
-from peermean.statistics.exposure_report import Exposure
+from peermean.statistics.repeats.exposure_report import Exposure
 
 SESSION_ID_LENGTH = 64
 SHORT_ID_LENGTH = 12

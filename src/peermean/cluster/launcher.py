@@ -33,8 +33,8 @@ PRELOADED_MODULES = (
     "peermean.statistics.validation",
     "concurrent.futures.thread",
     "encodings.utf_8_sig",
-    "peermean.statistics.solver",
-    "peermean.statistics.constraints",
+    "peermean.statistics.pricing.solver",
+    "peermean.statistics.pricing.constraints",
 )
 """Modules that a node would otherwise import on first use, each into its own memory."""
 

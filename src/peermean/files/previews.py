@@ -5,7 +5,7 @@ from typing import Any
 import msgspec
 
 from peermean.statistics.contribution import Limit
-from peermean.statistics.exposure_report import Exposure
+from peermean.statistics.repeats.exposure_report import Exposure
 
 MAX_LISTED_ROWS = 100
 

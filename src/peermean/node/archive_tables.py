@@ -8,8 +8,8 @@ import numpy as np
 
 from peermean.protocol.sessions.history import HistoryRecord
 from peermean.protocol.sessions.outcome_store import read_stored_total
-from peermean.statistics.differencing import decode_summary
 from peermean.statistics.protected.history import ENTRY_TYPE, EncodedHistory
+from peermean.statistics.repeats.differencing import decode_summary
 from peermean.statistics.submission import Submission
 from peermean.storage.compression import Similarity, Table
 

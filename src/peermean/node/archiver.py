@@ -28,7 +28,7 @@ from peermean.protocol.core.host import LOCK_PREFIX
 from peermean.protocol.sessions.history import HISTORY_PREFIX
 from peermean.protocol.sessions.registry import get_announcement_key
 from peermean.protocol.sessions.repeats import FILTER_PREFIX, SUMMARY_PREFIX, get_filter_key
-from peermean.statistics.repeat_filter import RepeatFilter, decode_filter
+from peermean.statistics.repeats.repeat_filter import RepeatFilter, decode_filter
 from peermean.storage.archive_file import ArchivedValue
 from peermean.storage.session_table import SessionRow
 from peermean.storage.store import Store

@@ -12,7 +12,7 @@ from peermean.files.previews import SubmissionPreview
 from peermean.files.reports.comparisons import Comparison
 from peermean.files.reports.export import MEDIA_TYPES
 from peermean.statistics.contribution_report import ContributionReport
-from peermean.statistics.exposure_report import ExposureReport
+from peermean.statistics.repeats.exposure_report import ExposureReport
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec
 

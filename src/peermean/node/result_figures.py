@@ -18,9 +18,9 @@ from peermean.membership.roster import Roster
 from peermean.node.sessions import SessionService
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.sessions.outcome import Outcome, compute_result, decode_outcome, read_announcement
-from peermean.statistics.columns import LaneColumns
 from peermean.statistics.results import SessionResult, WithheldReason
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec, decode_encoded_spec
+from peermean.statistics.vector.columns import LaneColumns
 from peermean.storage.store import Store
 
 EXTRA_DECIMALS = 2

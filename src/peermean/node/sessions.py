@@ -44,10 +44,10 @@ from peermean.protocol.sessions.outcome import compute_result, render_result
 from peermean.protocol.sessions.replication import REPLICA_COUNT
 from peermean.protocol.status import LossCause, SessionStatus
 from peermean.statistics.contribution_report import ContributionReport
-from peermean.statistics.differencing import summarize_submission
-from peermean.statistics.exposure_report import ExposureReport
 from peermean.statistics.names import normalize_session_name
 from peermean.statistics.projection import find_unchanged_lanes, project_submission
+from peermean.statistics.repeats.differencing import summarize_submission
+from peermean.statistics.repeats.exposure_report import ExposureReport
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, remove_limits, validate_submission

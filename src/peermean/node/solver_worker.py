@@ -8,14 +8,14 @@ from functools import partial
 from peermean.errors import InvalidInputError, LimitExceededError, PeermeanError, UnavailableError
 from peermean.files.worker import MAX_DURATION_SECONDS, MAX_MEMORY_BYTES
 from peermean.node.uploads import WorkerInterruptedError, run_worker
-from peermean.statistics.constraints import PriceConstraints
+from peermean.statistics.pricing.constraints import PriceConstraints
 from peermean.statistics.spec import SessionSpec
 
 FEASIBILITY_TIMEOUT_SECONDS = 0.3 * MAX_DURATION_SECONDS
 """The prices take somewhat longer than this check, and another member's machine may be slower."""
 RETRY_DELAYS_SECONDS = (0.5, 2, 8, 30, 60)
 """After an interrupted solve. They end, because the kernel may kill every solver for lack of memory."""
-_MODULE_NAMES = ("peermean.statistics.solver",)
+_MODULE_NAMES = ("peermean.statistics.pricing.solver",)
 
 logger = logging.getLogger(__name__)
 
@@ -78,6 +78,6 @@ class SolverWorker:
 
 
 def _check_constraints(constraints: PriceConstraints) -> bool:
-    from peermean.statistics.solver import is_feasible
+    from peermean.statistics.pricing.solver import is_feasible
 
     return is_feasible(constraints)

@@ -13,7 +13,7 @@ import numpy as np
 from peermean.errors import InvalidInputError
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.grids import compute_grid, compute_relative_grid, compute_relative_grid_size
-from peermean.statistics.prices import DIFFERENCE_STEP
+from peermean.statistics.pricing.prices import DIFFERENCE_STEP
 from peermean.statistics.protected.bands import compute_min_magnitudes
 from peermean.statistics.protected.functions import find_minimizer, select_minimizer, tabulate_slopes
 from peermean.statistics.spec import FloatArray, SessionSpec

@@ -13,26 +13,15 @@ from numpy.typing import NDArray
 
 from peermean.crypto.circuit import Circuit, CircuitBuilder, Witness
 from peermean.crypto.field import FieldVector
-from peermean.statistics.channels import Placement
-from peermean.statistics.columns import (
-    LIAR_BOUND_COUNT,
-    Columns,
-    LaneColumns,
-    build_lane_results,
-    describe_statistic,
-)
-from peermean.statistics.component import Component, Inputs, LayoutDraft, Totals
-from peermean.statistics.constraints import PriceConstraints, find_exposing_couplings
 from peermean.statistics.contribution import Contribution, Limit
-from peermean.statistics.gadgets import LaneBlock
+from peermean.statistics.exact.means import Average, MeanSums
+from peermean.statistics.exact.ranks import BucketCounts
+from peermean.statistics.exact.slopes import SlopeSums
 from peermean.statistics.grids import compute_grid
-from peermean.statistics.joint_problem import decode_solution
-from peermean.statistics.means import Average, MeanSums
-from peermean.statistics.prices import QuadraticCost, SummedCost, TabulatedCost
-from peermean.statistics.randomness import LaneRandomness
-from peermean.statistics.ranks import BucketCounts
+from peermean.statistics.pricing.constraints import PriceConstraints, find_exposing_couplings
+from peermean.statistics.pricing.joint_problem import decode_solution
+from peermean.statistics.pricing.prices import QuadraticCost, SummedCost, TabulatedCost
 from peermean.statistics.results import LaneResult
-from peermean.statistics.slopes import SlopeSums
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.submission import (
     Submission,
@@ -40,6 +29,17 @@ from peermean.statistics.submission import (
     limit_submission,
     list_limits,
 )
+from peermean.statistics.vector.channels import Placement
+from peermean.statistics.vector.columns import (
+    LIAR_BOUND_COUNT,
+    Columns,
+    LaneColumns,
+    build_lane_results,
+    describe_statistic,
+)
+from peermean.statistics.vector.component import Component, Inputs, LayoutDraft, Totals
+from peermean.statistics.vector.gadgets import LaneBlock
+from peermean.statistics.vector.randomness import LaneRandomness
 from peermean.statistics.versions import FORMAT_VERSION, LEGACY_FORMAT_VERSION
 
 PUBLIC_GROUP = -1
@@ -398,7 +398,7 @@ def build_layout(spec: SessionSpec, member_count: int, contributor_threshold: in
 
 
 def _solve_prices(cost: SummedCost) -> bytes:
-    from peermean.statistics.solver import minimize_cost
+    from peermean.statistics.pricing.solver import minimize_cost
 
     return minimize_cost(cost).to_bytes()
 

@@ -7,8 +7,6 @@ from functools import cached_property
 import msgspec
 import numpy as np
 
-from peermean.statistics.columns import LaneColumns
-from peermean.statistics.component import PassTotals as PassTotals
 from peermean.statistics.contribution import Limit
 from peermean.statistics.layout import ExactLayout
 from peermean.statistics.protected.bands import Bands, list_weight_ranges
@@ -17,6 +15,8 @@ from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.results import LaneResult, Protections
 from peermean.statistics.spec import BooleanArray, SessionSpec
 from peermean.statistics.submission import Submission
+from peermean.statistics.vector.columns import LaneColumns
+from peermean.statistics.vector.component import PassTotals as PassTotals
 from peermean.statistics.versions import FORMAT_VERSION
 
 

@@ -4,8 +4,8 @@ import numpy as np
 
 from peermean.errors import InvalidInputError
 from peermean.membership.policy import SessionPolicy
-from peermean.statistics.channels import compute_capacity
 from peermean.statistics.spec import Objective, SessionSpec
+from peermean.statistics.vector.channels import compute_capacity
 
 MAX_PENALTY_GRID_SIZE = 16
 """The summed slope bends at each member's cost, and a finer grid isolates single bends."""

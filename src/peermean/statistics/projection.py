@@ -5,7 +5,7 @@ from collections.abc import Container
 import msgspec
 import numpy as np
 
-from peermean.statistics.constraints import PriceConstraints
+from peermean.statistics.pricing.constraints import PriceConstraints
 from peermean.statistics.spec import IntegerArray, SessionSpec
 from peermean.statistics.submission import Submission
 

@@ -11,8 +11,8 @@ from peermean.decoding import check_value_count
 from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.membership.policy import MAX_GRACE_SECONDS
 from peermean.statistics.catalog import is_printable
-from peermean.statistics.constraints import PriceConstraints
-from peermean.statistics.ranks import list_edge_elements
+from peermean.statistics.exact.ranks import list_edge_elements
+from peermean.statistics.pricing.constraints import PriceConstraints
 from peermean.statistics.spec import (
     ENCODING_VERSION,
     STATISTIC_NAMES,

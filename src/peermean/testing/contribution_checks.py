@@ -16,9 +16,9 @@ from peermean.membership.roster import Roster
 from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.statistics.contribution import Contribution
 from peermean.statistics.protected.layout import ProtectedLayout
-from peermean.statistics.randomness import derive_persistent_offsets
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
 from peermean.statistics.submission import Submission
+from peermean.statistics.vector.randomness import derive_persistent_offsets
 from peermean.testing.contributions import LaneContributions, check_contributions, split_contributions
 from peermean.testing.lane_checks import Failure, find_published_lanes
 from peermean.testing.levels import is_publishable

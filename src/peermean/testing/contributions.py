@@ -10,10 +10,10 @@ from typing import Any
 
 import numpy as np
 
-from peermean.statistics.constraints import PriceConstraints
 from peermean.statistics.contribution import Contribution
 from peermean.statistics.layout import Layout
 from peermean.statistics.plan import PassTotals
+from peermean.statistics.pricing.constraints import PriceConstraints
 from peermean.statistics.protected.knots import LaneClass, LaneFormat
 from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.spec import FloatArray, SessionSpec

@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from peermean.statistics.constraints import PriceConstraints
+from peermean.statistics.pricing.constraints import PriceConstraints
 from peermean.statistics.spec import FloatArray, SessionSpec
 from peermean.testing.history import History
 

@@ -25,9 +25,9 @@ from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, Session
 from peermean.protocol.status import LossCause, SessionStatus
 from peermean.statistics.contribution import Limit
 from peermean.statistics.contribution_report import ContributionReport
-from peermean.statistics.differencing import summarize_submission
-from peermean.statistics.exposure_report import Exposure, ExposureReport
 from peermean.statistics.names import normalize_name
+from peermean.statistics.repeats.differencing import summarize_submission
+from peermean.statistics.repeats.exposure_report import Exposure, ExposureReport
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, validate_structure
 

@@ -29,7 +29,8 @@ from peermean.crypto.hashing import compute_digest
 from peermean.errors import RepeatedDataError
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import LOCK_PREFIX, Host
-from peermean.statistics.cost_sets import (
+from peermean.statistics.names import normalize_name
+from peermean.statistics.repeats.cost_sets import (
     MAX_USE_COUNT,
     RECORD_TYPE,
     SAMPLE_SIZE,
@@ -39,8 +40,7 @@ from peermean.statistics.cost_sets import (
     create_records,
     merge_records,
 )
-from peermean.statistics.exposure_report import CostSetExposure, Exposure, ExposureReport
-from peermean.statistics.names import normalize_name
+from peermean.statistics.repeats.exposure_report import CostSetExposure, Exposure, ExposureReport
 
 WINDOW_DAYS = 365
 SECONDS_PER_DAY = 86_400

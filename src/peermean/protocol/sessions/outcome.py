@@ -23,11 +23,11 @@ from peermean.protocol.sessions.history import (
     is_usable_history,
 )
 from peermean.protocol.sessions.omissions import list_proven_omissions
-from peermean.statistics.columns import LaneColumns
 from peermean.statistics.protected.history import append_prices
 from peermean.statistics.protected.low_turnout import restrict_summary
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import decode_encoded_spec
+from peermean.statistics.vector.columns import LaneColumns
 from peermean.statistics.versions import FORMAT_VERSION, LEGACY_FORMAT_VERSION
 
 StatisticsListener = Callable[[SessionPart], Callable[[LaneColumns], None] | None]

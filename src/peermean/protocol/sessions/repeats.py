@@ -7,8 +7,8 @@ from collections import deque
 from collections.abc import Iterator
 
 from peermean.protocol.core.host import LOCK_PREFIX, Host
-from peermean.statistics.differencing import is_repeat
-from peermean.statistics.repeat_filter import RepeatFilter, decode_filter
+from peermean.statistics.repeats.differencing import is_repeat
+from peermean.statistics.repeats.repeat_filter import RepeatFilter, decode_filter
 
 SUMMARY_PREFIX = f"{LOCK_PREFIX}summary/"
 """The session's ID follows. A key never gets a second value."""

@@ -25,10 +25,10 @@ from peermean.protocol.sessions.exposure import Charge, ExposureLedger, Standing
 from peermean.protocol.sessions.history import HISTORY_PREFIX
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.repeats import SUMMARY_PREFIX, RepeatSearch
-from peermean.statistics.differencing import summarize_submission
-from peermean.statistics.exposure_report import Exposure
 from peermean.statistics.names import normalize_name
 from peermean.statistics.policy import check_policy
+from peermean.statistics.repeats.differencing import summarize_submission
+from peermean.statistics.repeats.exposure_report import Exposure
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 from peermean.statistics.validation import check_combination

@@ -7,16 +7,16 @@ from operator import attrgetter
 
 import numpy as np
 
-from peermean.statistics.columns import Interval
-from peermean.statistics.component import Totals
-from peermean.statistics.constraints import PriceConstraints
-from peermean.statistics.joint_problem import Solution
-from peermean.statistics.prices import BoundedSlopeCost, QuadraticCost, SummedCost
+from peermean.statistics.pricing.constraints import PriceConstraints
+from peermean.statistics.pricing.joint_problem import Solution
+from peermean.statistics.pricing.prices import BoundedSlopeCost, QuadraticCost, SummedCost
+from peermean.statistics.pricing.slope_table import SlopeTable
 from peermean.statistics.protected.linked_bounds import LinkedBounds
 from peermean.statistics.protected.opening import OpenedClass, merge_columns
 from peermean.statistics.protected.tables import ClassTable, join_intervals
-from peermean.statistics.slope_table import SlopeTable
 from peermean.statistics.spec import FloatArray, IntegerArray, Objective, SessionSpec
+from peermean.statistics.vector.columns import Interval
+from peermean.statistics.vector.component import Totals
 
 # Relative to a lane's minimizer. Within it, most members' shapes reach a price.
 _MAX_NEAR_DISTANCE = 0.2

@@ -15,8 +15,8 @@ from peermean.statistics.protected.shapes import (
     locate_shapes,
     sum_slopes,
 )
-from peermean.statistics.randomness import LaneRandomness
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.vector.randomness import LaneRandomness
 
 # The summed variance of a lane's fresh factors, and the most that one member has. Both include rounding.
 _LANE_VARIANCE, _MAX_MEMBER_VARIANCE = 0.0144, 0.0016

@@ -11,13 +11,13 @@ from dataclasses import replace
 
 import numpy as np
 
-from peermean.statistics.columns import LIAR_BOUND_COUNT, Columns, Interval
+from peermean.statistics.exact.ranks import describe_ranks, select_windows
 from peermean.statistics.protected.encoding import ClassEncoding
 from peermean.statistics.protected.inputs import MAX_PERSISTENT_DEVIATIONS
 from peermean.statistics.protected.knots import add_rows
 from peermean.statistics.protected.sums import MAX_OUTERMOST_SHARE, ClassSums
-from peermean.statistics.ranks import describe_ranks, select_windows
 from peermean.statistics.spec import FloatArray
+from peermean.statistics.vector.columns import LIAR_BOUND_COUNT, Columns, Interval
 
 # Per contributor, relative to the square of the mean.
 _OMISSION_VARIANCE = 0.0004

@@ -13,9 +13,9 @@ from collections.abc import Sequence
 import numpy as np
 
 from peermean.crypto.expression import Expression
-from peermean.statistics.columns import Interval
 from peermean.statistics.protected.knots import LaneFormat
 from peermean.statistics.spec import FloatArray
+from peermean.statistics.vector.columns import Interval
 
 
 def fold_segments(

@@ -12,7 +12,7 @@ from collections.abc import Callable
 import numpy as np
 
 from peermean.statistics.catalog import LaneSpec
-from peermean.statistics.prices import DIFFERENCE_STEP
+from peermean.statistics.pricing.prices import DIFFERENCE_STEP
 from peermean.statistics.spec import FloatArray
 
 _MAX_PRICE = 2.0**53

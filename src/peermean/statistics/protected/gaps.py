@@ -6,9 +6,9 @@ minority may be liars, so it only widens the tolerance. Groups *conflict* if the
 
 import numpy as np
 
-from peermean.statistics.columns import LIAR_BOUND_COUNT
 from peermean.statistics.protected.sums import ClassSums
 from peermean.statistics.spec import BooleanArray, FloatArray
+from peermean.statistics.vector.columns import LIAR_BOUND_COUNT
 
 # The lower group exceeds one of these percentages of the lane, and both together exceed the second number.
 _LOWER_PERCENTAGES, _TOTAL_PERCENTAGE = range(15, 66, 5), 80

@@ -11,16 +11,16 @@ from typing import Self
 import numpy as np
 
 from peermean.statistics.grids import RELATIVE_GRID_SIZES, compute_grid, compute_relative_grid
+from peermean.statistics.pricing.slope_table import interpolate_slopes
 from peermean.statistics.protected.bands import (
     BASE_HALF_WIDTH,
     WeightName,
     compute_min_magnitudes,
     list_weight_ranges,
 )
-from peermean.statistics.randomness import derive_persistent_offsets
-from peermean.statistics.slope_table import interpolate_slopes
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.submission import Submission
+from peermean.statistics.vector.randomness import derive_persistent_offsets
 
 # The largest values of the two uniform parts of a factor, in its standard deviations. The first part is
 # common to all of a member's lanes, so that averaging over lanes does not remove it.

@@ -11,7 +11,6 @@ from functools import cached_property, partial
 
 import numpy as np
 
-from peermean.statistics.channels import compute_counter_multipliers
 from peermean.statistics.protected.bands import (
     MIN_MAGNITUDE,
     Bands,
@@ -31,6 +30,7 @@ from peermean.statistics.protected.geometry import (
     integrate_segments,
 )
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.vector.channels import compute_counter_multipliers
 
 # A smaller catalog affords more segments, which follow larger moves.
 _SMALL_LANE_COUNT = 500

@@ -8,11 +8,9 @@ import numpy as np
 
 from peermean.crypto.circuit import BLINDING_LENGTH, Circuit, Witness
 from peermean.crypto.field import FieldVector
-from peermean.statistics.columns import Columns, LaneColumns, build_lane_results
-from peermean.statistics.component import Totals
 from peermean.statistics.contribution import Contribution, Limit
 from peermean.statistics.layout import BLINDING_GROUP, Layout
-from peermean.statistics.prices import SummedCost
+from peermean.statistics.pricing.prices import SummedCost
 from peermean.statistics.protected.bands import (
     MIN_MAGNITUDE,
     Bands,
@@ -32,10 +30,12 @@ from peermean.statistics.protected.knots import classify_lanes
 from peermean.statistics.protected.opening import OpenedClass, compute_next_bands, merge_columns
 from peermean.statistics.protected.packing import ClassVector, Levels
 from peermean.statistics.protected.shapes import SHAPE_OFFSETS, SHAPE_SLOPES
-from peermean.statistics.randomness import LaneRandomness
 from peermean.statistics.results import LaneResult
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.submission import Submission, limit_submission, list_changes
+from peermean.statistics.vector.columns import Columns, LaneColumns, build_lane_results
+from peermean.statistics.vector.component import Totals
+from peermean.statistics.vector.randomness import LaneRandomness
 from peermean.statistics.versions import LEGACY_FORMAT_VERSION
 
 

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from peermean.statistics.constraints import MAX_VIOLATION, PriceConstraints
+from peermean.statistics.pricing.constraints import MAX_VIOLATION, PriceConstraints
 from peermean.statistics.protected.tables import join_intervals
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
 

@@ -29,7 +29,6 @@ from peermean.crypto.circuit import Block
 from peermean.crypto.constraint_system import BlockDefinition
 from peermean.crypto.expression import Expression
 from peermean.crypto.field import MODULUS, FieldMatrix, FieldVector
-from peermean.statistics.channels import compute_counter_multipliers
 from peermean.statistics.layout import PUBLIC_GROUP
 from peermean.statistics.protected.bands import WeightName
 from peermean.statistics.protected.folding import fold_segments
@@ -37,6 +36,7 @@ from peermean.statistics.protected.knots import LaneClass, LaneFormat
 from peermean.statistics.protected.shapes import SHAPE_OFFSETS, SHAPE_STEPS
 from peermean.statistics.protected.tiers import WAVE_AMPLITUDE, compute_waves
 from peermean.statistics.spec import BooleanArray, IntegerArray
+from peermean.statistics.vector.channels import compute_counter_multipliers
 
 SLOPE_STEPS = 15
 # Each public counter in an element takes a block of its own, and so its own rows of the proof.

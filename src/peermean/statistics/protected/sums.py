@@ -12,7 +12,6 @@ from typing import Self
 import numpy as np
 
 from peermean.crypto.modular import INPUT_FLOAT_MATRIX, INPUT_FLOATS, INTEGER, compile_inline, compile_kernel
-from peermean.statistics.columns import Interval
 from peermean.statistics.protected.bands import (
     MIN_MAGNITUDE,
     WeightName,
@@ -26,6 +25,7 @@ from peermean.statistics.protected.packing import SLOPE_STEPS, FieldName
 from peermean.statistics.protected.shapes import SHAPE_STEPS
 from peermean.statistics.protected.tiers import TierEstimate
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
+from peermean.statistics.vector.columns import Interval
 
 # Between these distances, in half-widths, the subtracted count rises to the smaller of the next two values.
 _NEAR_START, _NEAR_STOP = 0.86, 1.24

@@ -10,6 +10,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from peermean.statistics.pricing.slope_table import create_table, interpolate_slopes
 from peermean.statistics.protected.bands import BASE_HALF_WIDTH, WeightName, compute_half_widths
 from peermean.statistics.protected.gaps import find_gaps, locate_extremes
 from peermean.statistics.protected.knots import LaneClass
@@ -24,7 +25,6 @@ from peermean.statistics.protected.shapes import (
     sum_step_slopes,
 )
 from peermean.statistics.protected.sums import ClassSums
-from peermean.statistics.slope_table import create_table, interpolate_slopes
 from peermean.statistics.spec import FloatArray, Objective
 
 # The largest distance from the median to a price, in interquartile ranges, on a lane with 10 to 20 members.

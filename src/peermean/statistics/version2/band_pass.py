@@ -3,12 +3,12 @@
 import numpy as np
 
 from peermean.crypto.field import FieldVector
-from peermean.statistics.columns import build_lane_results
-from peermean.statistics.component import Totals
-from peermean.statistics.constraints import PriceConstraints
-from peermean.statistics.joint_problem import decode_solution
+from peermean.statistics.pricing.constraints import PriceConstraints
+from peermean.statistics.pricing.joint_problem import decode_solution
 from peermean.statistics.results import LaneResult
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.vector.columns import build_lane_results
+from peermean.statistics.vector.component import Totals
 from peermean.statistics.version2.bands import Bands, compute_target_fills
 from peermean.statistics.version2.encoding import BandEncoding
 from peermean.statistics.version2.figures import COUNT_MARGIN, BandSums

@@ -11,13 +11,13 @@ from functools import cached_property
 
 import numpy as np
 
-from peermean.statistics.columns import Columns, Interval
-from peermean.statistics.component import Totals
-from peermean.statistics.constraints import PriceConstraints
-from peermean.statistics.prices import BoundedSlopeCost, QuadraticCost, SummedCost
-from peermean.statistics.ranks import describe_ranks
-from peermean.statistics.slope_table import SlopeTable
+from peermean.statistics.exact.ranks import describe_ranks
+from peermean.statistics.pricing.constraints import PriceConstraints
+from peermean.statistics.pricing.prices import BoundedSlopeCost, QuadraticCost, SummedCost
+from peermean.statistics.pricing.slope_table import SlopeTable
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.vector.columns import Columns, Interval
+from peermean.statistics.vector.component import Totals
 from peermean.statistics.version2.encoding import OUTSIDE_WEIGHT, SLOPE_POINT_COUNT, BandEncoding
 
 # Keeps a count that is an integer in exact arithmetic from being rounded down.

@@ -7,8 +7,8 @@ from typing import Self
 import numpy as np
 
 from peermean.crypto.field import MODULUS, FieldVector
-from peermean.statistics.channels import compute_capacity, compute_counter_multipliers
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
+from peermean.statistics.vector.channels import compute_capacity, compute_counter_multipliers
 
 _MAX_COUNTERS_PER_ELEMENT = 4
 

@@ -5,10 +5,10 @@ from dataclasses import replace
 
 import numpy as np
 
-from peermean.statistics.component import PassTotals
 from peermean.statistics.layout import ExactLayout
 from peermean.statistics.results import LaneResult, Protections
 from peermean.statistics.spec import SessionSpec
+from peermean.statistics.vector.component import PassTotals
 from peermean.statistics.version2.band_pass import BandPass
 from peermean.statistics.version2.bands import list_weight_ranges
 from peermean.statistics.version2.history import History

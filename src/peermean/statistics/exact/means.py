@@ -10,10 +10,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from peermean.crypto.circuit import Witness
-from peermean.statistics.channels import Channel, assign_dither, compute_capacity, split_digits, split_integer
-from peermean.statistics.columns import Interval
-from peermean.statistics.component import Inputs, LayoutDraft, Totals
-from peermean.statistics.gadgets import BoundedInteger, LaneBlock, Product
 from peermean.statistics.spec import (
     LEGACY_ENCODING_VERSION,
     BooleanArray,
@@ -21,6 +17,16 @@ from peermean.statistics.spec import (
     IntegerArray,
     SessionSpec,
 )
+from peermean.statistics.vector.channels import (
+    Channel,
+    assign_dither,
+    compute_capacity,
+    split_digits,
+    split_integer,
+)
+from peermean.statistics.vector.columns import Interval
+from peermean.statistics.vector.component import Inputs, LayoutDraft, Totals
+from peermean.statistics.vector.gadgets import BoundedInteger, LaneBlock, Product
 
 
 @dataclass(frozen=True)

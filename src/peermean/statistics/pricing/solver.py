@@ -14,9 +14,9 @@ import clarabel
 import numpy as np
 from scipy import sparse
 
-from peermean.statistics.constraints import MAX_VIOLATION, PriceConstraints
-from peermean.statistics.joint_problem import JointProblem, Solution
-from peermean.statistics.prices import SummedCost
+from peermean.statistics.pricing.constraints import MAX_VIOLATION, PriceConstraints
+from peermean.statistics.pricing.joint_problem import JointProblem, Solution
+from peermean.statistics.pricing.prices import SummedCost
 from peermean.statistics.spec import FloatArray
 
 _SOLVER_TOLERANCE = 1e-14

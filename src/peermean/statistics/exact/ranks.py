@@ -17,13 +17,13 @@ import numpy as np
 
 from peermean.crypto.circuit import Witness
 from peermean.crypto.expression import Variable
-from peermean.statistics.channels import Channel, compute_counter_multipliers
-from peermean.statistics.columns import Columns, Interval, describe_statistic
-from peermean.statistics.component import Inputs, LayoutDraft, Totals
-from peermean.statistics.gadgets import LaneBlock
+from peermean.statistics.exact.means import MeanSums
 from peermean.statistics.grids import compute_grid
-from peermean.statistics.means import MeanSums
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.vector.channels import Channel, compute_counter_multipliers
+from peermean.statistics.vector.columns import Columns, Interval, describe_statistic
+from peermean.statistics.vector.component import Inputs, LayoutDraft, Totals
+from peermean.statistics.vector.gadgets import LaneBlock
 
 # A small alliance could pack more, but would then open the counts far beyond the trim points.
 MAX_EDGES_PER_ELEMENT = 3

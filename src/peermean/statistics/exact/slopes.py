@@ -19,12 +19,12 @@ import numpy as np
 
 from peermean.crypto.circuit import Witness
 from peermean.crypto.expression import Variable
-from peermean.statistics.channels import Channel, compute_capacity
-from peermean.statistics.component import Inputs, LayoutDraft, Totals
-from peermean.statistics.gadgets import LaneBlock, assign_digits
 from peermean.statistics.grids import compute_grid
-from peermean.statistics.slope_table import SlopeTable
+from peermean.statistics.pricing.slope_table import SlopeTable
 from peermean.statistics.spec import LEGACY_ENCODING_VERSION, BooleanArray, FloatArray, Objective
+from peermean.statistics.vector.channels import Channel, compute_capacity
+from peermean.statistics.vector.component import Inputs, LayoutDraft, Totals
+from peermean.statistics.vector.gadgets import LaneBlock, assign_digits
 
 MAX_LEVEL_BIT_COUNT = 20
 # The largest such distance, as a fraction of the lane's width.

@@ -15,7 +15,7 @@ from typing import Self
 
 import numpy as np
 
-from peermean.statistics.coupling_closure import CouplingClosure
+from peermean.statistics.pricing.coupling_closure import CouplingClosure
 from peermean.statistics.spec import (
     BooleanArray,
     Constraint,

@@ -25,7 +25,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermean.crypto.modular import compile_kernel
-from peermean.statistics.differencing import decode_summary
+from peermean.statistics.repeats.differencing import decode_summary
 
 TOLERANCE = 0.02
 MIN_CLOSE_LANE_COUNT = 8

@@ -17,9 +17,9 @@ import numpy as np
 from peermean.crypto.circuit import CircuitBuilder, Witness
 from peermean.crypto.expression import Expression, Variable
 from peermean.crypto.field import MODULUS, FieldVector
-from peermean.statistics.gadgets import BoundedInteger, LaneBlock, assign_digits, compute_bit_lengths
-from peermean.statistics.randomness import LaneRandomness
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
+from peermean.statistics.vector.gadgets import BoundedInteger, LaneBlock, assign_digits, compute_bit_lengths
+from peermean.statistics.vector.randomness import LaneRandomness
 
 _DITHER_BIT_COUNT = 4
 _MAX_DITHER = 2**_DITHER_BIT_COUNT - 1

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermean.crypto.modular import compile_kernel
-from peermean.statistics.differencing import RELATIVE_TOLERANCE, decode_summary
+from peermean.statistics.repeats.differencing import RELATIVE_TOLERANCE, decode_summary
 
 MAX_FILTER_BYTES = 2**18
 _MAX_DISTANCE = 1.01 * RELATIVE_TOLERANCE

@@ -10,9 +10,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from peermean.statistics.columns import Interval
-from peermean.statistics.constraints import MAX_VIOLATION, PriceConstraints
+from peermean.statistics.pricing.constraints import MAX_VIOLATION, PriceConstraints
 from peermean.statistics.spec import FloatArray
+from peermean.statistics.vector.columns import Interval
 
 # Relative to the total variation of a cluster's cost.
 MAX_DUALITY_GAP = 1e-9

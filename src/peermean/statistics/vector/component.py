@@ -8,10 +8,10 @@ from numpy.typing import NDArray
 
 from peermean.crypto.circuit import Witness
 from peermean.crypto.field import ELEMENT_SIZE, FieldVector, decode_vector, encode_vector
-from peermean.statistics.channels import Channel, read_channels
-from peermean.statistics.gadgets import LaneBlock
-from peermean.statistics.randomness import LaneRandomness
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.vector.channels import Channel, read_channels
+from peermean.statistics.vector.gadgets import LaneBlock
+from peermean.statistics.vector.randomness import LaneRandomness
 
 
 @dataclass

@@ -11,12 +11,12 @@ from typing import Protocol
 
 import numpy as np
 
-from peermean.statistics.columns import Columns, Interval, describe_statistic
-from peermean.statistics.component import Totals
-from peermean.statistics.constraints import PriceConstraints
-from peermean.statistics.joint_problem import JointProblem, Solution
-from peermean.statistics.slope_table import SlopeTable
+from peermean.statistics.pricing.constraints import PriceConstraints
+from peermean.statistics.pricing.joint_problem import JointProblem, Solution
+from peermean.statistics.pricing.slope_table import SlopeTable
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.vector.columns import Columns, Interval, describe_statistic
+from peermean.statistics.vector.component import Totals
 
 # Covers floating-point rounding, relative to the magnitude of a lane's range.
 ROUNDING_TOLERANCE = 1e-12

@@ -9,8 +9,8 @@ from functools import cached_property
 
 import numpy as np
 
-from peermean.statistics.columns import Interval
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
+from peermean.statistics.vector.columns import Interval
 
 _BISECTION_STEP_COUNT = 24
 

@@ -1,0 +1,1 @@
+"""Recognizes submissions that repeat earlier costs, for the exposure budget."""
