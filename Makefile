@@ -21,7 +21,7 @@ lint: .venv/installed
 
 # Fills numba's cache once. Otherwise every pytest worker compiles the same kernels.
 kernels: .venv/installed
-	$(BIN)/python -c "from peermean.kernel_cache import import_kernels; import_kernels('peermean.node.runtime')"
+	$(BIN)/python -c "from peermean.kernel_cache import import_kernels; import_kernels('peermean.node.process')"
 
 .venv/installed: pyproject.toml
 	$(PYTHON) -m venv .venv

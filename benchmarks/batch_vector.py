@@ -17,7 +17,7 @@ import numpy as np
 
 from peermean.crypto.field import FieldVector
 from peermean.crypto.range_proof import Prover, verify_proof
-from peermean.node.memory import configure_allocator
+from peermean.node.runtime.memory import configure_allocator
 from peermean.protocol.core.batch_layout import BatchLayout, encode_sessions
 from peermean.statistics.plan import Plan
 from peermean.statistics.spec import SessionSpec, decode_spec

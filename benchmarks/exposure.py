@@ -11,8 +11,8 @@ from pathlib import Path
 
 import numpy as np
 
-from peermean.node.host import NodeHost
-from peermean.node.scheduler import Scheduler
+from peermean.node.runtime.host import NodeHost
+from peermean.node.runtime.scheduler import Scheduler
 from peermean.protocol.sessions.exposure import SECONDS_PER_DAY, WINDOW_DAYS
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore

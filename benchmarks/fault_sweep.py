@@ -17,7 +17,7 @@ from functools import partial
 
 import numpy as np
 
-from peermean.node.memory import configure_garbage_collector
+from peermean.node.runtime.memory import configure_garbage_collector
 from peermean.testing.fault_run import FaultRun, RunOptions, RunReport
 from peermean.testing.history import Violation
 

@@ -1,6 +1,6 @@
 import pytest
 
-from peermean.node.memory import configure_garbage_collector
+from peermean.node.runtime.memory import configure_garbage_collector
 
 
 @pytest.hookimpl(tryfirst=True)

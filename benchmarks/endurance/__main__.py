@@ -28,7 +28,7 @@ from benchmarks.endurance.past import archive_all_sessions, write_past
 from peermean.cluster.plan import create_plan
 from peermean.cluster.processes import create_cluster
 from peermean.errors import ConflictError
-from peermean.node.archiver import INTERVAL_SECONDS, MIN_BATCH_SESSION_COUNT, RETAINED_SESSION_COUNT
+from peermean.node.archive.archiver import INTERVAL_SECONDS, MIN_BATCH_SESSION_COUNT, RETAINED_SESSION_COUNT
 from peermean.statistics.submission import Submission
 from peermean.storage.database import DATABASE_FILE_NAME
 from peermean.storage.store import CHECKPOINT_DELAY_SECONDS

@@ -16,10 +16,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from peermean.crypto.multisignatures import aggregate_signatures
-from peermean.node.archiver import Archiver
-from peermean.node.host import NodeHost
+from peermean.node.archive.archiver import Archiver
 from peermean.node.node import SOFTWARE_VERSION
-from peermean.node.result_figures import STORED_PERIOD_COUNT, FigureCache
+from peermean.node.owner.result_figures import STORED_PERIOD_COUNT, FigureCache
+from peermean.node.runtime.host import NodeHost
 from peermean.protocol.chain.checkpoint import ChainRecord, Checkpoint, SequenceRange
 from peermean.protocol.chain.replica import NumberedDecision
 from peermean.protocol.consensus.decision import Decision, compute_value_digest, compute_vote_statement

@@ -22,7 +22,7 @@ from benchmarks.textbook.protocol import ROUND_COUNT, MaskGenerator, update_stat
 from peermean.cluster.plan import LOOPBACK_HOST, ClusterPlan, create_plan
 from peermean.cluster.processes import LAUNCHER_ENVIRONMENT, disable_wakeup_preemption
 from peermean.network.limits import reserve_descriptors
-from peermean.node.memory import configure_allocator
+from peermean.node.runtime.memory import configure_allocator
 from peermean.testing.freight import CENTS_PER_DOLLAR, Market, generate_market
 
 

@@ -12,9 +12,9 @@ from msgspec.structs import replace
 from peermean.alliance.drafts import RosterChanges, create_next_draft
 from peermean.errors import UnavailableError
 from peermean.membership.roster_directory import load_roster_directory
-from peermean.node.earlier_result_store import EarlierResultStore
-from peermean.node.earlier_results import EarlierResultExchange
-from peermean.node.peer_requests import RosterRequest
+from peermean.node.archive.earlier_result_store import EarlierResultStore
+from peermean.node.owner.earlier_results import EarlierResultExchange
+from peermean.node.runtime.peer_requests import RosterRequest
 from peermean.protocol.core.frames import encode
 from tests.alliance.support import run_alliance
 from tests.alliance.test_roster_changes import FIRST, SECOND, adopt_draft
@@ -59,7 +59,7 @@ def test_copy_of_a_roster_with_invalid_approvals_is_replaced():
 
 
 def test_silent_neighbor_costs_one_timeout(monkeypatch):
-    monkeypatch.setattr("peermean.node.earlier_results.REQUEST_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr("peermean.node.owner.earlier_results.REQUEST_TIMEOUT_SECONDS", 0.01)
     _, request_counts = fetch_rosters(silent_names=NEIGHBOR_NAMES[:1])
     assert request_counts[NEIGHBOR_NAMES[0]] == 1
 

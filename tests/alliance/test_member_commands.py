@@ -12,7 +12,7 @@ from peermean.cli.common import ExitCode
 from peermean.documents import save_document
 from peermean.membership.identity import Identity
 from peermean.membership.roster import load_roster
-from peermean.node.roster_watcher import RosterWatcher
+from peermean.node.runtime.roster_watcher import RosterWatcher
 from tests.cli.support import run_command
 
 NAMES = [f"m{index}" for index in range(9)]

@@ -17,7 +17,7 @@ from peermean.cluster.plan import allocate_ports
 from peermean.errors import ConflictError, UnavailableError
 from peermean.membership.identity import Identity
 from peermean.membership.roster_directory import get_roster_path
-from peermean.node.roster_copies import SUCCESSOR_PREFIX
+from peermean.node.runtime.roster_copies import SUCCESSOR_PREFIX
 from peermean.storage.backup import back_up_database
 from peermean.storage.database import DATABASE_FILE_NAME, Database
 from peermean.storage.store import initialize_state_directory

@@ -11,7 +11,7 @@ import pytest
 
 from peermean.membership.roster import save_roster
 from peermean.membership.roster_directory import get_roster_path
-from peermean.node.roster_watcher import RosterWatcher
+from peermean.node.runtime.roster_watcher import RosterWatcher
 from peermean.testing.simulator import create_members
 from tests.alliance.support import run_alliance
 from tests.alliance.test_live_changes import kill_nodes, open_directory, wait_for_version

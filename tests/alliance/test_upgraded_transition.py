@@ -9,8 +9,8 @@ import pytest
 
 from peermean.errors import ConflictError
 from peermean.membership.roster_directory import get_roster_path
-from peermean.node.engines import STARTED_KEY
-from peermean.node.roster_copies import SUCCESSOR_PREFIX
+from peermean.node.runtime.engines import STARTED_KEY
+from peermean.node.runtime.roster_copies import SUCCESSOR_PREFIX
 from peermean.storage.database import Database
 from tests.alliance.support import run_alliance
 from tests.alliance.test_live_changes import install_roster, run_node

@@ -58,7 +58,7 @@ def install_package(directory, requirement):
 
 def import_runtime(directory):
     """Compile the kernels that are not cached, once instead of once in each node."""
-    code = "import peermean.node.runtime as module; print(module.__file__)"
+    code = "import peermean.node.process as module; print(module.__file__)"
     assert run_program(directory / "bin" / "python", "-c", code, cwd=directory).startswith(str(directory))
 
 

@@ -5,7 +5,7 @@ import pytest
 
 from peermean.cli.common import ExitCode
 from peermean.cluster.processes import Cluster
-from peermean.node.engines import STARTED_KEY
+from peermean.node.runtime.engines import STARTED_KEY
 from peermean.storage.database import DATABASE_FILE_NAME
 from peermean.storage.migrations import open_database
 from tests.cli.support import run_command

@@ -7,8 +7,8 @@ import pytest
 from peermean.api.documents import SessionListQuery
 from peermean.errors import NotFoundError, UnavailableError
 from peermean.membership.identity import Identity
-from peermean.node.engines import EngineGroup
-from peermean.node.sessions import SessionService
+from peermean.node.owner.sessions import SessionService
+from peermean.node.runtime.engines import EngineGroup
 from peermean.protocol.engine.engine import Engine
 from peermean.storage.database import Database
 from peermean.storage.store import Store

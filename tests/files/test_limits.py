@@ -12,7 +12,7 @@ import pytest
 from peermean.errors import LimitExceededError
 from peermean.files.costs.submissions import parse_file_for_encoded_spec
 from peermean.files.options import ReadOptions
-from peermean.node.uploads import run_worker
+from peermean.node.workers.uploads import run_worker
 from peermean.statistics.spec import encode_spec
 from tests.files.support import SPEC, create_workbook, read_costs, replace_in_workbook
 

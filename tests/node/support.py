@@ -12,8 +12,8 @@ import pytest
 from peermean.cluster.plan import create_plan
 from peermean.cluster.processes import create_cluster
 from peermean.errors import UnavailableError
-from peermean.node.archiver import Archiver
-from peermean.node.roster_watcher import RosterWatcher
+from peermean.node.archive.archiver import Archiver
+from peermean.node.runtime.roster_watcher import RosterWatcher
 from peermean.protocol.sessions.repeats import FILTER_PREFIX
 from peermean.storage.migrations import open_database
 from peermean.storage.store import Store

@@ -8,10 +8,10 @@ from unittest import mock
 import pytest
 
 from peermean.errors import ConflictError, UnavailableError
-from peermean.node import guarded_tasks
-from peermean.node.automation import Automation
-from peermean.node.engines import EngineGroup
-from peermean.node.guarded_tasks import run_guarded, run_with_retries
+from peermean.node.automation.runner import Automation
+from peermean.node.runtime import guarded_tasks
+from peermean.node.runtime.engines import EngineGroup
+from peermean.node.runtime.guarded_tasks import run_guarded, run_with_retries
 from peermean.protocol.core.job_guard import MAX_ABORT_COUNT, AbortHistory
 from peermean.protocol.engine.engine import Engine
 from peermean.storage.database import Database

@@ -12,9 +12,9 @@ from aiohttp.test_utils import TestClient, TestServer
 
 from peermean.api.documents import AnnouncementQuery
 from peermean.errors import InvalidInputError
-from peermean.node import announcements, api
-from peermean.node.engines import RosterEngine
-from peermean.node.sessions import SessionService
+from peermean.node.http import announcements, api
+from peermean.node.owner.sessions import SessionService
+from peermean.node.runtime.engines import RosterEngine
 from peermean.protocol.engine import owner_api
 from peermean.statistics.spec import decode_spec
 from peermean.testing.simulator import Simulation

@@ -18,7 +18,7 @@ from peermean.errors import (
     NotFoundError,
 )
 from peermean.files.options import ReadOptions
-from peermean.node.openapi import ENDPOINTS
+from peermean.node.http.openapi import ENDPOINTS
 from tests.node.support import TIMEOUT_SECONDS, finish_session, open_session, read_log_events, run_cluster
 
 UPLOAD_LIMIT = 50_000

@@ -10,7 +10,7 @@ from unittest import mock
 
 import pytest
 
-from peermean.node import archiver
+from peermean.node.archive import archiver
 from peermean.storage import migrations, search_blocks
 from peermean.storage.archive_file import SERIES_LENGTH, ArchivedValue, ArchiveFile
 from peermean.storage.backup import back_up_store

@@ -7,8 +7,8 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from peermean.node.archiver import Archiver
-from peermean.node.host import NodeHost
+from peermean.node.archive.archiver import Archiver
+from peermean.node.runtime.host import NodeHost
 from peermean.protocol.sessions.repeats import FILTER_PREFIX, SUMMARY_PREFIX, RepeatSearch
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.repeats.differencing import is_repeat, summarize_submission

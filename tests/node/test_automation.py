@@ -5,8 +5,8 @@ import pytest
 
 from peermean.api.config import StandingSubmission
 from peermean.errors import InvalidInputError
-from peermean.node.automation import get_period
-from peermean.node.standing import get_source_file
+from peermean.node.automation.runner import get_period
+from peermean.node.automation.standing import get_source_file
 
 
 @pytest.mark.parametrize(

@@ -4,7 +4,7 @@ import pytest
 
 from peermean.decoding import ProtocolViolationError
 from peermean.network.limits import MAX_FRAME_SIZE
-from peermean.node import batches
+from peermean.node.runtime import batches
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import DeferrableFrame
 from peermean.testing.simulator import create_members

@@ -8,10 +8,10 @@ import pytest
 
 from peermean.api.documents import ComparisonQuery
 from peermean.files.reports.comparisons import tabulate_comparison
-from peermean.node import result_figures
-from peermean.node.comparisons import ComparisonService
-from peermean.node.result_figures import FIGURES_PREFIX, FigureCache, extract_figures, round_figures
-from peermean.node.sessions import SessionService
+from peermean.node.http.comparisons import ComparisonService
+from peermean.node.owner import result_figures
+from peermean.node.owner.result_figures import FIGURES_PREFIX, FigureCache, extract_figures, round_figures
+from peermean.node.owner.sessions import SessionService
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.results import LaneResult, SessionResult
 from peermean.statistics.spec import SessionSpec

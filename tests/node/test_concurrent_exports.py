@@ -10,8 +10,8 @@ from peermean.api.config import load_config
 from peermean.cluster.plan import create_plan
 from peermean.cluster.processes import create_cluster
 from peermean.errors import NotFoundError
-from peermean.node import runtime
-from peermean.node.exports import Exporter, encode_json
+from peermean.node import process as runtime
+from peermean.node.workers.exports import Exporter, encode_json
 
 
 @pytest.mark.parametrize("file_format", ["csv", "json"])

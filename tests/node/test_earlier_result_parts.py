@@ -7,10 +7,10 @@ from unittest.mock import Mock
 import pytest
 
 from peermean.decoding import ProtocolViolationError
-from peermean.node import earlier_results
-from peermean.node.batches import MAX_ENGINE_FRAME_SIZE
-from peermean.node.earlier_results import EarlierResultExchange
-from peermean.node.peer_requests import RESULT_PART_BYTES, ResultListRequest
+from peermean.node.owner import earlier_results
+from peermean.node.owner.earlier_results import EarlierResultExchange
+from peermean.node.runtime.batches import MAX_ENGINE_FRAME_SIZE
+from peermean.node.runtime.peer_requests import RESULT_PART_BYTES, ResultListRequest
 from peermean.protocol.core.frames import encode
 
 

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from peermean.errors import UnavailableError
 from peermean.membership.roster import create_local_roster
-from peermean.node.earlier_result_store import EarlierResultStore
-from peermean.node.earlier_results import EarlierResultExchange
-from peermean.node.peer_requests import ResultListRequest, RosterRequest
+from peermean.node.archive.earlier_result_store import EarlierResultStore
+from peermean.node.owner.earlier_results import EarlierResultExchange
+from peermean.node.runtime.peer_requests import ResultListRequest, RosterRequest
 from peermean.protocol.core.frames import encode
 from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.testing.scenario import FreightSession

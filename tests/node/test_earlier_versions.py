@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.membership.roster import Roster
-from peermean.node import earlier_versions
-from peermean.node.engines import UNCHECKED_MEMBERSHIP_KEY
+from peermean.node.lookups import earlier_versions
+from peermean.node.runtime.engines import UNCHECKED_MEMBERSHIP_KEY
 from peermean.protocol.core.frames import encode
 from peermean.testing.simulator import Simulation
 

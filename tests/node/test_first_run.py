@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from peermean.node.engines import EngineGroup, RosterEngine
+from peermean.node.runtime.engines import EngineGroup, RosterEngine
 
 
 def create_version(number, is_ready=True, is_unconfirmed=False):

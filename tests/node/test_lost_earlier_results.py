@@ -6,8 +6,8 @@ from unittest import mock
 import pytest
 
 from peermean.errors import UnavailableError
-from peermean.node import runtime
-from peermean.node.earlier_result_store import OUTCOME_PREFIX, EarlierResultStore
+from peermean.node import process as runtime
+from peermean.node.archive.earlier_result_store import OUTCOME_PREFIX, EarlierResultStore
 from tests.node.test_archive import open_store
 from tests.node.test_store import wait_until
 

@@ -4,8 +4,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from peermean.node import memory
-from peermean.node.memory import InstanceReclaimer
+from peermean.node.runtime import memory
+from peermean.node.runtime.memory import InstanceReclaimer
 from peermean.protocol.phases.mixing.messages import TOTALS_STAGE, MixingState
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation

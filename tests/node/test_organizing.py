@@ -18,7 +18,7 @@ from peermean.client import Client
 from peermean.cluster.plan import allocate_ports
 from peermean.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError, UnavailableError
 from peermean.membership.policy import IMPLIED_SESSION_POLICY
-from peermean.node.schedules import check_period
+from peermean.node.automation.schedules import check_period
 from tests.alliance.test_live_changes import adopt_changes, install_roster, run_node, wait_for_version
 from tests.cli.support import run_command
 from tests.node.support import finish_session, open_session, run_cluster, wait_until

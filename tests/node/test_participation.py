@@ -1,4 +1,4 @@
-from peermean.node.participation import Participation, summarize_participation
+from peermean.node.http.participation import Participation, summarize_participation
 
 ABSENT = "absent, or omitted by coordinator a"
 INVALID = "invalid contribution, reported by a, b, c"

@@ -8,8 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.errors import ConflictError, UnavailableError
-from peermean.node.period_evidence import fetch_counted_names, has_successor
-from peermean.node.period_lookup import PeriodLookup, PeriodSession, list_attested_sessions
+from peermean.node.lookups.period_evidence import fetch_counted_names, has_successor
+from peermean.node.lookups.period_lookup import PeriodLookup, PeriodSession, list_attested_sessions
 from peermean.protocol.core.frames import encode
 from peermean.statistics.names import normalize_session_name
 from peermean.testing.scenario import FreightSession

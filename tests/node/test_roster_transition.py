@@ -9,7 +9,7 @@ from peermean.errors import ConflictError
 from peermean.membership.identity import Identity
 from peermean.membership.policy import update_session_policy
 from peermean.membership.roster import Roster
-from peermean.node.roster_transition import TRANSITION_SECONDS, RosterTransition
+from peermean.node.runtime.roster_transition import TRANSITION_SECONDS, RosterTransition
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.faults.test_recovery import replace_disk

@@ -4,9 +4,9 @@ from unittest import mock
 
 import pytest
 
-from peermean.node import scheduler as scheduler_module
-from peermean.node.logs import JsonFormatter
-from peermean.node.scheduler import Scheduler
+from peermean.node.runtime import scheduler as scheduler_module
+from peermean.node.runtime.logs import JsonFormatter
+from peermean.node.runtime.scheduler import Scheduler
 
 
 class JobList:

@@ -9,8 +9,8 @@ import pytest
 
 from peermean.api.config import StandingSubmission
 from peermean.errors import ConflictError
-from peermean.node import standing
-from peermean.node.automation import Automation
+from peermean.node.automation import standing
+from peermean.node.automation.runner import Automation
 from tests.files.support import SPEC
 
 

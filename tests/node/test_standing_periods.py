@@ -10,8 +10,8 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from peermean.api.documents import Schedule
-from peermean.node.automation import Automation
-from peermean.node.standing import compute_submission_time
+from peermean.node.automation.runner import Automation
+from peermean.node.automation.standing import compute_submission_time
 from tests.files.support import create_spec
 from tests.node.support import run_cluster, wait_until
 from tests.node.test_consent import has_warning

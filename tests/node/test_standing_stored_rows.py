@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.files.costs.submissions import describe_submission, parse_file
-from peermean.node.pending_exports import PendingExportStore
+from peermean.node.owner.pending_exports import PendingExportStore
 from tests.files.support import SPEC
 from tests.node.test_standing_passes import Node
 from tests.node.test_standing_periods import DAY_SECONDS, MONDAY

@@ -5,8 +5,8 @@ from unittest.mock import MagicMock
 import pytest
 
 from peermean.errors import ConflictError
-from peermean.node.engines import RosterEngine
-from peermean.node.sessions import SessionService
+from peermean.node.owner.sessions import SessionService
+from peermean.node.runtime.engines import RosterEngine
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.faults.test_recovery import replace_disk

@@ -7,7 +7,7 @@ import pytest
 
 from peermean.api.documents import ScheduleQuery
 from peermean.errors import UnavailableError
-from peermean.node.schedules import ScheduleStore
+from peermean.node.automation.schedules import ScheduleStore
 from tests.node.test_store import open_store
 
 

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from peermean.membership.roster import Roster, save_roster
 from peermean.membership.roster_directory import get_roster_path
-from peermean.node.roster_copies import RosterCopyStore
-from peermean.node.roster_watcher import RosterWatcher
+from peermean.node.runtime.roster_copies import RosterCopyStore
+from peermean.node.runtime.roster_watcher import RosterWatcher
 from tests.alliance.support import StaggeredAlliance
 from tests.alliance.test_live_changes import open_directory
 from tests.node.test_archive import open_store

@@ -3,7 +3,7 @@
 import msgspec
 from msgspec.structs import replace
 
-from peermean.node.batches import MAX_ENGINE_FRAME_SIZE
+from peermean.node.runtime.batches import MAX_ENGINE_FRAME_SIZE
 from peermean.protocol.consensus.messages import Phase
 from peermean.protocol.consensus.proposer import Proposer
 from peermean.protocol.core.frames import encode

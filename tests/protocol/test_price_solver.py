@@ -11,8 +11,8 @@ from functools import partial
 import pytest
 
 from peermean.errors import LimitExceededError, PeermeanError, UnavailableError
-from peermean.node import solver_worker
-from peermean.node.uploads import run_worker
+from peermean.node.workers import solver_worker
+from peermean.node.workers.uploads import run_worker
 from peermean.protocol.consensus.messages import Proposal
 from peermean.protocol.core.frames import Gossip, decode_frame
 from peermean.protocol.instance.endpoint import decode_message

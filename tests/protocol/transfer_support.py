@@ -2,7 +2,7 @@
 
 import json
 
-from peermean.node.batches import MAX_ENGINE_FRAME_SIZE
+from peermean.node.runtime.batches import MAX_ENGINE_FRAME_SIZE
 from peermean.protocol.core.frames import AnnouncementReply, encode
 from peermean.protocol.sessions.announcement import sign_announcement
 from peermean.statistics.spec import decode_spec, encode_spec

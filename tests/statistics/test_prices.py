@@ -7,7 +7,7 @@ import pytest
 from scipy import optimize
 
 from peermean.errors import InvalidInputError
-from peermean.node.solver_worker import SolverWorker
+from peermean.node.workers.solver_worker import SolverWorker
 from peermean.statistics.curves import tabulate_curves
 from peermean.statistics.spec import Constraint, Coupling, Objective
 from peermean.statistics.submission import create_extreme_submission

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster, load_roster
-from peermean.node.engines import EngineGroup
+from peermean.node.runtime.engines import EngineGroup
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.session_part import create_plan
 from peermean.protocol.sessions.outcome import compute_result, verify_outcome

@@ -7,7 +7,7 @@ from unittest import mock
 
 import msgspec
 
-from peermean.node.automation import Automation
+from peermean.node.automation.runner import Automation
 from peermean.protocol.core.frames import encode
 from peermean.statistics.spec import (
     ENCODING_VERSION,

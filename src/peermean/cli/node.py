@@ -18,7 +18,7 @@ from peermean.cli.common import (
 )
 from peermean.client import Client
 from peermean.errors import ConflictError, InvalidInputError, UnavailableError
-from peermean.node.openapi import build_openapi_document
+from peermean.node.http.openapi import build_openapi_document
 
 app = typer.Typer(no_args_is_help=True, help="Run and inspect your node.")
 
@@ -29,8 +29,8 @@ def run_configured_node(config_file: ConfigOption = DEFAULT_CONFIG_FILE) -> None
     config = load_config(config_file)
     from peermean.kernel_cache import import_kernels
 
-    import_kernels("peermean.node.runtime")
-    from peermean.node.runtime import run_node
+    import_kernels("peermean.node.process")
+    from peermean.node.process import run_node
 
     run_node(config)
 

@@ -24,7 +24,7 @@ from peermean.cluster.nodes import ClusterNode, load_nodes
 from peermean.cluster.processes import disable_wakeup_preemption
 from peermean.errors import PeermeanError
 from peermean.kernel_cache import import_kernels
-from peermean.node.roster_watcher import RosterWatcher
+from peermean.node.runtime.roster_watcher import RosterWatcher
 
 if TYPE_CHECKING:
     from peermean.protocol.engine.engine import Engine
@@ -46,7 +46,7 @@ logger = logging.getLogger(__name__)
 
 
 def launch_nodes(directory: Path, names: set[str]) -> None:
-    import_kernels("peermean.node.runtime")
+    import_kernels("peermean.node.process")
     nodes = [node for node in load_nodes(directory) if node.name in names]
     engine_classes = {node.cheater: _get_engine_class(node.cheater) for node in nodes}
     for module in PRELOADED_MODULES:
@@ -86,7 +86,7 @@ def _fork_node(node: ClusterNode, engine_class: type["Engine"], rosters: RosterW
 
 
 def _run_child(node: ClusterNode, engine_class: type["Engine"], rosters: RosterWatcher) -> NoReturn:
-    from peermean.node.runtime import run_node
+    from peermean.node.process import run_node
 
     exit_code = 1
     try:

@@ -1,6 +1,6 @@
 """What a cheating organizer can do with session documents alone. It needs no modified node.
 
-Defenses: `node.consent` for the range search, the normalized locks for respelling and narrowing, and the
+Defenses: `node.owner.consent` for the range search, the normalized locks for respelling and narrowing, and the
 roster's policy for the rest.
 """
 

@@ -1,0 +1,1 @@
+"""Moves finished sessions to the store's archive, and finds them there."""

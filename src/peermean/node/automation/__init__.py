@@ -1,0 +1,1 @@
+"""What a node does unattended: recurring sessions, standing submissions and webhooks."""

@@ -1,0 +1,139 @@
+"""Recurring sessions and standing submissions, which the owner enables.
+
+Both are derived from the node's sessions on every run, so a restart neither repeats nor skips an action.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine, Iterable
+from datetime import UTC, datetime, timedelta
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from peermean.api.config import NodeConfig, RecurringSession
+from peermean.api.documents import Schedule
+from peermean.errors import ConflictError, PeermeanError
+from peermean.node.automation.schedules import ScheduleStore, check_period
+from peermean.node.automation.standing import StandingSubmitter, get_action_name
+from peermean.node.owner.sessions import SessionService
+from peermean.node.runtime.engines import EngineGroup
+from peermean.node.runtime.guarded_tasks import run_guarded
+from peermean.statistics.names import normalize_session_name
+from peermean.statistics.spec import LEGACY_ENCODING_VERSION, SessionSpec, decode_spec
+from peermean.storage.session_table import SessionFilter
+
+logger = logging.getLogger(__name__)
+
+
+def get_period(every: str, now: datetime) -> tuple[str, datetime]:
+    """Return the name and the start of the day, ISO week, month or quarter that contains `now`."""
+    midnight = now.replace(hour=0, minute=0, second=0, microsecond=0)
+    if every == "day":
+        return f"{now:%Y-%m-%d}", midnight
+    if every == "week":
+        return f"{now:%G-W%V}", midnight - timedelta(days=now.weekday())
+    if every == "month":
+        return f"{now:%Y-%m}", midnight.replace(day=1)
+    quarter_index = (now.month - 1) // 3
+    return f"{now.year}-Q{quarter_index + 1}", midnight.replace(month=3 * quarter_index + 1, day=1)
+
+
+class Automation:
+    """`errors` describes each action that is due and has failed, or that did not submit a file as it is."""
+
+    def __init__(
+        self, config: NodeConfig, engines: EngineGroup, sessions: SessionService, schedules: ScheduleStore
+    ) -> None:
+        self.errors: dict[str, str] = {}
+        self._config = config
+        self._engines = engines
+        self._sessions = sessions
+        self._schedules = schedules
+        self._previous_errors: dict[str, str] = {}
+        self._standing = StandingSubmitter(config.standing_submissions, sessions)
+        self._announcement_task: asyncio.Task[None] | None = None
+
+    async def run_due_actions(self, can_announce: bool) -> None:
+        """`can_announce` is whether the newest roster version is ready. A submission needs only its own.
+
+        An announcement can wait long for neighbors, so announcements run in a task that outlasts the call.
+        """
+        self._previous_errors = dict(self.errors)
+        actions: dict[str, Callable[[], Coroutine[Any, Any, None]]] = {}
+        for rule in self._config.recurring_sessions if can_announce else ():
+            read_spec = partial(_read_spec_file, rule.spec_file)
+            name = f"recurring session {rule.spec_file} (every {rule.every}, {rule.open_hours:g} hours)"
+            actions[name] = partial(self._announce_period, rule, read_spec)
+        for schedule in self._schedules.list_schedules() if can_announce else ():
+            read_spec = partial(self._sessions.get_spec, schedule.session)
+            actions[f"schedule of topic {schedule.topic!r}"] = partial(
+                self._announce_period, schedule, read_spec
+            )
+        ready_versions = {
+            item.roster.version for item in self._engines.versions if item.engine.owner.accepts_submissions
+        }
+        sessions = [
+            session
+            for session in self._standing.list_due_sessions()
+            if can_announce or session.roster_version in ready_versions
+        ]
+        due_names = {*actions, *(get_action_name(session.id) for session in sessions)}
+        self.errors = {name: error for name, error in self.errors.items() if name in due_names}
+        self.errors |= self._standing.list_notices()
+        if actions and (self._announcement_task is None or self._announcement_task.done()):
+            self._announcement_task = asyncio.create_task(self._run_actions(actions.items()))
+        await self._run_actions(self._standing.schedule_actions(sessions))
+        self.errors |= self._standing.list_notices()
+
+    def stop(self) -> None:
+        if self._announcement_task is not None:
+            self._announcement_task.cancel()
+
+    async def _run_actions(
+        self, actions: Iterable[tuple[str, Callable[[], Coroutine[Any, Any, None]]]]
+    ) -> None:
+        for name, action in actions:
+            await self._run_action(name, action())
+
+    async def _run_action(self, name: str, action: Coroutine[Any, Any, None]) -> None:
+        try:
+            await run_guarded(self._engines.scheduler.guard, action, ("action", name))
+            self.errors.pop(name, None)
+        except (PeermeanError, OSError) as error:
+            self.errors[name] = f"{name}: {error}"
+            if self._previous_errors.get(name) != self.errors[name]:
+                # The message can quote a cost, so it goes to the API and not to the log.
+                logger.warning("automatic action failed; see `peermean node status`", extra={"action": name})
+        except Exception:  # The other actions must still run.
+            self.errors[name] = f"{name}: internal error; see the node's log"
+            if self._previous_errors.get(name) != self.errors[name]:
+                logger.exception("automatic action failed", extra={"action": name})
+
+    async def _announce_period(
+        self, rule: RecurringSession | Schedule, read_spec: Callable[[], SessionSpec]
+    ) -> None:
+        """A period gets one session, also if that one is refused or cancelled."""
+        check_period(rule.every, self._sessions.get_session_policy().min_period_hours)
+        spec = read_spec()
+        now = datetime.now(UTC)
+        period, start = get_period(rule.every, now)
+        closes_at = start + timedelta(hours=rule.open_hours)
+        query = SessionFilter(normalized_name=normalize_session_name(spec.topic, period))
+        if now >= closes_at or self._sessions.find_rows(query) or self._sessions.lacks_own_sessions():
+            return
+        if not await self._sessions.periods.has_unfetched_session(spec.topic, period):
+            # A catalog of release 0.1.0 would keep its encoding, which takes no inputs.
+            lanes = tuple(spec.lanes) if spec.encoding_version == LEGACY_ENCODING_VERSION else spec.lanes
+            spec = msgspec.structs.replace(spec, lanes=lanes, period=period, closes_at=closes_at.timestamp())
+            await self._sessions.announce_session(spec, lambda: self._check_rule_current(rule))
+
+    def _check_rule_current(self, rule: RecurringSession | Schedule) -> None:
+        if isinstance(rule, Schedule) and rule not in self._schedules.list_schedules():
+            raise ConflictError("the schedule was changed or deleted before its session was announced")
+
+
+def _read_spec_file(path: Path) -> SessionSpec:
+    return decode_spec(path.read_bytes(), {"period": "", "closes_at": None})

@@ -1,0 +1,1 @@
+"""Asks the neighbors about sessions of other roster versions."""

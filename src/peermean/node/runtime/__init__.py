@@ -1,0 +1,1 @@
+"""Hosts the engines: scheduling, frames, roster versions, memory and logs."""

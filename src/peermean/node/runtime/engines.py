@@ -1,0 +1,362 @@
+"""One engine for each roster version that lists this member, and the routing between them and the transport.
+
+The newest version takes announcements. An older one finishes its sessions within the limits of
+`roster_transition`, and serves its results to the owner and to the members that remain.
+
+A frame for a version that has not started is dropped. Once a version starts, each sender of a dropped frame
+receives an empty batch, which it treats as a link loss, so it resends.
+"""
+
+import logging
+import time
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+from peermean.decoding import ProtocolViolationError
+from peermean.errors import UnavailableError
+from peermean.membership.identity import Identity
+from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.network.rotating_transport import RotatingTransport
+from peermean.node.runtime.admission import Admission
+from peermean.node.runtime.batches import Batch, Batcher, decode_batch, get_roster_tag
+from peermean.node.runtime.host import NodeHost, get_key_prefix
+from peermean.node.runtime.peer_requests import PEER_REQUEST_TAG, PeerRequests
+from peermean.node.runtime.roster_transition import RosterTransition
+from peermean.node.runtime.scheduler import Scheduler
+from peermean.node.runtime.session_log import SessionLog
+from peermean.protocol.core.frames import encode
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS, RESTORED_KEY
+from peermean.protocol.sessions.outcome import StatisticsListener
+from peermean.protocol.status import LossCause, SessionStatus
+from peermean.statistics.submission import Submission
+from peermean.storage.store import NEW_MEMBER_KEY, Store
+
+STARTED_KEY = "node/started"
+"""Present in the namespace of each version that has run on this disk. Releases up to 0.3.0 left it empty."""
+
+UNCHECKED_MEMBERSHIP_KEY = "node/unchecked-membership"
+"""Present on a new member's store until it knows whether an earlier version lists it with another key."""
+
+VIOLATION_FRAME_COUNT = 20
+"""An invalid frame can cost a signature check, so it is charged to its sender like this many frames."""
+PEER_REQUEST_FRAME_COUNT = 200
+"""The charge for a peer request, whose answer can list every stored session."""
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class RosterEngine:
+    """A running engine and its roster."""
+
+    roster: Roster
+    engine: Engine
+    transition: RosterTransition | None = None
+    """Set once a later version is installed."""
+    is_first_run: bool = False
+    """Whether this process has started the version with genesis records."""
+    may_have_lost_state: bool = False
+    is_membership_unchecked: Callable[[], bool] = lambda: False
+
+    @property
+    def has_passed_check(self) -> bool:
+        detector = self.engine.services.rollback_detector
+        return detector.is_ready and not (detector.is_unconfirmed or self.may_have_lost_state)
+
+    @property
+    def is_fetching_sessions(self) -> bool:
+        """A superseded version whose neighbors have left never catches up, so it does not count."""
+        owner = self.engine.owner
+        if self.transition is not None and len(self.list_live_neighbors()) <= 2 * FAULT_BOUND:
+            return False
+        return owner.skipped_session_count > 0 or not (owner.is_ready or self.engine.lifecycle.is_caught_up())
+
+    def list_live_neighbors(self) -> set[str]:
+        health = self.engine.owner.get_neighbor_health()
+        return {self.roster.members[index].name for index in health if health[index] != "down"}
+
+    def check_input_allowed(
+        self, session_id: str, is_standing: bool = False, submission: Submission | None = None
+    ) -> None:
+        """Raise ConflictError if a later version forbids new input. A resent `submission` is not new."""
+        if is_standing and self.is_membership_unchecked():
+            raise UnavailableError("this node is checking whether it had another key before; retry")
+        if self.transition is not None:
+            stored = self.engine.owner.get_submission(session_id) if submission else None
+            is_resent = stored and submission and stored.to_bytes() == submission.to_bytes()
+            if not (is_resent and self.engine.owner.get_status(session_id).has_input):
+                self.transition.check_input_allowed(session_id, is_standing)
+
+
+class EngineGroup:
+    """The engines of one node, oldest first in `versions`, with their transport and scheduler."""
+
+    def __init__(
+        self,
+        identity: Identity,
+        listen_address: str | None,
+        store: Store,
+        engine_class: type[Engine],
+    ) -> None:
+        self.own_name = identity.name
+        self.versions: list[RosterEngine] = []
+        self.statistics_listener: StatisticsListener | None = None
+        self.status_listeners: list[Callable[[str], None]] = []
+        self.loss_listeners: list[Callable[[LossCause], None]] = []
+        self.transport = RotatingTransport(
+            identity,
+            listen_address,
+            self._receive_batch,
+            self._handle_link_loss,
+            on_progress=self._handle_progress,
+        )
+        self.peer_requests = PeerRequests(self.transport, self._is_current_member)
+        self.session_log = SessionLog()
+        self.scheduler = Scheduler(self._flush_batches, store)
+        self._identity = identity
+        self.store = store
+        self._engine_class = engine_class
+        self._versions_by_tag: dict[bytes, RosterEngine] = {}
+        self._batchers: dict[bytes, Batcher] = {}
+        self.installed_rosters: list[Roster] = []
+        """Oldest first. It includes the versions that omit this member, or have not started yet."""
+        self.latest_roster: Roster | None = None
+        self._install_times: dict[int, float] = {}
+        self._previously_installed_versions: set[int] = set()
+        self._admission = Admission(identity, self.transport)
+        self.is_loaded = False
+        """Whether the versions that existed at the start are running. Until then, sessions are missing."""
+        self.is_membership_unchecked = store.read(UNCHECKED_MEMBERSHIP_KEY) is not None
+        """Whether `earlier_versions` still awaits the answers that resolve UNCHECKED_MEMBERSHIP_KEY."""
+        self._dropped_frame_senders: set[str] = set()
+
+    @property
+    def current(self) -> RosterEngine | None:
+        """The engine of the newest roster, unless that roster omits this member."""
+        if self.versions and self.versions[-1].roster is self.latest_roster:
+            return self.versions[-1]
+        return None
+
+    @property
+    def is_superseded(self) -> bool:
+        """Whether a copy of this member has run since the engines started, so that they must start again."""
+        return any(version.engine.services.vote_witnesses.is_superseded for version in self.versions)
+
+    @property
+    def has_skipped_version(self) -> bool:
+        """Whether an earlier version was unreadable or missing when the engines started, and can run now."""
+        latest_version = self.latest_roster.version if self.latest_roster else 0
+        running_versions = {item.roster.version for item in self.versions}
+        return any(
+            roster.version < latest_version
+            and roster.version not in running_versions
+            and self._find_identity(roster) is not None
+            for roster in self.installed_rosters
+        )
+
+    def set_installed_rosters(self, rosters: Sequence[Roster], file_times: Mapping[int, float]) -> None:
+        """Apply the keys, removals and policy of `rosters` at once, because starting them can take long."""
+        self.installed_rosters = list(rosters)
+        for index, roster in enumerate(rosters):
+            if roster.version not in self._install_times:
+                is_new = self._is_new_version(rosters[:index], rosters[index:])
+                if self._may_have_installed(rosters[:index], rosters[index:]):
+                    self._previously_installed_versions.add(roster.version)
+                self._install_times[roster.version] = time.time() if is_new else file_times[roster.version]
+        self._update_members()
+
+    async def install_rosters(self, rosters: Sequence[Roster]) -> None:
+        """Start the versions in `rosters`, oldest first, that are newer than the installed ones."""
+        is_new_member = self.store.read(NEW_MEMBER_KEY) is not None
+        for roster in rosters:
+            if self.latest_roster is not None and roster.version <= self.latest_roster.version:
+                continue
+            if (identity := self._find_identity(roster)) is not None:
+                # A replaced disk may hide a use of `roster`, until it has taken part in the previous version.
+                is_current = any(
+                    not item.engine.services.rollback_detector.is_disk_replaced for item in self.versions[-1:]
+                )
+                is_unused = (is_new_member or is_current) and not self._has_started(roster)
+                self._start_version(roster, identity, needs_genesis=is_unused)
+            else:
+                self._supersede_versions(roster)
+                self._update_members()
+        if is_new_member and self.versions:
+            self.store.delete_prefix(NEW_MEMBER_KEY)
+            if self.versions[0].roster.version > 1:
+                self.store.write(UNCHECKED_MEMBERSHIP_KEY, b"")
+                self.is_membership_unchecked = True
+        self.is_loaded = True
+
+    def list_running_sessions(self) -> list[SessionStatus]:
+        return [status for item in self.versions for status in item.engine.owner.list_running_sessions()]
+
+    async def close(self) -> None:
+        """Stop the engines, send their last frames, and disconnect."""
+        self.scheduler.stop()
+        self._flush_batches()
+        await self.transport.close()
+
+    def _is_current_member(self, name: str) -> bool:
+        return any(roster.find_index(name) is not None for roster in self.installed_rosters[-1:])
+
+    def _find_identity(self, roster: Roster) -> Identity | None:
+        """Return the current or retired keys with which `roster` lists this member."""
+        index = roster.find_index(self._identity.name)
+        return None if index is None else self._identity.find_identity(roster.members[index].signing_key)
+
+    def _create_host(self, roster: Roster) -> NodeHost:
+        batcher = self._batchers.setdefault(
+            roster.roster_id, Batcher(roster, self.transport.send_frames, self.scheduler.wake)
+        )
+        return NodeHost(roster, self.store, self.scheduler, batcher.send_frame)
+
+    def _flush_batches(self) -> None:
+        # The frames of an aborted job may report writes that never commit.
+        for batcher in () if self.store.is_stopped else self._batchers.values():
+            batcher.flush()
+
+    def _has_started(self, roster: Roster) -> bool:
+        return self.store.read(get_key_prefix(roster) + STARTED_KEY) is not None
+
+    def _may_have_installed(self, earlier_rosters: Sequence[Roster], rosters: Sequence[Roster]) -> bool:
+        """Return whether an earlier run may have had `rosters[0]`. 0.3.0 recorded only those that it ran."""
+        markers = (self.store.read(get_key_prefix(item) + STARTED_KEY) for item in earlier_rosters[-1:])
+        is_unrecorded = b"" in markers and self._find_identity(rosters[0]) is None
+        return is_unrecorded or any(map(self._has_started, rosters))
+
+    def _is_new_version(self, earlier_rosters: Sequence[Roster], rosters: Sequence[Roster]) -> bool:
+        """Return whether the store shows that `rosters[0]` is installed now, whatever its file's time is."""
+        previous = next(filter(self._has_started, reversed(earlier_rosters)), None)
+        if previous is None or self._may_have_installed(earlier_rosters, rosters):
+            return False
+        return self.store.read(get_key_prefix(previous) + RESTORED_KEY) is None
+
+    def _start_version(self, roster: Roster, identity: Identity, needs_genesis: bool) -> None:
+        host = self._create_host(roster)
+        host.write(STARTED_KEY, b"1")
+        if needs_genesis:
+            for key, value in GENESIS_RECORDS.items():
+                host.write(key, value)
+            for previous in self.versions[-1:]:  # Its check then exposes a disk from before this start.
+                previous.engine.services.rollback_detector.record_action(None)
+        engine = self._engine_class(roster, identity, host)
+        if self.versions:
+            engine.lifecycle.outcomes.previous_store = self.versions[-1].engine.lifecycle.outcomes
+        if needs_genesis and self.versions and self.versions[-1].roster.version == roster.version - 1:
+            self.versions[-1].engine.services.vote_witnesses.hand_over(engine.services.vote_witnesses)
+        engine.owner.add_status_listener(
+            lambda key: self.session_log.log_change(engine.owner.get_status(key))
+        )
+        engine.owner.set_statistics_listener(self.statistics_listener)
+        for listener in self.status_listeners:
+            engine.owner.add_status_listener(listener)
+        version = RosterEngine(roster, engine, is_first_run=needs_genesis)
+        version.is_membership_unchecked = lambda: self.is_membership_unchecked
+        engine.owner.add_status_listener(partial(self._handle_status_change, version))
+        engine.owner.add_loss_listener(partial(self._handle_loss, version))
+        engine.owner.input_listeners.append(partial(self._handle_input_change, version))
+        self._supersede_versions(roster)
+        self.versions.append(version)
+        self._versions_by_tag[get_roster_tag(roster)] = version
+        self.scheduler.sources.append(engine)
+        engine.start()
+        self._update_members()
+        self.scheduler.wake()
+        for name in self._dropped_frame_senders:
+            self.transport.send_frames(name, [encode(Batch(get_roster_tag(roster), []))])
+        logger.info("roster version started", extra={"version": roster.version})
+
+    def _supersede_versions(self, roster: Roster) -> None:
+        self.latest_roster = roster
+        for version in self.versions:
+            version.engine.owner.accepts_announcements = False
+
+    def _handle_status_change(self, version: RosterEngine, _session_id: str) -> None:
+        """A late announcement needs the removed members before it closes."""
+        if version.transition is not None:
+            self._update_members()
+
+    def _handle_input_change(self, version: RosterEngine) -> None:
+        """Let the newest version expose a disk without the change, because older witnesses can leave."""
+        if version is not self.versions[-1]:
+            self.versions[-1].engine.services.rollback_detector.record_action(None)
+
+    def _handle_loss(self, version: RosterEngine, cause: LossCause) -> None:
+        """The witnesses of a superseded version may have left, which matters only to its own sessions.
+
+        A version's first run has nothing to lose if the previous version has passed its check.
+        """
+        is_idle = version.transition is not None and not version.engine.lifecycle.registry.unfinished
+        earlier_versions = [item for item in self.versions if item.roster.version < version.roster.version]
+        is_unused = version.is_first_run and all(item.has_passed_check for item in earlier_versions[-1:])
+        version.may_have_lost_state = cause != "unverified-disk" or not is_unused
+        if cause != "unverified-disk" or not (is_idle or is_unused):
+            for listener in self.loss_listeners:
+                listener(cause)
+
+    def _update_members(self) -> None:
+        if not self.installed_rosters:
+            return
+        latest_roster = self.installed_rosters[-1]
+        for version in self.versions:
+            if version.roster is not latest_roster and (
+                version.transition is None or version.transition.latest_roster is not latest_roster
+            ):
+                successor = version.roster.version + 1
+                version.transition = RosterTransition(
+                    version.engine,
+                    latest_roster,
+                    self._install_times[successor],
+                    has_run_successor=successor in self._previously_installed_versions,
+                )
+        running_versions = [(version.engine.services, version.transition) for version in self.versions]
+        self._admission.update_members(self.installed_rosters, running_versions)
+
+    def _receive_batch(self, name: str, data: bytes) -> None:
+        try:
+            batch = decode_batch(data)
+            if batch.roster_tag == PEER_REQUEST_TAG:
+                self.transport.charge_work(name, PEER_REQUEST_FRAME_COUNT, 0)
+                job = partial(self.peer_requests.handle_frame, name, b"".join(batch.frames))
+                self.scheduler.guard.run_job(job, ("peer requests", name), is_repeated=True)
+                return
+        except ProtocolViolationError:
+            logger.debug("dropped a malformed batch from %s", name)
+            self.transport.charge_work(name, VIOLATION_FRAME_COUNT, 0)
+            return
+        version = self._versions_by_tag.get(batch.roster_tag)
+        if version is None:
+            self._dropped_frame_senders.add(name)
+        elif (peer := version.roster.find_index(name)) is not None:
+            self._deliver_batch(version, peer, batch)
+        self.transport.charge_work(name, len(batch.frames), 0)
+
+    def _deliver_batch(self, version: RosterEngine, peer: int, batch: Batch) -> None:
+        """Charge `peer` for the violations in `batch` and for the immediate replies to it."""
+        engine, sent_byte_counts = version.engine, self._batchers[version.roster.roster_id].sent_byte_counts
+        violation_count, sent_byte_count = (
+            engine.counters.get("protocol_violations", 0),
+            sent_byte_counts[peer],
+        )
+        if batch.frames:
+            self.scheduler.run_callback(engine.receive_frames, peer, batch.frames)
+        else:
+            self.scheduler.run_callback(engine.handle_link_loss, peer)
+        violation_count = engine.counters.get("protocol_violations", 0) - violation_count
+        sent_byte_count = sent_byte_counts[peer] - sent_byte_count
+        name = version.roster.members[peer].name
+        if violation_count or sent_byte_count:
+            self.transport.charge_work(name, VIOLATION_FRAME_COUNT * violation_count, sent_byte_count)
+
+    def _handle_progress(self, name: str) -> None:
+        for version in self.versions:
+            if (peer := version.roster.find_index(name)) is not None:
+                self.scheduler.run_callback(version.engine.receive_frames, peer, ())
+
+    def _handle_link_loss(self, name: str) -> None:
+        for version in self.versions:
+            if (peer := version.roster.find_index(name)) is not None:
+                self.scheduler.run_callback(version.engine.handle_link_loss, peer)

@@ -1,0 +1,48 @@
+"""The store's copy of each amendment, without which a lost file would undo it and all later ones."""
+
+import msgspec
+
+from peermean.membership.roster import Roster, RosterDocument
+from peermean.node.runtime.roster_watcher import RosterWatcher
+from peermean.storage.store import Store
+
+SUCCESSOR_PREFIX = "node/roster-successor/"
+"""Per roster ID, the next version."""
+
+
+class RosterCopyStore:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._stored_ids: set[bytes] = set()
+
+    def synchronize_watcher(self, watcher: RosterWatcher) -> None:
+        """Extend the chain of `watcher` with the stored successors, and store its new versions."""
+        if not self._stored_ids and (original := self._find_original(watcher.rosters[0])):
+            watcher.replace_chain(original)
+        while stored := self._read_successor(watcher.rosters[-1].roster_id):
+            watcher.extend_chain(Roster(msgspec.msgpack.decode(stored, type=RosterDocument)))
+        for roster in watcher.rosters:
+            if roster.version > 1 and roster.roster_id not in self._stored_ids:
+                previous_id, encoded = roster.draft.previous_id, msgspec.msgpack.encode(roster.document)
+                if self._read_successor(previous_id) != encoded:
+                    self._store.write(SUCCESSOR_PREFIX + previous_id.hex(), encoded)
+                self._stored_ids.add(roster.roster_id)
+
+    def _find_original(self, first_roster: Roster) -> Roster | None:
+        """Return the copy whose draft the seed signature of `first_roster` signs, if that is another draft.
+
+        No predecessor verifies the first file. A copy lists its signers' keys, unless it has changed them.
+        """
+        signature = first_roster.document.seed_signature
+        for key in self._store.list_recent_keys(SUCCESSOR_PREFIX) if first_roster.version > 1 else ():
+            document = msgspec.msgpack.decode(self._store.read(key) or b"", type=RosterDocument)
+            if document.seed_signature == signature and document.draft != first_roster.draft:
+                copy = Roster(document)
+                if copy.verify_approval(copy.draft, copy.draft.seed_signers, signature):
+                    return copy
+        return None
+
+    def _read_successor(self, roster_id: bytes) -> bytes | None:
+        """The key is never archived, so an unreadable archive must not fail the lookup."""
+        key = SUCCESSOR_PREFIX + roster_id.hex()
+        return self._store.read(key) if self._store.has_recent_key(key) else None

@@ -1,0 +1,1 @@
+"""Work that runs beside the event loop, within limits on time and memory."""
