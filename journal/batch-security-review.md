@@ -90,7 +90,7 @@ Counting these members needs guests in a first attempt, or a retry.
 | Low | Cheaters that use and issue no masks are omitted for the privacy rule, and over 1% of those force a retry. With 3 of 60, every session took two instances and 0.9 s instead of 0.25 s | Stated as a limit. The coordinator cannot tell them from the victims of a mass pause |
 | Low | A mask that is used in one direction only protects its issuer against `F` cheaters, but not against all its other neighbors together | Stated in promise 4 |
 | Low | Any 3 cheaters can name the same members in `stalled_sources`, since a source need not be near its reporter. Each names at most 8, and the manifest has room for 1,024 | Left: it only moves heads |
-| Low | The ID of a roster omits its approvals, and `fetch-earlier` verifies them only for version 1. A neighbor can supply a later version with false approvals, which the node stores and exports. Its members, policy and graph are pinned, so no outcome can be forged | [Fixed](bug-fetched-roster-approvals.md) |
+| Low | The ID of a roster omits its approvals, and `fetch-earlier` verifies them only for version 1. A neighbor can supply a later version with false approvals, which the node stores and exports. Its members, policy and graph are pinned, so no outcome can be forged | [Fixed](bugs/fetched-roster-approvals.md) |
 | Low | A neighbor's false list raises the count of unavailable results, and the time at which a fetched result finished is its listers' claim | Left |
 | Test | The test that a holder signs only durable roles passed without the wait, because its holder got only spare roles | Replaced, and it fails without the wait |
 

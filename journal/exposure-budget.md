@@ -99,7 +99,7 @@ ask for it again and again among new ones. So fewer than three close costs must 
 
 ## Left open
 
-- [Renamed lanes with changed costs](bug-renamed-lanes.md) and steps above 2% get their own budgets. None of them reaches a standing submission without its owner.
+- [Renamed lanes with changed costs](bugs/renamed-lanes.md) and steps above 2% get their own budgets. None of them reaches a standing submission without its owner.
 - A lane that keeps its cost while most others of the file move by over 2% gets a new budget with them.
 - A flood stops the standing submissions of that file, and when they resume shows that its costs have moved. A limit per topic would show nothing, but would also stop topics whose costs do change.
 - `min_period_hours` remains as a spacing per topic, because rosters of 0.2.0 have signed it. It is off by default.

@@ -33,4 +33,4 @@ On 1,000 nodes under mass faults (8e5daa2), 1 of 6,606 inputs was still excluded
 A member is still excluded if it fails twice, or is down again in the last attempt. A long period can thus exclude a member that was present at the close.
 Entries of different attempts cannot be combined, because their masks do not cancel.
 
-[Later fixes](bug-grace-period-exceptions.md) cover two failures, and an absence that begins within the period.
+[Later fixes](bugs/grace-period-exceptions.md) cover two failures, and an absence that begins within the period.

@@ -6,25 +6,25 @@ Models that tested 0.3.0 saw these once, or only read them in the code. The verd
 
 | Suspicion | Entry |
 |---|---|
-| A job commits partial writes after an exception | [failed-job-commits-half](bug-failed-job-commits-half.md) |
-| A damaged backup loses data | [damaged-backup-header](bug-damaged-backup-header.md) |
-| A large compaction fails | [full-disk-prevents-start](bug-full-disk-prevents-start.md) |
-| An open session of 0.1.0 refuses a resubmission | [old-session-rejects-resubmission](bug-old-session-rejects-resubmission.md) |
-| 409 just after a pause | [skipped-slot-withholds-input](bug-skipped-slot-withholds-input.md), by inference |
-| Observations blame an honest coordinator | [honest-coordinator-observed](bug-honest-coordinator-observed.md) |
-| A round trip of 600 ms excludes a member | [slow-member-excluded](bug-slow-member-excluded.md) |
-| A malformed announcement takes 950 MB | [malformed-document-memory](bug-malformed-document-memory.md) |
-| Two outbound-only members are neighbors | [outbound-only-neighbors](bug-outbound-only-neighbors.md) |
-| Reports ignore unknown query parameters | [unknown-query-parameters](bug-unknown-query-parameters.md) |
-| A cost column named `Equipment` is published | [catalog-publishes-costs](bug-catalog-publishes-costs.md) |
-| `propose-ranges` excludes `default_price` | [proposed-range-excludes-default-price](bug-proposed-range-excludes-default-price.md) |
-| `min_period_hours` equals a schedule's interval | [min-period-equals-interval](bug-min-period-equals-interval.md) |
-| A standing file has a future modification time | [half-written-standing-file](bug-half-written-standing-file.md) |
-| `date_from` alone includes later periods | [open-date-range](bug-open-date-range.md) |
-| Stalled price agreements block other sessions | [slow-price-solver](bug-slow-price-solver.md) |
-| A steep segment outside the range rejects a curve | [slope-outside-range](bug-slope-outside-range.md) |
-| Couplings form a cycle | [cyclic-couplings](bug-cyclic-couplings.md) |
-| The feasibility check blocks a node | [feasibility-check-blocks-nodes](bug-feasibility-check-blocks-nodes.md) |
+| A job commits partial writes after an exception | [failed-job-commits-half](bugs/failed-job-commits-half.md) |
+| A damaged backup loses data | [damaged-backup-header](bugs/damaged-backup-header.md) |
+| A large compaction fails | [full-disk-prevents-start](bugs/full-disk-prevents-start.md) |
+| An open session of 0.1.0 refuses a resubmission | [old-session-rejects-resubmission](bugs/old-session-rejects-resubmission.md) |
+| 409 just after a pause | [skipped-slot-withholds-input](bugs/skipped-slot-withholds-input.md), by inference |
+| Observations blame an honest coordinator | [honest-coordinator-observed](bugs/honest-coordinator-observed.md) |
+| A round trip of 600 ms excludes a member | [slow-member-excluded](bugs/slow-member-excluded.md) |
+| A malformed announcement takes 950 MB | [malformed-document-memory](bugs/malformed-document-memory.md) |
+| Two outbound-only members are neighbors | [outbound-only-neighbors](bugs/outbound-only-neighbors.md) |
+| Reports ignore unknown query parameters | [unknown-query-parameters](bugs/unknown-query-parameters.md) |
+| A cost column named `Equipment` is published | [catalog-publishes-costs](bugs/catalog-publishes-costs.md) |
+| `propose-ranges` excludes `default_price` | [proposed-range-excludes-default-price](bugs/proposed-range-excludes-default-price.md) |
+| `min_period_hours` equals a schedule's interval | [min-period-equals-interval](bugs/min-period-equals-interval.md) |
+| A standing file has a future modification time | [half-written-standing-file](bugs/half-written-standing-file.md) |
+| `date_from` alone includes later periods | [open-date-range](bugs/open-date-range.md) |
+| Stalled price agreements block other sessions | [slow-price-solver](bugs/slow-price-solver.md) |
+| A steep segment outside the range rejects a curve | [slope-outside-range](bugs/slope-outside-range.md) |
+| Couplings form a cycle | [cyclic-couplings](bugs/cyclic-couplings.md) |
+| The feasibility check blocks a node | [feasibility-check-blocks-nodes](bugs/feasibility-check-blocks-nodes.md) |
 
 Curve points that are given as strings no longer sort as text, and a named sheet without a header is now an error.
 

@@ -10,7 +10,7 @@ from peermean.api.config import load_config
 from peermean.cluster.plan import create_plan
 from peermean.cluster.processes import create_cluster
 from peermean.errors import NotFoundError
-from peermean.node import process as runtime
+from peermean.node import process as node_process
 from peermean.node.workers.exports import Exporter, encode_json
 
 
@@ -52,16 +52,16 @@ def test_failed_download_does_not_block_the_next():
 def test_event_loop_of_a_node_waits_briefly_for_an_export_thread(tmp_path, monkeypatch):
     config = load_config(Path(create_cluster(tmp_path, create_plan(9, seed=1)).nodes[0].config_file))
     for name in ("configure_logging", "configure_allocator", "configure_garbage_collector"):
-        monkeypatch.setattr(runtime, name, lambda *_: None)
+        monkeypatch.setattr(node_process, name, lambda *_: None)
     switch_intervals = []
 
     async def record_switch_interval(_):
         switch_intervals.append(sys.getswitchinterval())
 
-    monkeypatch.setattr(runtime._Supervisor, "run", record_switch_interval)
+    monkeypatch.setattr(node_process._Supervisor, "run", record_switch_interval)
     default_interval = sys.getswitchinterval()
     try:
-        runtime.run_node(config)
+        node_process.run_node(config)
     finally:
         sys.setswitchinterval(default_interval)
     assert switch_intervals[0] < 0.0002

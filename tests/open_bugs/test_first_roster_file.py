@@ -14,7 +14,7 @@ from tests.node.test_archive import open_store
 from tests.open_bugs.support import parametrize_trigger
 
 
-@parametrize_trigger("is_signer_rotated", False, True, "journal/bug-altered-first-roster.md")
+@parametrize_trigger("is_signer_rotated", False, True, "journal/bugs/altered-first-roster.md")
 def test_changed_digit_in_the_first_file_does_not_replace_the_roster(tmp_path, is_signer_rotated):
     async def load_roster_id(file_roster):
         save_roster(file_roster, get_roster_path(tmp_path, 2))

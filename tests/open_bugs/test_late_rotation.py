@@ -5,7 +5,7 @@ from tests.alliance.test_live_changes import open_directory
 from tests.open_bugs.support import MEMBER, parametrize_trigger
 
 
-@parametrize_trigger("is_late", False, True, "journal/bug-rotation-during-close.md")
+@parametrize_trigger("is_late", False, True, "journal/bugs/rotation-during-close.md")
 def test_running_member_is_counted_during_its_rotation(tmp_path, is_late):
     with run_alliance(tmp_path, late_indexes=[MEMBER]) as alliance:
         owner = alliance.nodes[MEMBER]

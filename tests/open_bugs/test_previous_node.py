@@ -43,7 +43,7 @@ def assign_roster_directories(alliance, early_indexes, late_directory):
         save_config(replace(load_config(config_file), roster_directory=late_directory), config_file)
 
 
-@parametrize_trigger("has_new_input", False, True, "journal/bug-previous-node-counted-again.md")
+@parametrize_trigger("has_new_input", False, True, "journal/bugs/previous-node-counted-again.md")
 def test_previous_and_new_node_are_counted_once_per_period(tmp_path, has_new_input):
     alliance = StaggeredAlliance(tmp_path, MEMBER_COUNT, (), ())
     owner, early_indexes = select_early_members(open_directory(alliance.nodes[0]).load_latest_roster())

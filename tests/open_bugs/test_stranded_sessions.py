@@ -26,7 +26,7 @@ def submit_with_retries(client, session_id):
     return None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-replaced-organizer-key.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/replaced-organizer-key.md")
 def test_organizer_with_a_replaced_key_cancels_its_open_session(tmp_path):
     with run_alliance(tmp_path) as alliance:
         previous, *others = alliance.nodes
@@ -41,7 +41,9 @@ def test_organizer_with_a_replaced_key_cancels_its_open_session(tmp_path):
             assert alliance.clients[1].get_session(session_id).status == "refused"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-unclosed-deadline-locks-period.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/unclosed-deadline-locks-period.md"
+)
 def test_member_with_too_few_clocks_records_that_it_has_no_input():
     simulation = Simulation(15, seed=1)
     member = 9
@@ -56,7 +58,7 @@ def test_member_with_too_few_clocks_records_that_it_has_no_input():
     assert engine.lifecycle.registry.unfinished[bytes.fromhex(session.id)].is_closed_without_input
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-session-without-quorum.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/session-without-quorum.md")
 @pytest.mark.parametrize("fault", ["down at the close", "lost disk"])
 def test_member_without_an_input_or_a_disk_check_submits_under_the_next_version(tmp_path, fault):
     with run_alliance(tmp_path, node_count=15) as alliance:

@@ -8,7 +8,7 @@ from tests.node.support import wait_until
 from tests.open_bugs.test_statistics import expect_failure
 
 
-@expect_failure("journal/bug-results-after-departures.md")
+@expect_failure("journal/bugs/results-after-departures.md")
 def test_lost_results_return_without_shared_results(tmp_path):
     with run_without_first_neighbors(tmp_path, "share_earlier_results=false") as scenario:
         alliance, member, session_id, _ = scenario

@@ -1,7 +1,7 @@
 """What a cheating organizer can do with session documents alone. It needs no modified node.
 
-Defenses: `node.owner.consent` for the range search, the normalized locks for respelling and narrowing, and the
-roster's policy for the rest.
+Defenses: `node.owner.consent` for the range search, the normalized locks for respelling and narrowing, and
+the roster's policy for the rest.
 """
 
 from collections.abc import Callable

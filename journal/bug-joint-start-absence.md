@@ -1,39 +1,0 @@
-# After a joint start, only 15% may be absent
-
-- **Found by** a model that tested the record of clients' requests.
-- **Symptom.** Nine of 12 nodes start together. The session stays `delayed`, and a correction answers 503, although the same nine finish it if they keep running. A new roster version was such a start.
-- **Cause.** A running member acts on 5 of its 8 witnesses. A starting one needs 6, and 5 of 7 in each substitute group.
-- **No fix for a restart while the neighbors are the witnesses.** Suppose that some disk let a member act after hearing 5 neighbors. Start it from that disk with its 2 cheating neighbors and 3 honest ones, and let it vote.
-  Then restore the disk, and start it with the cheaters and the other 3. No honest party saw both runs, so the second equals a first start, and the member votes again. This holds for any content of the disk, a mark of a clean stop included.
-  The same two runs let it acknowledge a correction after the first has had the earlier input counted.
-  The sets of two runs must therefore share 3 members, so one needs 6 of 8. Asking that of every vote instead would lower the tolerated absence at all times.
-
-| Option | Tolerated after a start, at 1,000 members | Verdict |
-|---|---|---|
-| Larger groups of witnesses | 24% to 28% | The running tolerance falls from 33% to 27 or 29%; see [fencing.md](fencing.md#a-start-of-everybody) |
-| Every member is a witness | As while running | A vote takes 1,000 frames and commits instead of 8 |
-
-- **What operators can do.** Restart nodes in turn, and suspend absent members in the amendment that starts the version.
-- **Test.** Open: `test_session_and_correction_complete_after_a_joint_start_with_a_quarter_absent` in `tests/faults/test_absence_limits.py`.
-
-## A new roster version
-
-- **Fix.** The two runs above need two processes that both act on 5 answers. The previous version now lets only one do so: it witnesses a *handover* like a vote, once per member.
-  The 5 answers must also say that their witnesses have lost no record and seen no other epoch. That process then needs no check by substitutes, and no guest check. `vote_witnesses.py` has the argument.
-  Without a handover, the check needs 6 answers as before.
-
-| Tolerated absence, from 400 random sets per share on one graph | 12 members | 40 | 200 | 1,000 |
-|---|---|---|---|---|
-| Before the fix | 17% | 13% | 14% | 15% |
-| With a handover | 25% | 23% | 25% | 26% |
-| Without an amendment | 25% | 28% | 32% | 33% |
-
-With 25 of 100 simulated members absent, 7 of 8 sessions finished within 30 s, and none before. They counted 90% of the live members. Without an amendment, all 8 counted all.
-
-- **Open, and a failed attempt.** A member with 4 absent neighbors accepts no submission in the new version until one returns. A prototype took the 5 answers from a substitute group instead, and lost a write.
-  An earlier process without a handover had passed its check with 2 cheaters and the 4 absent neighbors, and acknowledged a withdrawal. After a restore, the member allowed standing submissions, and was counted.
-  Not built: making every process without a handover leave a record at its substitutes or in the previous version. New members with absent substitutes would then be unable to deal.
-- **Repair.** A model that attacked the fix got two votes in a third version: a first process could hand over before its substitutes had shown the handover of a copy. It now awaits their check. `tests/faults/test_successive_handovers.py` has that run.
-- **Cost.** A new version's votes also depend on the fault bound of the previous version's witnesses. There is no handover for version 1, a new member, a replaced disk, or a node that cannot vote when it installs the version.
-- **Tests.** `tests/faults/test_version_handover.py` tries second votes with restored disks, copies, a wiped witness and two cheaters, and has the failed attempt and the open case.
-  It fails without any one of: the handover, its inheritance from the answers, the first epoch, and the witness's completeness. `tests/alliance/test_amendment_with_absences.py` uses node processes.

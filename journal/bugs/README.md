@@ -1,0 +1,290 @@
+# Bugs
+
+| Entry | Symptom |
+|---|---|
+| [abandoned-announcement](abandoned-announcement.md) | An announcement took effect after its client had left |
+| [accumulated-witness-losses](accumulated-witness-losses.md) | An intact member discarded its inputs after three neighbors had lost their disks |
+| [altered-export-verifies](altered-export-verifies.md) | `verify --result` accepted exports that show other figures |
+| [altered-first-roster](altered-first-roster.md) | A changed digit in a later member's first roster file isolates its node |
+| [ambiguous-cells](ambiguous-cells.md) | Empty filter cells, placeholders and mixed dates gave wrong values |
+| [announcement-after-unschedule](announcement-after-unschedule.md) | A topic was announced after its schedule was deleted |
+| [announcement-blocks-automation](announcement-blocks-automation.md) | A scheduled announcement held up standing submissions |
+| [announcement-form-sends-other-settings](announcement-form-sends-other-settings.md) | The announcement form sent other settings than it showed |
+| [announcement-resends](announcement-resends.md) | Announcements were resent until they filled a slow uplink |
+| [backup-skips-archive-check](backup-skips-archive-check.md) | `node backup` succeeded with a damaged or missing archive |
+| [bisection-over-exports](bisection-over-exports.md) | An organizer bisected a cost over fresh exports |
+| [busy-uplink-excluded](busy-uplink-excluded.md) | One batch's upload excluded members from the next |
+| [cancellation-at-deadline](cancellation-at-deadline.md) | A cancellation at `closes_at` delayed another organizer's session |
+| [cancellation-in-minority](cancellation-in-minority.md) | An acknowledged cancellation lost after a partition |
+| [cancelled-session-returned](cancelled-session-returned.md) | An announcement right after a cancellation returned the cancelled session |
+| [catalog-publishes-costs](catalog-publishes-costs.md) | An organizer's own costs were published as attributes |
+| [catalog-rows](catalog-rows.md) | Catalogs lost lanes, and announced hidden ranges and totals |
+| [certificate-replay](certificate-replay.md) | A replayed refusal certificate stopped a decided batch |
+| [charge-hides-unit](charge-hides-unit.md) | A row's charge word hid its unit |
+| [checker-concurrent-band](checker-concurrent-band.md) | The checker ignored concurrent histories as the origin of a band |
+| [checker-ignores-substitutes](checker-ignores-substitutes.md) | The fault checker reported a right price as wrong |
+| [client-casts-arrays](client-casts-arrays.md) | The Python client changed the arrays of a submission |
+| [client-waits](client-waits.md) | Waits failed at a restart, and ignored their timeout |
+| [clock-error-makes-session-late](clock-error-makes-session-late.md) | A temporary clock error blocked inputs for good |
+| [cluster-foreign-health](cluster-foreign-health.md) | `cluster up` reported dead nodes as ready |
+| [coarse-grid](coarse-grid.md) | A wide range biased the first means of a large catalog |
+| [concurrent-histories](concurrent-histories.md) | Of two sessions that closed together, one left no history |
+| [conflict-before-verdict](conflict-before-verdict.md) | A node answered 409 before it knew the answer |
+| [convex-points-rejected](convex-points-rejected.md) | Convex points with many decimals were rejected |
+| [coordinator-omits-members](coordinator-omits-members.md) | A cheating coordinator can omit live members (open) |
+| [corner-reveals-member](corner-reveals-member.md) | The corner fields of curves revealed a member's lanes and costs |
+| [correction-awaits-silent-neighbor](correction-awaits-silent-neighbor.md) | One paused neighbor made a timely correction miss the close |
+| [cost-function-rounding](cost-function-rounding.md) | A cost function with rounding errors was submitted as 0 |
+| [curve-points-as-text](curve-points-as-text.md) | Curve points given as strings were sorted as text |
+| [curve-price-rounding](curve-price-rounding.md) | A price from curves was rounding noise |
+| [curve-subtraction](curve-subtraction.md) | Subtraction revealed the minimizer of a curve |
+| [cyclic-couplings](cyclic-couplings.md) | A cycle among couplings left another constraint unapplied |
+| [damaged-archive-prevents-backup](damaged-archive-prevents-backup.md) | One damaged archive file made every backup fail |
+| [damaged-backup-header](damaged-backup-header.md) | One flipped bit in a backup discarded all submissions |
+| [damaged-history-pointer](damaged-history-pointer.md) | A damaged pointer to a topic's newest history raised an error at each maintenance |
+| [damaged-roster-undoes-amendments](damaged-roster-undoes-amendments.md) | A damaged roster file undid amendments |
+| [damaged-session-row](damaged-session-row.md) | A flipped bit in the session table dropped a period from reports |
+| [dashboard-closes-other-session](dashboard-closes-other-session.md) | A late page change sent Close to another session |
+| [dashboard-history-of-old-session](dashboard-history-of-old-session.md) | An old session showed the history of other periods |
+| [dashboard-misreports-submission](dashboard-misreports-submission.md) | The dashboard confirmed a withdrawn or unsent file, or hid a rejection |
+| [dashboard-withdrawal-retry](dashboard-withdrawal-retry.md) | An unconfirmed withdrawal could not be retried in the dashboard |
+| [discarded-input-locks-period](discarded-input-locks-period.md) | An input that a restore had discarded kept its period locked |
+| [disk-check-timeout](disk-check-timeout.md) | A timeout of the disk check stopped the chain for good |
+| [distant-corner](distant-corner.md) | A price from curves ignored a corner far from the minimizer |
+| [doctor-full-disk](doctor-full-disk.md) | `doctor` crashed on a full disk |
+| [doctor-outbound-neighbors](doctor-outbound-neighbors.md) | `doctor` counted outbound-only neighbors that were down |
+| [earlier-attempt-reveals-input](earlier-attempt-reveals-input.md) | An attempt without one neighbor reveals the input to the other seven |
+| [early-close-of-new-topic](early-close-of-new-topic.md) | An organizer closed a new topic after five inputs |
+| [early-installer-standing](early-installer-standing.md) | An early installer made no standing submissions |
+| [early-refusal](early-refusal.md) | A session was refused before its 60 s, or with enough inputs |
+| [early-rotation-excluded](early-rotation-excluded.md) | A member that installed its rotation first was excluded |
+| [endorsed-session-lacks-witnesses](endorsed-session-lacks-witnesses.md) | A confirmed late session did not readmit removed members |
+| [endorsement-not-stored](endorsement-not-stored.md) | A restart forgot an organizer's confirmation of a session |
+| [exact-center](exact-center.md) | One liar in an exact period got the next period withheld |
+| [expelled-organizer](expelled-organizer.md) | An expelled organizer kept collecting inputs |
+| [exposure-near-an-anchor](exposure-near-an-anchor.md) | One or two files renewed the exposure budget |
+| [exposure-of-moving-costs](exposure-of-moving-costs.md) | The exposure budget rejected honest, moving costs |
+| [exposure-reset](exposure-reset.md) | Corrections reset the exposure budget |
+| [failed-job-commits-half](failed-job-commits-half.md) | A job that raised committed its first half |
+| [fast-clock-ends-min-period](fast-clock-ends-min-period.md) | One request under a fast clock ended `min_period_hours` |
+| [fast-clock-erases-exposure](fast-clock-erases-exposure.md) | A clock that was briefly a year fast erased exposure charges |
+| [feasibility-check-blocks-nodes](feasibility-check-blocks-nodes.md) | Validating constraints blocked every node |
+| [fetch-earlier-timeout](fetch-earlier-timeout.md) | `fetch-earlier` timed out with many versions and an offline neighbor |
+| [fetched-copies-hide-own-sessions](fetched-copies-hide-own-sessions.md) | `fetch-earlier` without an own roster file hid the member's sessions |
+| [fetched-legacy-history-rank](fetched-legacy-history-rank.md) | After a lost disk, a late result displaced a later version's history of 0.3.0 |
+| [fetched-roster-approvals](fetched-roster-approvals.md) | `fetch-earlier` did not verify the approvals of later rosters |
+| [fetched-rosters-gap](fetched-rosters-gap.md) | `fetch-earlier --rosters` wrote a chain with gaps |
+| [forced-grid](forced-grid.md) | A changed range forces a grid (open) |
+| [fork-hides-session](fork-hides-session.md) | Forks hid a counted session from a member with an empty disk |
+| [forks-stall-other-organizers](forks-stall-other-organizers.md) | Forks stalled the sessions of other organizers |
+| [fresh-files-as-repeats](fresh-files-as-repeats.md) | Small exact sessions rejected fresh files as repeats |
+| [fresh-noise-between-knots](fresh-noise-between-knots.md) | Fresh noise was below its minimum between two steps |
+| [fresh-noise-floor](fresh-noise-floor.md) | Fresh noise was below its minimum on a grid |
+| [full-disk-prevents-start](full-disk-prevents-start.md) | On a full disk, a node with an archive could neither start nor be backed up |
+| [gaps-in-partial-read-checks](gaps-in-partial-read-checks.md) | The checks for partial reads missed some files, and rejected valid ones |
+| [grace-period-exceptions](grace-period-exceptions.md) | Members were excluded within their grace period |
+| [grace-wait-doubles-view-timeout](grace-wait-doubles-view-timeout.md) | A wait for absent members lengthened the view timeout for other sessions |
+| [guessed-file-meanings](guessed-file-meanings.md) | The checks for partial reads guessed wrongly in both directions |
+| [guest-check-omits-holders](guest-check-omits-holders.md) | The guest check omitted holders after an amendment added an address |
+| [half-opened-session-waits](half-opened-session-waits.md) | A session that an upgrade interrupted waits for a member that never returns |
+| [half-written-standing-file](half-written-standing-file.md) | A standing submission took a half-written file |
+| [help-states-wrong-grace](help-states-wrong-grace.md) | `session create --help` stated a default grace period of 1.2 s |
+| [history-of-missing-version](history-of-missing-version.md) | Archived results of a version that does not run broke a topic's history |
+| [history-summary-digest](history-summary-digest.md) | No digest covered a history's summary |
+| [honest-coordinator-observed](honest-coordinator-observed.md) | `observations` blamed an honest coordinator |
+| [honest-proposer-blamed](honest-proposer-blamed.md) | An honest proposer was blamed for two compositions |
+| [identical-empty-replies](identical-empty-replies.md) | Three empty replies let a member be counted twice |
+| [implied-statistic-not-offered](implied-statistic-not-offered.md) | A published mean or median was said not to be published |
+| [incomplete-backup-succeeds](incomplete-backup-succeeds.md) | `node backup` exited with 0 although its copy lacked a value |
+| [incomplete-witnesses](incomplete-witnesses.md) | Every roster version inherited a witness's old loss |
+| [influence-exceeded](influence-exceeded.md) | One member changed figures by more than their influence |
+| [influence-omits-tier](influence-omits-tier.md) | The influence on a weighted figure omitted a change of the cap |
+| [interrupted-repair-forgets-losses](interrupted-repair-forgets-losses.md) | A kill at the end of an archive repair lost the list of lost outcomes |
+| [invalid-configuration](invalid-configuration.md) | Invalid configurations crashed the node or were accepted |
+| [isolated-member-excluded](isolated-member-excluded.md) | A live member with 4 absent neighbors was excluded |
+| [joint-restore](joint-restore.md) | A joint restore revived withdrawn inputs |
+| [joint-start-absence](joint-start-absence.md) | After a joint start, only 15% may be absent |
+| [killed-solver](killed-solver.md) | A killed solver looked like a problem that is too hard |
+| [lane-shares-fill-uplink](lane-shares-fill-uplink.md) | The third batch of a burst excluded live members on supported uplinks |
+| [large-document-blocks-organizer](large-document-blocks-organizer.md) | The largest session document blocked its organizer for 5 s |
+| [late-row-replaces-stored-rows](late-row-replaces-stored-rows.md) | One late row replaces a waiting rule's stored rows (open) |
+| [late-session-without-quorum](late-session-without-quorum.md) | A session announced just before a removal never ended |
+| [later-history-for-removed-member](later-history-for-removed-member.md) | An expelled member read the means of a later result |
+| [liar-steers-curve-price](liar-steers-curve-price.md) | One liar moved a price from curves to the range's end |
+| [linked-curve-prices](linked-curve-prices.md) | A tight budget gave linked prices from curves that were 36% off |
+| [live-version1-store](live-version1-store.md) | The upgrade discarded the input of a live store of 0.1.0 |
+| [lone-shape](lone-shape.md) | The sums show the lanes of the only member with an unusual shape |
+| [loose-price-checker](loose-price-checker.md) | The checker accepted a wrong price with a penalty |
+| [loss-unreported-without-verdict](loss-unreported-without-verdict.md) | A restore went unreported after three neighbors were suspended |
+| [lost-disks-stop-chain](lost-disks-stop-chain.md) | Disks lost at over 3/8 of the members stop the chain |
+| [lost-earlier-result](lost-earlier-result.md) | A damaged result from `fetch-earlier` was never fetched again |
+| [lost-newest-roster](lost-newest-roster.md) | A member that had lost its state and the newest roster was counted twice |
+| [low-turnout-freezes-history](low-turnout-freezes-history.md) | Sessions with a quarter to half of the members never updated the history |
+| [malformed-document-memory](malformed-document-memory.md) | A malformed announcement took 30 times its size in memory |
+| [margin-after-fall](margin-after-fall.md) | `margin` missed high outliers after a fall of the market |
+| [margin-misses-tail](margin-misses-tail.md) | `margin` missed costs far beyond the highest knot |
+| [margin-omits-noise-bias](margin-omits-noise-bias.md) | `margin` omitted the bias of cut noise |
+| [membership-check-timeout](membership-check-timeout.md) | A timeout made a member with a replaced key look new |
+| [min-period-after-amendment](min-period-after-amendment.md) | A new `min_period_hours` ignored earlier contributions |
+| [min-period-equals-interval](min-period-equals-interval.md) | `min_period_hours` equal to a topic's interval rejected the next period |
+| [misreported-limits](misreported-limits.md) | The contribution report misstated limited values |
+| [missing-cell-values](missing-cell-values.md) | Missing results and dashes counted as 0, and merged costs twice |
+| [named-dates-unsorted](named-dates-unsorted.md) | Periods such as `15 Jan 2027` were sorted by arrival |
+| [negative-range](negative-range.md) | A negative `min` made small costs noise |
+| [nested-roster-file](nested-roster-file.md) | Deeply nested JSON in `rosters/` stopped the node |
+| [new-checks-reject-ordinary-files](new-checks-reject-ordinary-files.md) | Stricter checks rejected ordinary files, and missed some variants |
+| [new-member-needs-five-neighbors](new-member-needs-five-neighbors.md) | A member that had joined later answered 503 with four neighbors down |
+| [new-neighbors-hide-period](new-neighbors-hide-period.md) | After the alliance had grown, a member with a replaced key was counted twice |
+| [no-forward-secrecy](no-forward-secrecy.md) | A key file that leaked later decrypted recorded shares |
+| [nonconvex-curve](nonconvex-curve.md) | A curve that is not convex was accepted |
+| [obsolete-solves](obsolete-solves.md) | Solves of finished sessions delayed later prices |
+| [old-contribution-reports](old-contribution-reports.md) | Old contribution reports answered 503 for good |
+| [old-outcome-bytes](old-outcome-bytes.md) | A stored outcome of 0.3.0 was served with a further byte |
+| [old-session-rejects-resubmission](old-session-rejects-resubmission.md) | After a lost disk, an open session of 0.1.0 rejected the resubmission |
+| [older-legacy-history](older-legacy-history.md) | After a lost disk, an older history of 0.3.0 outranked a newer one |
+| [open-date-range](open-date-range.md) | One end of a date range read other periods' loads |
+| [outbound-only-guest-excluded](outbound-only-guest-excluded.md) | An outbound-only member with 4 absent neighbors was excluded |
+| [outbound-only-neighbors](outbound-only-neighbors.md) | Two outbound-only members became neighbors |
+| [outbound-only-poll](outbound-only-poll.md) | An outbound-only organizer could not end a session that an upgrade had interrupted |
+| [outcome-resends](outcome-resends.md) | A returning member received each missed outcome many times |
+| [overlapping-pauses-excluded](overlapping-pauses-excluded.md) | Pauses in turn excluded a member, although each was shorter than the grace period |
+| [overlapping-withdrawals](overlapping-withdrawals.md) | A withdrawal was acknowledged while a second one kept its period locked |
+| [oversized-announcement](oversized-announcement.md) | An announcement above 16 MiB blocked its organizer |
+| [oversized-batch](oversized-batch.md) | Small sessions formed a batch that could not be dealt |
+| [oversized-outcome](oversized-outcome.md) | An outcome above 16 MiB could never be fetched |
+| [own-clock-closes-session](own-clock-closes-session.md) | A wrong clock closed a session for good |
+| [own-guest-entry](own-guest-entry.md) | A guest discarded the input that it had just contributed |
+| [own-session-blocks-replaced-key](own-session-blocks-replaced-key.md) | An organizer with a replaced key was blocked by its own session |
+| [pages-with-fetched-copies](pages-with-fetched-copies.md) | The session list's pages never ended while an own roster file was missing |
+| [parallel-announcements](parallel-announcements.md) | Parallel large announcements excluded their organizer |
+| [parallel-downloads](parallel-downloads.md) | Parallel downloads took 2 GB and excluded the node's member |
+| [partial-opening-reveals-input](partial-opening-reveals-input.md) | Opening one session of a batch revealed an input to another |
+| [parts-of-loads-and-sheets](parts-of-loads-and-sheets.md) | Parts of a load, a curve or a sheet were lost or counted twice |
+| [pause-exceeds-worker-limit](pause-exceeds-worker-limit.md) | A pause of the node made a valid file or announcement too large |
+| [period-compared-with-itself](period-compared-with-itself.md) | A period that ran twice was compared with itself |
+| [period-lock-across-versions](period-lock-across-versions.md) | A member was counted twice after an amendment and a lost disk |
+| [period-order-after-lost-disk](period-order-after-lost-disk.md) | Periods without a date were misordered after a lost disk |
+| [period-queries-standing-file](period-queries-standing-file.md) | An organizer queried a standing file through the period |
+| [persistent-noise-amendment](persistent-noise-amendment.md) | An amendment revealed the persistent factor |
+| [previous-node-counted-again](previous-node-counted-again.md) | A replaced key's previous node can be counted for a period that its new node has submitted to |
+| [price-tolerance](price-tolerance.md) | `price_tolerance` omitted the winsorizing |
+| [price-withheld-near-range-end](price-withheld-near-range-end.md) | Ordinary curves near an end of the range lost their price |
+| [privacy-rule-omits-live-members](privacy-rule-omits-live-members.md) | The privacy rule omitted the same live members from every session |
+| [proposed-range-excludes-default-price](proposed-range-excludes-default-price.md) | `propose-ranges` wrote a document that `create` rejects |
+| [prover-memory-test](prover-memory-test.md) | The prover's memory test failed now and then |
+| [provisional-band-subtraction](provisional-band-subtraction.md) | A provisional band omitted too many costs, and still revealed too much |
+| [range-check-not-durable](range-check-not-durable.md) | After a kill, a rejected file was rejected again under other ranges |
+| [ranges-of-another-column](ranges-of-another-column.md) | Another topic's ranges decided how a file's rows were read |
+| [rate-per-loaded-mile](rate-per-loaded-mile.md) | A rate per loaded mile counted as a flat amount |
+| [read-error-deletes-submissions](read-error-deletes-submissions.md) | One failed read of the archive deleted all submissions |
+| [read-errors-look-like-damage](read-errors-look-like-damage.md) | Sporadic read errors made an intact archive look damaged |
+| [reading-without-ranges](reading-without-ranges.md) | Standing submissions and files seen before were read without ranges |
+| [reads-prevent-archive-repair](reads-prevent-archive-repair.md) | Reads restarted the node in a loop, and prevented the archive's repair |
+| [reason-beside-benchmark](reason-beside-benchmark.md) | A report called a published benchmark withheld |
+| [recurring-after-amendment](recurring-after-amendment.md) | A recurring period was announced twice |
+| [rejected-announcement](rejected-announcement.md) | An announcement that peers rejected blocked its organizer |
+| [rejected-combinations](rejected-combinations.md) | Two unusable combinations of statistics were accepted |
+| [released-prices-no-substitutes](released-prices-no-substitutes.md) | A price of 0.2.0 was no substitute |
+| [released-workbook-rejected](released-workbook-rejected.md) | `verify --result` rejected the workbook of a protected result of 0.2.0 |
+| [removed-holders-lock-period](removed-holders-lock-period.md) | A period stayed locked after its organizer and two more holders were expelled |
+| [removed-member-misses-outcome](removed-member-misses-outcome.md) | A removed member never got its last outcome |
+| [removed-member-rotated-keys](removed-member-rotated-keys.md) | A removed member refused its neighbors' new keys |
+| [renamed-lanes](renamed-lanes.md) | Renamed lanes evaded the exposure budget |
+| [repeated-document](repeated-document.md) | The same document opened a second session, or got 400 |
+| [repeated-unschedule](repeated-unschedule.md) | A resent `unschedule` answered 404, and the schedule returned |
+| [repeats-after-lost-disk](repeats-after-lost-disk.md) | Repeats go unrecognized after a lost disk (open) |
+| [replaced-key-counted-twice](replaced-key-counted-twice.md) | A member with a replaced key was counted twice |
+| [replaced-key-open-session](replaced-key-open-session.md) | A member was counted twice while its replaced key was being installed |
+| [replaced-key-readmitted](replaced-key-readmitted.md) | A replaced key was admitted again |
+| [replaced-key-undoes-withdrawal](replaced-key-undoes-withdrawal.md) | The standing rule of a member with a replaced key undid its withdrawal |
+| [replaced-organizer-key](replaced-organizer-key.md) | An organizer with a replaced key cannot close or cancel its earlier sessions |
+| [replaced-parent-blocks-start](replaced-parent-blocks-start.md) | Nodes did not start with a decision that 0.3.0 had stored |
+| [resend-during-adoption](resend-during-adoption.md) | A resent announcement opened a second session during an adoption |
+| [resent-announcement-after-amendment](resent-announcement-after-amendment.md) | An announcement resent after an amendment opened a second session |
+| [restart-gives-final-error](restart-gives-final-error.md) | A read error made a valid announcement answer 413 |
+| [restore-erases-fresh-records](restore-erases-fresh-records.md) | A restored node erased its neighbors' fresh records |
+| [restore-in-superseded-version](restore-in-superseded-version.md) | A restore during a roster change went unreported |
+| [restore-shows-withdrawn-input](restore-shows-withdrawn-input.md) | After a restore, a finished session showed a withdrawn input |
+| [restored-withdrawal](restored-withdrawal.md) | A restored node acknowledged the withdrawal of a counted input |
+| [results-after-departures](results-after-departures.md) | After a lost disk, the results of a version whose neighbors had left stayed missing |
+| [retries-never-lengthen-timeouts](retries-never-lengthen-timeouts.md) | Retries never lengthened the timeouts |
+| [roster-chain-repair](roster-chain-repair.md) | `roster install` could not replace a lost or damaged version |
+| [roster-file-time](roster-file-time.md) | An old modification time of a roster file made open sessions late |
+| [roster-gap-hides-sessions](roster-gap-hides-sessions.md) | A damaged roster file hid the sessions of earlier versions |
+| [roster-read-error](roster-read-error.md) | A read error or a broken link in `rosters/` hid versions for good |
+| [rosters-refused-after-rotation](rosters-refused-after-rotation.md) | After a rotation, version 1 could not be installed again |
+| [rotation-answers-403](rotation-answers-403.md) | An announcement answered 403 during its organizer's key rotation |
+| [rotation-during-close](rotation-during-close.md) | A key rotation can exclude its running member from a session that closes meanwhile |
+| [rotation-with-suspension](rotation-with-suspension.md) | A rotation and a suspension in one amendment cut the member off |
+| [running-copies](running-copies.md) | A running copy of a node can count a withdrawn input, and a clone can vote twice |
+| [running-session-reads-open](running-session-reads-open.md) | A running session reads `open` after a crash (open) |
+| [saved-options](saved-options.md) | Saved options read the wrong column, period or rows |
+| [schedule-of-version1-session](schedule-of-version1-session.md) | A schedule of a session of 0.1.0 announced sessions that took no input |
+| [second-period-cap](second-period-cap.md) | The second period's cap is too low (open) |
+| [second-session-after-upgrade](second-session-after-upgrade.md) | The second open session of a small price topic was refused after the upgrade |
+| [session-conflicts-with-itself](session-conflicts-with-itself.md) | A status said that a session conflicts with itself |
+| [session-late-after-rotation](session-late-after-rotation.md) | After its organizer's key rotation, a session rejected members that fetched it anew |
+| [session-without-quorum](session-without-quorum.md) | A session without a quorum kept its period locked |
+| [shared-spec-file-and-small-volume](shared-spec-file-and-small-volume.md) | A recurring rule hid another, and a small volume rejected a standing file |
+| [single-seed-accuracy-tests](single-seed-accuracy-tests.md) | Accuracy tests of 0.3.0 depended on their seed |
+| [skipped-slot-withholds-input](skipped-slot-withholds-input.md) | A member that skipped a slot withheld an acknowledged input |
+| [slope-outside-range](slope-outside-range.md) | A slope outside the range got a curve rejected |
+| [slow-backfill](slow-backfill.md) | Old results arrived slowly after a cancellation |
+| [slow-member-excluded](slow-member-excluded.md) | Short timeouts excluded a member with a slow disk or a long round trip |
+| [slow-price-solver](slow-price-solver.md) | Joint prices never ended if the solver needed over 4 s |
+| [sporadic-errors-lose-values](sporadic-errors-lose-values.md) | Sporadic read errors at a start marked intact values as lost |
+| [stale-upload](stale-upload.md) | An upload that timed out replaced a later acknowledged write |
+| [standing-after-lost-withdrawal](standing-after-lost-withdrawal.md) | After a loss of state, a standing rule submitted a withdrawn period |
+| [standing-after-withdrawal](standing-after-withdrawal.md) | A withdrawal made the standing rule submit to a second session |
+| [standing-period-in-progress](standing-period-in-progress.md) | A standing submission had only the first rows of its period |
+| [standing-retries](standing-retries.md) | Standing submissions stalled or stopped retrying |
+| [standing-status](standing-status.md) | `node status` omitted what standing submissions had done |
+| [standing-without-earlier-version](standing-without-earlier-version.md) | A standing rule submitted a period that was withdrawn under a version that the node does not run |
+| [status-regressions](status-regressions.md) | `delayed` returned to `running`, and `finished_at` moved back |
+| [stored-rows-after-a-restart](stored-rows-after-a-restart.md) | A start from another working directory discarded a waiting rule's rows |
+| [stored-rows-of-a-waiting-rule](stored-rows-of-a-waiting-rule.md) | A waiting rule submitted stale rows, or none |
+| [substitute-prices](substitute-prices.md) | A range lost a substitute price, and another organizer's constraint set it |
+| [subtotal-or-load](subtotal-or-load.md) | Subtotals counted as loads, and loads were skipped as totals |
+| [summed-volume-message](summed-volume-message.md) | An error called a cost the sum of other rows, although only its volume was |
+| [surcharge-as-load](surcharge-as-load.md) | Surcharges and positive credits counted as loads |
+| [suspended-member-late-session](suspended-member-late-session.md) | A member that was suspended under 0.3.0 took late sessions as timely |
+| [test-run-did-not-end](test-run-did-not-end.md) | A test run had not ended after 210 s |
+| [three-cheating-holders](three-cheating-holders.md) | A cheater with three cheating neighbors shifts a sum |
+| [tolerance-ignores-corners](tolerance-ignores-corners.md) | `price_tolerance` missed the optimum of curves with corners |
+| [transposed-matrix](transposed-matrix.md) | A pivot table or a grouped header selected the wrong cost |
+| [truncated-gzip](truncated-gzip.md) | A truncated gzip body was acknowledged |
+| [two-currencies](two-currencies.md) | Two currencies were accepted in one file |
+| [unbounded-deferred-histories](unbounded-deferred-histories.md) | Deferred histories had no bound |
+| [unbounded-open-hours](unbounded-open-hours.md) | `open_hours = inf` crashed a running node |
+| [unbounded-replies](unbounded-replies.md) | 18 KB of requests retained 337 MB |
+| [unchecked-second-column](unchecked-second-column.md) | A typo in a file's second cost column is limited, not rejected |
+| [unclosed-deadline-locks-period](unclosed-deadline-locks-period.md) | A scheduled session with too few clocks locks its period for members without an input |
+| [unconfirmed-role-backup](unconfirmed-role-backup.md) | A batch waited for a counted member and its holders |
+| [unconfirmed-withdrawal-frees-period](unconfirmed-withdrawal-frees-period.md) | A period was freed before its input was ruled out |
+| [undeliverable-announcement-readiness](undeliverable-announcement-readiness.md) | One undeliverable announcement kept restarted nodes `starting` |
+| [undetected-misreads](undetected-misreads.md) | Decimal commas, unknown surcharges, stale results and mileage matrices were misread |
+| [unfetched-session-answers-404](unfetched-session-answers-404.md) | A close, cancellation or withdrawal answered 404 after a lost disk |
+| [unfolded-band-subtraction](unfolded-band-subtraction.md) | Subtraction gained more from medians and curves than promised |
+| [unknown-query-parameters](unknown-query-parameters.md) | Unknown query parameters were ignored |
+| [unlimited-handshakes](unlimited-handshakes.md) | Strangers' handshakes had no rate limit |
+| [unread-rows](unread-rows.md) | Rows on further sheets, above the header and between stray quotes vanished |
+| [unread-second-copy](unread-second-copy.md) | A read error in the log store never tried the second copy |
+| [unreadable-curve-submission](unreadable-curve-submission.md) | An acknowledged curve file stopped the chain |
+| [unrecorded-first-submission](unrecorded-first-submission.md) | A guest's replacement was acknowledged although its first submission counted |
+| [unreplicated-organizer-requests](unreplicated-organizer-requests.md) | A lost disk undid an acknowledged cancellation |
+| [unrequested-mean](unrequested-mean.md) | An unrequested mean looked withheld |
+| [unserved-outcome-blocks-fetch](unserved-outcome-blocks-fetch.md) | One outcome that no neighbor could serve blocked `fetch-earlier` |
+| [unsettled-lock-gives-conflict](unsettled-lock-gives-conflict.md) | Right after a lost disk, a session that did not count the member causes a 409 |
+| [upgrade-drops-cancellation](upgrade-drops-cancellation.md) | The upgrade from 0.2.0 dropped an acknowledged cancellation |
+| [upgrade-forgets-recent-submissions](upgrade-forgets-recent-submissions.md) | The upgrade from 0.2.0 forgot the contributions that `min_period_hours` counts |
+| [valid-files-need-an-option](valid-files-need-an-option.md) | Some valid files that 0.3.0 read need an option (open) |
+| [valid-files-refused](valid-files-refused.md) | Files in documented forms were refused |
+| [version1-backup](version1-backup.md) | A backup of 0.1.0 revived a corrected input at the upgrade |
+| [version2-backup](version2-backup.md) | A backup of 0.2.0 revived a withdrawn input at the upgrade |
+| [view-timeout-hardly-grows](view-timeout-hardly-grows.md) | The view timeout hardly grew |
+| [waiting-standing-rule](waiting-standing-rule.md) | A waiting standing rule counted as submitted, and lost its rows |
+| [webhook-common-backoff](webhook-common-backoff.md) | One rejected webhook event suppressed other events |
+| [webhook-replays-old-sessions](webhook-replays-old-sessions.md) | After downtime or a lost disk, webhooks got events of old sessions |
+| [weight-rate-multiplied](weight-rate-multiplied.md) | A rate per weight, pallet or hour was multiplied by miles |
+| [withheld-prices-after-outage](withheld-prices-after-outage.md) | Prices could be withheld although no solver had failed |
+| [wrong-distance](wrong-distance.md) | A rate was multiplied by the wrong distance, or added to an amount |
