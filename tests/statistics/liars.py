@@ -1,16 +1,20 @@
 """Strategies of a member that sends any input that it can prove, on every lane."""
 
 from dataclasses import dataclass, field, replace
+from functools import cache
 
 import numpy as np
 
 from peermean.testing.topic import Topic
-from tests.statistics.markets import SESSIONS
+from tests.statistics.markets import SESSIONS, compute_errors, generate_table
 
 
 def claim_maximum(layout):
     """The strategy `max-input`."""
     return layout.create_extreme_witness()
+
+
+MAX_INPUT = (claim_maximum, claim_maximum)
 
 
 @dataclass(frozen=True)
@@ -49,6 +53,30 @@ def run_periods(table, kind, strategy=None, liar_count=0, period_count=12, mode=
         if period < period_count - 1:
             topic.run_session(spec, submissions, [preparation] * liar_count)
     return results
+
+
+def run_seeds(seed_count, *arguments, **options):
+    """Return the values of `run_periods` by period, seed and lane."""
+    return np.stack([run_periods(*arguments, **options, seed=seed) for seed in range(seed_count)], axis=1)
+
+
+@cache
+def run_honest_seeds(seed_count, kind, **table_options):
+    return run_seeds(seed_count, generate_table(**table_options), kind)
+
+
+def compute_worst_shifts(kind, liar_count, seed_count=1, **table_options):
+    """Return the pooled shifts in the first and in the twelfth period, each for the worst strategy."""
+    table, honest_results = (
+        generate_table(**table_options),
+        run_honest_seeds(seed_count, kind, **table_options),
+    )
+    liars = claim_maximum, Liar(-1), Liar(1.7), Liar(4.5, weight_share=0)
+    runs = [run_seeds(seed_count, table, kind, (liar, liar), liar_count) for liar in liars]
+    return [
+        max((compute_errors(results[index], honest) for results in runs), key=np.median)
+        for index, honest in enumerate(honest_results)
+    ]
 
 
 def find_max_withheld_share(table, factor, liar_count, period_count=12):

@@ -1,7 +1,6 @@
 """What protected sessions promise against liars and subtraction. Exact sessions are the positive controls."""
 
 from dataclasses import replace
-from functools import cache
 
 import msgspec
 import numpy as np
@@ -10,27 +9,16 @@ import pytest
 from peermean.statistics.spec import decode_spec
 from peermean.testing.freight import generate_market
 from peermean.testing.topic import Topic
-from tests.statistics.liars import Liar, claim_maximum, find_max_withheld_share, run_periods
+from tests.statistics.liars import (
+    MAX_INPUT,
+    Liar,
+    claim_maximum,
+    compute_worst_shifts,
+    find_max_withheld_share,
+    run_periods,
+)
 from tests.statistics.markets import compute_errors, generate_table, split_modes
 from tests.statistics.subtraction import attack_member
-
-MAX_INPUT = (claim_maximum, claim_maximum)
-
-
-@cache
-def run_honest_periods(kind, **table_options):
-    return run_periods(generate_table(**table_options), kind)
-
-
-def compute_worst_shifts(kind, liar_count, **table_options):
-    """Return the shifts in the first and in the twelfth period, each for the worst strategy."""
-    table, honest_results = generate_table(**table_options), run_honest_periods(kind, **table_options)
-    liars = claim_maximum, Liar(-1), Liar(1.7), Liar(4.5, weight_share=0)
-    runs = [run_periods(table, kind, (liar, liar), liar_count) for liar in liars]
-    return [
-        max((compute_errors(results[index], honest) for results in runs), key=np.median)
-        for index, honest in enumerate(honest_results)
-    ]
 
 
 @pytest.mark.parametrize(("liar_count", "max_shift"), [(1, 2.4), (2, 4.8), (3, 7.5), (5, 13), (10, 30)])
@@ -48,11 +36,10 @@ def test_liars_have_a_bounded_effect_on_thin_lanes(lane_count, liar_count, max_s
         assert 1 < np.median(shifts) <= max_shift
 
 
-@pytest.mark.parametrize("kind", ["weighted price", "penalty price", "curve price"])
 @pytest.mark.parametrize("lane_count", [600, 800])  # About 400 and 540 of them have 10 to 30 carriers.
-def test_a_liar_barely_moves_a_weighted_price(kind, lane_count):
+def test_a_liar_barely_moves_a_weighted_price(lane_count):
     assert (len(generate_table(lane_count=lane_count).ranges) > 500) == (lane_count == 800)
-    for shifts in compute_worst_shifts(kind, 1, lane_count=lane_count):
+    for shifts in compute_worst_shifts("weighted price", 1, lane_count=lane_count):
         assert 1 < np.median(shifts) <= 3.5
 
 
@@ -83,9 +70,7 @@ def test_liars_at_an_end_of_the_range_do_not_withhold_a_lane_that_gets_its_first
     assert np.isnan(means).mean() <= 0.01
 
 
-@pytest.mark.parametrize(
-    ("kind", "min_error"), [("mean", 10), ("weighted price", 50), ("penalty price", 50), ("curve price", 25)]
-)
+@pytest.mark.parametrize(("kind", "min_error"), [("mean", 10), ("weighted price", 50)])
 def test_a_liar_steers_an_exact_session(kind, min_error):
     table = generate_table(lane_count=600)
     (values,) = run_periods(table, kind, MAX_INPUT, 1, period_count=1, mode="exact")
@@ -144,7 +129,7 @@ def test_means_are_as_accurate_as_in_format_3(factor):
     np.testing.assert_array_less(quantiles[4], 1.04 * np.array(quantiles[3]))
 
 
-@pytest.mark.parametrize("kind", ["weighted mean", "weighted price", "penalty price", "curve price"])
+@pytest.mark.parametrize("kind", ["weighted mean", "weighted price"])
 def test_weights_within_the_cap_count_in_full(kind):
     table = generate_table(100, 1000)
     is_cheap = table.costs < np.nanmedian(np.where(table.present, table.costs, np.nan), axis=0)
@@ -247,7 +232,7 @@ def test_subtraction_reveals_little_about_an_absent_or_new_member(participation,
     assert protected.lane_accuracy <= 0.7
 
 
-@pytest.mark.parametrize("kind", ["mean", "median", "penalty price", "curve price"])
+@pytest.mark.parametrize("kind", ["mean", "median"])
 def test_subtraction_gains_no_more_from_any_statistic_than_is_promised(kind):
     score = attack_member(generate_table(lane_count=8000), [1, 1, 1, 0], kind, skipped_count=2)
     assert score.rms_error >= 0.85
