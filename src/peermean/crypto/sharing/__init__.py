@@ -1,0 +1,1 @@
+"""Verifiable secret sharing of vectors to the 64 share indexes of a shard, as pure functions."""
