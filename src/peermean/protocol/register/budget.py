@@ -1,0 +1,24 @@
+"""The limit on what one member can make a holder, a verifier or an issuer store for one session."""
+
+from collections import Counter
+
+BUDGET_VERSION_COUNT = 80
+"""A submission, 50 corrections, and 29 attempts that fail and are dealt again."""
+
+
+class ByteBudget:
+    """The bytes charged to each member in one session, over all versions.
+
+    `version_bytes` is the most that one honest version can cost. The owner stores each charge with the
+    charged data, and repeats it at recovery.
+    """
+
+    def __init__(self, version_bytes: int) -> None:
+        self._limit_bytes = BUDGET_VERSION_COUNT * version_bytes
+        self._charged_bytes: Counter[int] = Counter()
+
+    def has_room(self, member: int, byte_count: int) -> bool:
+        return self._charged_bytes[member] + byte_count <= self._limit_bytes
+
+    def charge_bytes(self, member: int, byte_count: int) -> None:
+        self._charged_bytes[member] += byte_count

@@ -1,0 +1,273 @@
+"""One holder's registers in one shard: both phases, repair, the freeze, recovery and deletion.
+
+A version has one record, however many sessions it covers. Storage per member and session is bounded:
+
+- A promised input is charged to the byte budget.
+- A certified input is never refused for its size, because a holder that lacks one share cannot open the sum.
+  Its certificate shows that R - F of the N - F honest holders charged it, so these total 2.4 budgets at most.
+- A withdrawal is free. Its record is deleted as soon as it is neither promised nor registered, which leaves
+  two at most.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+import msgspec
+
+from peermean.protocol.register.records import LocalUsageError, RecordReader, Writes, read_record
+from peermean.protocol.register.replies import Phase, Reply, Verdict
+from peermean.protocol.register.reports import (
+    MAX_SESSIONS_PER_REPORT,
+    Report,
+    TaggedReport,
+    compute_report_statement,
+)
+from peermean.protocol.register.session_registers import (
+    TABLE_TRANSITIONS,
+    SessionRegisters,
+    TableEvent,
+    TableState,
+)
+from peermean.protocol.register.shard import RegisterShard
+from peermean.protocol.register.versions import (
+    Entry,
+    Sign,
+    SignedVersion,
+    Version,
+    verify_entry,
+    verify_signed_version,
+)
+
+
+class _SessionRecord(msgspec.Struct, array_like=True, frozen=True):
+    session_id: bytes
+    version_bytes: int
+    state: TableState
+
+
+class _VersionRecord(msgspec.Struct, array_like=True, frozen=True):
+    signed: SignedVersion
+    charged_bytes: tuple[int, ...] = ()
+    """Per session. It is empty unless the version arrived as an input in the first phase."""
+    certificate: bytes | None = None
+    registered_bitmap: int = 0
+    """Bit `i` is set if the version was registered in `signed.session_ids[i]`."""
+    known_bitmap: int = 0
+    """Likewise for the sessions that were open when it arrived. Recovery applies it only to those."""
+
+
+_session_decoder = msgspec.msgpack.Decoder(_SessionRecord)
+_version_decoder = msgspec.msgpack.Decoder(_VersionRecord)
+
+
+class Holder:
+    """Send a returned reply or report only once all `Writes` returned so far are durable.
+
+    That includes the reply to a duplicate, which has no writes of its own.
+    """
+
+    def __init__(self, shard: RegisterShard, holder: int, sign: Sign, reader: RecordReader) -> None:
+        """Recover from the records in `reader`. Nothing is accepted or reported until `confirm_disk`."""
+        self.key_prefix = f"register/{shard.shard_id.hex()}/"
+        self._shard = shard
+        self._holder = holder
+        self._sign = sign
+        self._reader = reader
+        self._is_disk_confirmed = False
+        self._sessions: dict[bytes, SessionRegisters] = {}
+        self._reference_counts: Counter[Version] = Counter()
+        """The number of sessions that retain each stored version."""
+        for key in reader.list_keys(f"{self.key_prefix}session/"):
+            session = _session_decoder.decode(read_record(reader, key))
+            self._sessions[session.session_id] = SessionRegisters(shard, session.version_bytes, session.state)
+        for key in reader.list_keys(f"{self.key_prefix}version/"):
+            self._apply_record(_version_decoder.decode(read_record(reader, key)))
+
+    def confirm_disk(self) -> None:
+        """Call it once the witnesses have confirmed the disk, or after `abstain_from_sessions` if not."""
+        self._is_disk_confirmed = True
+
+    def open_session(self, session_id: bytes, version_bytes: int) -> Writes:
+        """Create the registers of an announced session, if they are new. Never reopen a finished session."""
+        if session_id in self._sessions:
+            return {}
+        self._sessions[session_id] = SessionRegisters(self._shard, version_bytes, TableState.OPEN)
+        return self._encode_session(session_id)
+
+    def freeze_sessions(self, session_ids: Iterable[bytes]) -> Writes:
+        return self._apply_event(session_ids, TableEvent.CLOSE)
+
+    def abstain_from_sessions(self, session_ids: Iterable[bytes]) -> Writes:
+        """Never promise, acknowledge or report in `session_ids` again. Repair continues.
+
+        After a lost, old or damaged disk or a replaced key, call it for each session that the earlier
+        disk may have known, in the same commit as its `open_session`.
+        """
+        return self._apply_event(session_ids, TableEvent.RECORD_LOSS)
+
+    def finish_session(self, session_id: bytes) -> Writes:
+        """Delete the registers at the outcome, with each record that no other session needs."""
+        registers = self._sessions.pop(session_id, None)
+        if registers is None:
+            return {}
+        versions = [version for retained in registers.retained.values() for version in retained]
+        return {self._get_session_key(session_id): None, **self._release_versions(versions)}
+
+    def handle_prepare(self, signed: SignedVersion, byte_counts: Sequence[int] = ()) -> tuple[Writes, Reply]:
+        """Promise `signed` in all of its sessions or in none. Store the share only if the reply is accepted.
+
+        `byte_counts` has what the caller stores for each session. The default is its `version_bytes`.
+        """
+        verify_signed_version(self._shard, signed)
+        verdicts, charged_bytes = [], []
+        for index, session_id in enumerate(signed.session_ids):
+            if registers := self._find_available_registers(session_id):
+                charged_bytes.append(byte_counts[index] if byte_counts else registers.version_bytes)
+                verdicts.append(registers.judge_prepare(signed.member, signed.version, charged_bytes[-1]))
+            else:
+                verdicts.append(Verdict.UNAVAILABLE)
+        reply = self._build_reply(Phase.PREPARE, signed, verdicts)
+        if not reply.is_accepted:
+            return {}, reply
+        stored = self._find_record(signed.version)
+        record = stored or _VersionRecord(signed, () if signed.is_withdrawal else tuple(charged_bytes))
+        return self._store_record(record, stored), reply
+
+    def handle_register(self, entry: Entry) -> tuple[Writes, Reply]:
+        """Adopt `entry`, and acknowledge it in each session whose table has it and no higher promise."""
+        writes = self.adopt_entry(entry)
+        signed, verdicts = entry.signed, []
+        for session_id in signed.session_ids:
+            if registers := self._find_available_registers(session_id):
+                verdicts.append(registers.judge_register(signed.member, signed.version))
+            else:
+                verdicts.append(Verdict.UNAVAILABLE)
+        return writes, self._build_reply(Phase.REGISTER, signed, verdicts)
+
+    def adopt_entry(self, entry: Entry) -> Writes:
+        """Register `entry` in each unfrozen table that has a lower version, whatever has been promised.
+
+        Repair calls it directly. A frozen session keeps the entry outside its table, to resolve reports.
+        """
+        verify_entry(self._shard, entry)
+        signed = entry.signed
+        stored = self._find_record(signed.version)
+        record = stored or _VersionRecord(signed)
+        bitmap = record.registered_bitmap
+        for index, registers in self._list_known_sessions(signed):
+            is_higher = signed.version > registers.get_registered(signed.member)
+            if is_higher and registers.state is not TableState.FROZEN:
+                bitmap |= 1 << index
+        certificate = entry.certificate if record.certificate is None else record.certificate
+        return self._store_record(_VersionRecord(signed, record.charged_bytes, certificate, bitmap), stored)
+
+    def build_report(self, session_ids: Sequence[bytes]) -> TaggedReport | None:
+        """Sign the frozen tables among `session_ids`. Return None if this holder may report none."""
+        if len(session_ids) > MAX_SESSIONS_PER_REPORT:
+            raise LocalUsageError(
+                f"got {len(session_ids)} session_ids, at most {MAX_SESSIONS_PER_REPORT} fit"
+            )
+        digests, tags = {}, {}
+        for session_id in session_ids:
+            registers = self._find_available_registers(session_id)
+            if registers and registers.state is TableState.FROZEN:
+                summary = registers.get_table().summary
+                digests[session_id], tags[session_id] = summary.digest, summary.tags
+        if not digests:
+            return None
+        signature = self._sign(compute_report_statement(self._shard, digests))
+        return TaggedReport(Report(self._holder, digests, signature), tuple(tags.values()))
+
+    def list_sessions(self) -> list[bytes]:
+        return list(self._sessions)
+
+    def get_registers(self, session_id: bytes) -> SessionRegisters:
+        if session_id not in self._sessions:
+            raise LocalUsageError(f"session {session_id.hex()} is not open")
+        return self._sessions[session_id]
+
+    def find_entry(self, version: Version) -> Entry | None:
+        """Return the stored entry of `version`, for a peer. Every row of this holder's tables has one."""
+        record = self._find_record(version)
+        if record is None or record.certificate is None:
+            return None
+        return Entry(record.signed, record.certificate)
+
+    def _find_available_registers(self, session_id: bytes) -> SessionRegisters | None:
+        return self._sessions.get(session_id) if self._is_disk_confirmed else None
+
+    def _list_known_sessions(self, signed: SignedVersion) -> list[tuple[int, SessionRegisters]]:
+        sessions = map(self._sessions.get, signed.session_ids)
+        return [(index, registers) for index, registers in enumerate(sessions) if registers]
+
+    def _build_reply(self, phase: Phase, signed: SignedVersion, verdicts: list[Verdict]) -> Reply:
+        higher_versions = {
+            self._sessions[session_id].get_promised(signed.member)
+            for session_id, verdict in zip(signed.session_ids, verdicts, strict=True)
+            if verdict is Verdict.SUPERSEDED
+        }
+        shown = tuple(self._read_record(version).signed for version in sorted(higher_versions))
+        return Reply(phase, signed.version.digest, tuple(verdicts), shown)
+
+    def _apply_event(self, session_ids: Iterable[bytes], event: TableEvent) -> Writes:
+        writes: Writes = {}
+        sessions = {session_id: self.get_registers(session_id) for session_id in session_ids}
+        for session_id, registers in sessions.items():
+            state = TABLE_TRANSITIONS[registers.state, event]
+            if state is not registers.state:
+                registers.state = state
+                writes |= self._encode_session(session_id)
+        return writes
+
+    def _store_record(self, record: _VersionRecord, stored: _VersionRecord | None) -> Writes:
+        known_bitmap = sum(1 << index for index, _ in self._list_known_sessions(record.signed))
+        record = msgspec.structs.replace(record, known_bitmap=known_bitmap)
+        writes = self._apply_record(record)
+        key = self._get_version_key(record.signed.version)
+        if record.signed.version not in self._reference_counts:
+            writes.pop(key, None)
+        elif record != stored:
+            writes[key] = msgspec.msgpack.encode(record)
+        return writes
+
+    def _apply_record(self, record: _VersionRecord) -> Writes:
+        """Update the registers in memory. Return the deletions of the withdrawals that became obsolete."""
+        member, version = record.signed.member, record.signed.version
+        released: list[Version] = []
+        for index, registers in self._list_known_sessions(record.signed):
+            if not record.known_bitmap >> index & 1:
+                continue
+            if version not in registers.retained.get(member, ()):
+                self._reference_counts[version] += 1
+                if record.charged_bytes:
+                    registers.budget.charge_bytes(member, record.charged_bytes[index])
+            is_registered = bool(record.registered_bitmap >> index & 1)
+            registers.add_version(member, version, record.certificate is not None, is_registered)
+            released += registers.release_withdrawals(member)
+        return self._release_versions(released)
+
+    def _release_versions(self, versions: Iterable[Version]) -> Writes:
+        writes: Writes = {}
+        for version in versions:
+            self._reference_counts[version] -= 1
+            if not self._reference_counts[version]:
+                del self._reference_counts[version]
+                writes[self._get_version_key(version)] = None
+        return writes
+
+    def _find_record(self, version: Version) -> _VersionRecord | None:
+        return self._read_record(version) if version in self._reference_counts else None
+
+    def _read_record(self, version: Version) -> _VersionRecord:
+        return _version_decoder.decode(read_record(self._reader, self._get_version_key(version)))
+
+    def _encode_session(self, session_id: bytes) -> Writes:
+        registers = self._sessions[session_id]
+        record = _SessionRecord(session_id, registers.version_bytes, registers.state)
+        return {self._get_session_key(session_id): msgspec.msgpack.encode(record)}
+
+    def _get_session_key(self, session_id: bytes) -> str:
+        return f"{self.key_prefix}session/{session_id.hex()}"
+
+    def _get_version_key(self, version: Version) -> str:
+        return f"{self.key_prefix}version/{version.digest.hex()}"

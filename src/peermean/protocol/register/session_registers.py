@@ -1,0 +1,100 @@
+"""One holder's registers of one session, in memory, and the rules by which it accepts a version."""
+
+from enum import IntEnum
+
+from peermean.protocol.register.budget import ByteBudget
+from peermean.protocol.register.replies import Verdict
+from peermean.protocol.register.shard import RegisterShard
+from peermean.protocol.register.tables import Table
+from peermean.protocol.register.versions import NO_VERSION, Version
+
+
+class TableState(IntEnum):
+    OPEN = 0
+    FROZEN = 1
+    ABSTAINING = 2
+
+
+class TableEvent(IntEnum):
+    CLOSE = 0
+    RECORD_LOSS = 1
+
+
+TABLE_TRANSITIONS = {
+    (TableState.OPEN, TableEvent.CLOSE): TableState.FROZEN,
+    (TableState.OPEN, TableEvent.RECORD_LOSS): TableState.ABSTAINING,
+    (TableState.FROZEN, TableEvent.CLOSE): TableState.FROZEN,
+    (TableState.FROZEN, TableEvent.RECORD_LOSS): TableState.ABSTAINING,
+    (TableState.ABSTAINING, TableEvent.CLOSE): TableState.ABSTAINING,
+    (TableState.ABSTAINING, TableEvent.RECORD_LOSS): TableState.ABSTAINING,
+}
+
+_STATE_VERDICTS = {
+    TableState.OPEN: Verdict.ACCEPTED,
+    TableState.FROZEN: Verdict.FROZEN,
+    TableState.ABSTAINING: Verdict.ABSTAINING,
+}
+
+
+class SessionRegisters:
+    """Only `Holder` changes it. For each member, the promised version is at least the registered one."""
+
+    def __init__(self, shard: RegisterShard, version_bytes: int, state: TableState) -> None:
+        self.state = state
+        self.version_bytes = version_bytes
+        self.budget = ByteBudget(version_bytes)
+        self.retained: dict[int, dict[Version, bool]] = {}
+        """Per member: the versions whose records this session needs, and whether each is certified."""
+        self._shard = shard
+        self._promised: dict[int, Version] = {}
+        self._registered: dict[int, Version] = {}
+        self._table = Table.create_empty(len(shard.members))
+        self._changed_rows: dict[int, Version] = {}
+
+    def get_promised(self, member: int) -> Version:
+        return self._promised.get(member, NO_VERSION)
+
+    def get_registered(self, member: int) -> Version:
+        return self._registered.get(member, NO_VERSION)
+
+    def list_certified(self, member: int) -> list[Version]:
+        """Return the versions of `member` whose entries this holder has verified and stored."""
+        return [version for version, is_certified in self.retained.get(member, {}).items() if is_certified]
+
+    def get_table(self) -> Table:
+        self._table = self._table.replace_rows(self._changed_rows)
+        self._changed_rows = {}
+        return self._table
+
+    def judge_prepare(self, member: int, version: Version, byte_count: int) -> Verdict:
+        promised = self.get_promised(member)
+        if version < promised:
+            return Verdict.SUPERSEDED
+        is_charged = self.state is TableState.OPEN and version != promised and not version.is_withdrawal
+        if is_charged and not self.budget.has_room(member, byte_count):
+            return Verdict.OVER_BUDGET
+        return _STATE_VERDICTS[self.state]
+
+    def judge_register(self, member: int, version: Version) -> Verdict:
+        """The promise is checked first, because repair can register a version below it."""
+        if version < self.get_promised(member):
+            return Verdict.SUPERSEDED
+        if self.state is TableState.FROZEN and version == self.get_registered(member):
+            return Verdict.ACCEPTED
+        return _STATE_VERDICTS[self.state]
+
+    def add_version(self, member: int, version: Version, is_certified: bool, is_registered: bool) -> None:
+        """Apply a version's record. The result does not depend on the order of the records."""
+        self.retained.setdefault(member, {})[version] = is_certified
+        self._promised[member] = max(version, self.get_promised(member))
+        if is_registered and version > self.get_registered(member):
+            self._registered[member] = self._changed_rows[self._shard.get_row_index(member)] = version
+
+    def release_withdrawals(self, member: int) -> list[Version]:
+        """Stop retaining the withdrawals that are neither promised nor registered, and return them."""
+        current = (self.get_promised(member), self.get_registered(member))
+        versions = self.retained[member]
+        released = [version for version in versions if version.is_withdrawal and version not in current]
+        for version in released:
+            del versions[version]
+        return released

@@ -1,0 +1,308 @@
+"""A member's side of its registers: the choice of versions, both phases, and the state of each input.
+
+    attempt, effects = writer.begin_attempt(session_ids, rank)   # Deal with `attempt.number`.
+    signed = writer.sign_version(attempt, header_digest)         # Send it, with the shares.
+    effects = writer.handle_reply(holder, reply)                 # Until `attempt.is_promised`.
+    effects = writer.begin_certification(attempt)                # Send the receipts to a group.
+    effects = writer.register_entry(attempt, certificate)        # Send `attempt.entry`.
+    effects = writer.handle_reply(holder, reply)                 # Until each session has a result.
+
+Send a request only once the writes before it are durable. Results need not wait for them. The caller owns
+the timers: it resends to `Attempt.list_unanswered_holders`, also for the attempts that a restart recovers.
+
+Only a live API call, which has the manual rank, goes above a version that a holder has shown. The first phase
+ends with its call or its process. A certified entry is resent unchanged, until refusals rule out a quorum.
+The sessions of one attempt share a rank, so manual and automatic submissions are never batched together.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from enum import StrEnum
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from peermean.decoding import ProtocolViolationError
+from peermean.errors import ConflictError, LimitExceededError
+from peermean.protocol.register.attempts import Attempt, Stage, WriteResult
+from peermean.protocol.register.records import LocalUsageError, RecordReader, Writes, read_record
+from peermean.protocol.register.replies import Reply
+from peermean.protocol.register.shard import RegisterShard
+from peermean.protocol.register.versions import (
+    MAX_SESSIONS_PER_VERSION,
+    MAX_VERSION_NUMBER,
+    NO_VERSION,
+    Entry,
+    Rank,
+    Sign,
+    SignedVersion,
+    Version,
+    compute_withdrawal_statement,
+    verify_signed_version,
+)
+
+
+class InputState(StrEnum):
+    NONE = "none"
+    """Nothing is certified, or a withdrawal is committed."""
+    PENDING = "pending"
+    """The latest certified input or withdrawal lacks a write quorum. It counts wholly or not at all."""
+    COMMITTED = "committed"
+
+
+class InputRecord(msgspec.Struct, array_like=True, frozen=True):
+    """What this disk knows of the member's register in one session."""
+
+    session_id: bytes
+    chosen: tuple[Rank, int] = (Rank.STANDING, 0)
+    """The rank and number of the latest attempt."""
+    certified: Version = NO_VERSION
+    """The latest version for which this disk has requested or made a certificate."""
+    is_committed: bool = False
+    shown: Version = NO_VERSION
+    """The highest version of another disk or process that a holder has shown."""
+
+    @property
+    def state(self) -> InputState:
+        if self.certified == NO_VERSION or (self.is_committed and self.certified.is_withdrawal):
+            return InputState.NONE
+        return InputState.COMMITTED if self.is_committed else InputState.PENDING
+
+    @property
+    def is_superseded(self) -> bool:
+        """Whether a version that this disk does not have may count instead of `certified`."""
+        return self.shown > self.certified
+
+
+class SessionResult(NamedTuple):
+    attempt: Attempt
+    session_id: bytes
+    result: WriteResult
+
+
+@dataclass
+class WriterEffects:
+    writes: Writes = field(default_factory=dict)
+    results: list[SessionResult] = field(default_factory=list)
+
+
+class Writer:
+    def __init__(
+        self, shard: RegisterShard, member: int, sign: Sign, reader: RecordReader, key_generation: int
+    ) -> None:
+        """Recover the inputs, and the pending entries as attempts without a live call."""
+        self.attempts: list[Attempt] = []
+        """Those with an active session. A session has at most one attempt that can count, and one other."""
+        self._shard = shard
+        self._member = member
+        self._sign = sign
+        self._key_generation = key_generation
+        self._key_prefix = f"register-writer/{shard.shard_id.hex()}/"
+        self._inputs: dict[bytes, InputRecord] = {}
+        for key in reader.list_keys(f"{self._key_prefix}input/"):
+            record = msgspec.msgpack.decode(read_record(reader, key), type=InputRecord)
+            self._inputs[record.session_id] = record
+        for key in reader.list_keys(f"{self._key_prefix}entry/"):
+            self._recover_attempt(read_record(reader, key))
+
+    def get_input(self, session_id: bytes) -> InputRecord:
+        return self._inputs.get(session_id) or InputRecord(session_id)
+
+    def begin_attempt(self, session_ids: Iterable[bytes], rank: Rank) -> tuple[Attempt, WriterEffects]:
+        """Choose the next version of `session_ids`, and end their attempts that cannot count yet.
+
+        Raise ConflictError if `rank` is automatic and a session has a manual or a shown version, or if
+        a newer key has written.
+        """
+        records = [self.get_input(session_id) for session_id in sorted(set(session_ids))]
+        number = _choose_number(records, rank, self._key_generation)
+        attempt = Attempt(self._shard, tuple(record.session_id for record in records), rank, number)
+        effects = WriterEffects()
+        for earlier in list(self.attempts):
+            if not earlier.can_count:
+                self._end_sessions(
+                    earlier, dict.fromkeys(attempt.session_ids, WriteResult.SUPERSEDED), effects
+                )
+        for record in records:
+            self._store_input(replace(record, chosen=(rank, number)), effects)
+        self.attempts.append(attempt)
+        return attempt, effects
+
+    def sign_version(
+        self, attempt: Attempt, header_digest: bytes, is_withdrawal: bool = False
+    ) -> SignedVersion:
+        """Start the first phase. For a withdrawal, `header_digest` must be fresh random bytes."""
+        attempt.enter_stage(Stage.PREPARING)
+        unsigned = SignedVersion(
+            self._member,
+            attempt.session_ids,
+            attempt.rank,
+            self._key_generation,
+            attempt.number,
+            is_withdrawal,
+            header_digest,
+        )
+        attempt.signed = replace(unsigned, signature=self._sign(unsigned.version.digest))
+        return attempt.signed
+
+    def begin_certification(self, attempt: Attempt) -> WriterEffects:
+        """Make the inputs pending. Once a group has the receipts, the version can count without this node."""
+        if not attempt.is_promised:
+            raise LocalUsageError("an attempt needs the promises of a read quorum before its certification")
+        attempt.enter_stage(Stage.CERTIFYING)
+        effects = WriterEffects()
+        for earlier in list(self.attempts):
+            if earlier is not attempt:
+                self._end_sessions(
+                    earlier, dict.fromkeys(attempt.session_ids, WriteResult.SUPERSEDED), effects
+                )
+        for session_id in attempt.session_ids:
+            record = replace(self.get_input(session_id), certified=attempt.signed.version, is_committed=False)
+            self._store_input(record, effects)
+        return effects
+
+    def register_entry(self, attempt: Attempt, certificate: bytes) -> WriterEffects:
+        """Start the second phase with the group's `certificate`, which the caller has verified."""
+        attempt.enter_stage(Stage.REGISTERING)
+        attempt.entry = Entry(attempt.signed, certificate)
+        effects = WriterEffects()
+        self._store_attempt(attempt, effects)
+        return effects
+
+    def register_withdrawal(self, attempt: Attempt) -> WriterEffects:
+        """Certify a promised withdrawal with the member's own key, and start the second phase."""
+        effects = self.begin_certification(attempt)
+        certificate = self._sign(compute_withdrawal_statement(attempt.signed.version))
+        effects.writes |= self.register_entry(attempt, certificate).writes
+        return effects
+
+    def handle_reply(self, holder: int, reply: Reply) -> WriterEffects:
+        self._shard.check_holder(holder)
+        effects = WriterEffects()
+        attempt = self.find_attempt(reply.version_digest)
+        if attempt is None:
+            return effects
+        self._verify_reply(attempt, reply)
+        attempt.count_reply(holder, reply)
+        results = {
+            session_id: result
+            for session_id in attempt.active_session_ids
+            if (result := attempt.find_result(session_id))
+        }
+        for shown in reply.shown:
+            for session_id in sorted(attempt.active_session_ids.intersection(shown.session_ids)):
+                can_retry = self._record_shown(attempt, session_id, shown.version, effects)
+                if can_retry and results.get(session_id) is not WriteResult.COMMITTED:
+                    results[session_id] = WriteResult.RETRY
+        self._end_sessions(attempt, results, effects)
+        return effects
+
+    def find_attempt(self, version_digest: bytes) -> Attempt | None:
+        for attempt in self.attempts:
+            if attempt.stage is not Stage.NUMBERED and attempt.signed.version.digest == version_digest:
+                return attempt
+        return None
+
+    def detach_call(self, attempt: Attempt) -> None:
+        """Note that a call of `attempt` has ended. It continues only if it can count.
+
+        Other calls that share an attempt which ends here begin a new one.
+        """
+        attempt.is_live = False
+        if not attempt.can_count and attempt.active_session_ids:
+            attempt.active_session_ids.clear()
+            self.attempts.remove(attempt)
+
+    def finish_session(self, session_id: bytes) -> WriterEffects:
+        """Delete the input's record at the outcome, and end its attempts."""
+        effects = WriterEffects()
+        for attempt in list(self.attempts):
+            self._end_sessions(attempt, {session_id: WriteResult.CLOSED}, effects)
+        if self._inputs.pop(session_id, None):
+            effects.writes[self._get_input_key(session_id)] = None
+        return effects
+
+    def _verify_reply(self, attempt: Attempt, reply: Reply) -> None:
+        session_count = len(attempt.session_ids)
+        if len(reply.verdicts) != session_count or len(reply.shown) > session_count:
+            raise ProtocolViolationError(
+                f"a reply does not match the {session_count} sessions of its version"
+            )
+        for shown in reply.shown:
+            verify_signed_version(self._shard, shown)
+            if shown.member != self._member or shown.version <= attempt.signed.version:
+                raise ProtocolViolationError(f"a reply shows no higher version of member {self._member}")
+
+    def _record_shown(
+        self, attempt: Attempt, session_id: bytes, shown: Version, effects: WriterEffects
+    ) -> bool:
+        """Store `shown` unless it may be a later attempt of this disk. Return whether to retry above it."""
+        record = self.get_input(session_id)
+        is_latest = record.chosen == (attempt.rank, attempt.number)
+        if shown > record.shown and (is_latest or (shown.rank, shown.number) > record.chosen):
+            self._store_input(replace(record, shown=shown), effects)
+        return is_latest and attempt.is_live
+
+    def _end_sessions(
+        self, attempt: Attempt, results: dict[bytes, WriteResult], effects: WriterEffects
+    ) -> None:
+        """Report `results` for the active sessions among them. The first phase ends as a whole."""
+        if attempt.active_session_ids.isdisjoint(results):
+            return
+        if not attempt.can_count:
+            results = dict.fromkeys(attempt.session_ids, WriteResult.RETRY) | results
+        for session_id in sorted(attempt.active_session_ids.intersection(results)):
+            attempt.active_session_ids.remove(session_id)
+            result = results[session_id]
+            if result is WriteResult.CLOSED and self.get_input(session_id).state is InputState.PENDING:
+                result = WriteResult.UNDECIDED
+            effects.results.append(SessionResult(attempt, session_id, result))
+            if result is WriteResult.COMMITTED:
+                self._store_input(replace(self.get_input(session_id), is_committed=True), effects)
+        if attempt.stage is Stage.REGISTERING:
+            self._store_attempt(attempt, effects)
+        if not attempt.active_session_ids:
+            self.attempts.remove(attempt)
+
+    def _store_attempt(self, attempt: Attempt, effects: WriterEffects) -> None:
+        key = f"{self._key_prefix}entry/{attempt.signed.version.digest.hex()}"
+        active_ids = sorted(attempt.active_session_ids)
+        effects.writes[key] = msgspec.msgpack.encode((attempt.entry, active_ids)) if active_ids else None
+
+    def _recover_attempt(self, value: bytes) -> None:
+        entry, active_ids = msgspec.msgpack.decode(value, type=tuple[Entry, set[bytes]])
+        attempt = Attempt(self._shard, entry.signed.session_ids, entry.signed.rank, entry.signed.number)
+        attempt.signed, attempt.entry, attempt.active_session_ids = entry.signed, entry, active_ids
+        attempt.stage, attempt.is_live = Stage.REGISTERING, False
+        self.attempts.append(attempt)
+
+    def _store_input(self, record: InputRecord, effects: WriterEffects) -> None:
+        self._inputs[record.session_id] = record
+        effects.writes[self._get_input_key(record.session_id)] = msgspec.msgpack.encode(record)
+
+    def _get_input_key(self, session_id: bytes) -> str:
+        return f"{self._key_prefix}input/{session_id.hex()}"
+
+
+def _choose_number(records: list[InputRecord], rank: Rank, key_generation: int) -> int:
+    if not 1 <= len(records) <= MAX_SESSIONS_PER_VERSION:
+        raise LocalUsageError(f"got {len(records)} session_ids, expected 1..{MAX_SESSIONS_PER_VERSION}")
+    for record in records:
+        if rank is not Rank.MANUAL and (record.chosen[0] > rank or record.shown != NO_VERSION):
+            raise ConflictError(
+                f"session {record.session_id.hex()} has a manual submission, or one from another copy of "
+                "this node; only a manual submission can replace it"
+            )
+        if (record.shown.rank, record.shown.key_generation) > (rank, key_generation):
+            raise ConflictError(f"session {record.session_id.hex()} has a submission under a newer key")
+    numbers = [record.chosen[1] for record in records]
+    for shown in (record.shown for record in records):
+        if (shown.rank, shown.key_generation) == (rank, key_generation):
+            numbers.append(shown.number)
+    number = 1 + max(numbers)
+    if number > MAX_VERSION_NUMBER:
+        raise LimitExceededError(
+            f"this member's key has signed the last version number, {MAX_VERSION_NUMBER}"
+        )
+    return number
