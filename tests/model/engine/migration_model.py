@@ -1,0 +1,92 @@
+"""A member's last request under release 0.4.0 holds in the successor session, until the member replaces it.
+
+The register is atomic and ordered by rank, which `register_model` justifies. The member upgrades before the
+migration's timeout; one that does not is absent, as it would have been under 0.4.0. The session may be closed
+from the start. A failed disk check discards the stored input and pauses standing submissions, as in 0.4.0.
+"""
+
+from enum import Enum, auto
+from typing import NamedTuple
+
+from tests.model.engine.register_model import LOST_REQUEST
+from tests.model.engine.state_search import Model, Transition
+
+NO_INPUT, STORED_INPUT, LOST_INPUT = "no input", "stored input", "correction on a lost disk"
+STANDING_RANK, MIGRATED_RANK, MANUAL_RANK = range(3)
+
+
+class MigrationRule(Enum):
+    MIGRATION_NEEDS_THE_DISK_CHECK = auto()
+    FREEZE_AWAITS_THE_MIGRATION = auto()
+    MIGRATED_RANK_IS_BELOW_MANUAL = auto()
+    MIGRATED_RANK_IS_ABOVE_STANDING = auto()
+    STORED_WITHDRAWAL_IS_MIGRATED = auto()
+    WITHDRAWAL_IS_NEVER_A_LOCAL_NO_OP = auto()
+
+
+class State(NamedTuple):
+    expected_value: str
+    disk_value: str
+    is_disk_current: bool
+    register_value: str = NO_INPUT
+    register_rank: int = STANDING_RANK
+    migrating_value: str | None = None
+    is_migrated: bool = False
+    is_frozen: bool = False
+
+
+class MigrationModel(Model):
+    def list_initial_states(self):
+        current_disks = [State(value, value, True) for value in (STORED_INPUT, NO_INPUT)]
+        return current_disks + [State(value, STORED_INPUT, False) for value in (NO_INPUT, LOST_INPUT)]
+
+    def iterate_transitions(self, state):
+        if state.is_frozen:
+            return
+        if self.allows(MigrationRule.FREEZE_AWAITS_THE_MIGRATION, state.is_migrated):
+            yield Transition(("freeze",), state._replace(is_frozen=True))
+        if state.is_migrated:
+            yield Transition(
+                ("empty disk",), state._replace(disk_value=NO_INPUT, is_disk_current=False), False
+            )
+        else:
+            yield self._advance_migration(state)
+        if state.is_disk_current:
+            yield Transition(
+                ("standing submission",), self._write_value(state, "standing input", STANDING_RANK), False
+            )
+        for value in ("new input", NO_INPUT):
+            successor = state._replace(expected_value=value, disk_value=value)
+            is_no_op = value == state.disk_value == NO_INPUT
+            if not is_no_op or self.enforces(MigrationRule.WITHDRAWAL_IS_NEVER_A_LOCAL_NO_OP):
+                successor = self._write_value(successor, value, MANUAL_RANK)
+            yield Transition(("manual request", value), successor, False)
+
+    def find_violation(self, state):
+        expected_value = NO_INPUT if state.expected_value == LOST_INPUT else state.expected_value
+        return LOST_REQUEST if state.is_frozen and state.register_value != expected_value else None
+
+    def is_goal(self, state):
+        return state.is_frozen
+
+    def _advance_migration(self, state):
+        if state.migrating_value:
+            rank = MIGRATED_RANK
+            if self.allows(MigrationRule.MIGRATED_RANK_IS_BELOW_MANUAL):
+                rank = MANUAL_RANK
+            if self.allows(MigrationRule.MIGRATED_RANK_IS_ABOVE_STANDING):
+                rank = STANDING_RANK
+            successor = self._write_value(state, state.migrating_value, rank)
+            return Transition(("commit the migrated value",), successor._replace(is_migrated=True))
+        has_request = state.disk_value != NO_INPUT or self.enforces(
+            MigrationRule.STORED_WITHDRAWAL_IS_MIGRATED
+        )
+        if has_request and self.allows(MigrationRule.MIGRATION_NEEDS_THE_DISK_CHECK, state.is_disk_current):
+            return Transition(("read the stored request",), state._replace(migrating_value=state.disk_value))
+        return Transition(("migrate nothing",), state._replace(is_migrated=True))
+
+    @staticmethod
+    def _write_value(state, value, rank):
+        return (
+            state._replace(register_value=value, register_rank=rank) if rank >= state.register_rank else state
+        )
