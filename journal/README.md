@@ -9,6 +9,7 @@ A superseded entry names its replacement in its first line.
 |---|---|---|
 | [textbook](textbook.md) | Decaying masks with W-MSR are over 100% off and reveal every input, so they are only the baseline | |
 | [roster](roster.md) | The aggregate BLS approval seeds the graph; a committee does if approvals are missing | |
+| [shards](shards.md) | A shard is 8 neighborhoods with the least overlap; outbound-only members count as one holder | |
 | [batches](batches.md) | Sessions that close together share one run of the protocol | In part |
 | [chain](chain.md) | A proposer names each batch and the manifest commits it, so no session is opened twice | |
 | [cancellation](cancellation.md) | Consensus decides a cancellation; turnout is a sample on demand | In part |

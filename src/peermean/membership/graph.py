@@ -8,7 +8,8 @@ in some dense graphs, which `redraw_until_independent` replaces.
 Randomness comes from BLAKE3, because library generators change between versions.
 """
 
-from collections.abc import Sequence, Set
+from collections.abc import Iterable, Sequence, Set
+from typing import TypeVar
 
 import numpy as np
 from blake3 import blake3
@@ -24,6 +25,7 @@ TRIANGLE_FREE_VERTICES_PER_DEGREE = 8
 MAX_CONSECUTIVE_FAILURES = 10_000
 
 Neighbors = tuple[tuple[int, ...], ...]
+Item = TypeVar("Item")
 
 
 class RandomStream:
@@ -40,6 +42,14 @@ class RandomStream:
             self._offset += self._BLOCK_SIZE
             self._words = np.frombuffer(block, dtype="<u8").tolist()
         return self._words.pop() % bound
+
+    def shuffle_items(self, items: Iterable[Item]) -> list[Item]:
+        """Return `items` in a uniformly random order (Fisher-Yates)."""
+        shuffled = list(items)
+        for index in range(1, len(shuffled)):
+            other_index = self.draw_index(index + 1)
+            shuffled[index], shuffled[other_index] = shuffled[other_index], shuffled[index]
+        return shuffled
 
 
 class _GraphBuilder:

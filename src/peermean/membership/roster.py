@@ -40,6 +40,8 @@ from peermean.membership.member import MAX_MEMBER_COUNT, validate_name, verify_m
 from peermean.membership.member import Member as Member
 from peermean.membership.policy import MIN_DEGREE, validate_session_policy
 from peermean.membership.policy import Policy as Policy
+from peermean.membership.shard_selection import select_shards
+from peermean.membership.shards import ShardAssignment
 
 MAX_DEGREE = 32
 MIN_CONTRIBUTOR_THRESHOLD = 2
@@ -68,6 +70,9 @@ class RosterDraft(
     @property
     def has_seed_committee(self) -> bool:
         return self.version == 1 and bool(self.seed_signers)
+
+    def find_outbound_only_members(self) -> set[int]:
+        return {index for index, member in enumerate(self.members) if member.address is None}
 
     def select_seed_committee(self) -> tuple[str, ...]:
         digest = msgspec.structs.replace(self, seed_signers=()).compute_statement()
@@ -116,6 +121,11 @@ class Roster:
     @cached_property
     def vote_keys(self) -> VoteKeys:
         return VoteKeys([member.vote_key for member in self.members])
+
+    @cached_property
+    def shard_assignment(self) -> ShardAssignment:
+        """Its seed is `roster_id`, which is as unpredictable as the graph that it covers."""
+        return select_shards(self.neighbors, self.draft.find_outbound_only_members(), self.roster_id)
 
     @cached_property
     def ring(self) -> MaskRing:
@@ -223,7 +233,7 @@ def derive_graph(draft: RosterDraft, seed_signature: bytes, previous: Roster | N
     # Decoding and encoding again gives each signature a single encoding, and so each draft a single seed.
     seed = compute_digest("graph seed", aggregate_signatures([seed_signature]))
     # Two outbound-only members cannot connect to each other, so they must not be neighbors.
-    outbound_only = {index for index, member in enumerate(draft.members) if member.address is None}
+    outbound_only = draft.find_outbound_only_members()
     if previous is None or previous.policy.degree != draft.policy.degree:
         neighbors = generate_graph(len(draft.members), draft.policy.degree, seed, outbound_only)
     else:
