@@ -24,6 +24,7 @@ from peermean.storage.archive_file import (
     translate_sqlite_errors,
 )
 from peermean.storage.compression import Codec
+from peermean.storage.retained_descriptors import RetainedDescriptors
 from peermean.storage.store_format import (
     ARCHIVE_FILE_NAMES,
     LAST_CHARACTER,
@@ -68,6 +69,7 @@ class ArchiveFiles:
         """Keeps a read from using a file that the worker is replacing."""
         self._directory = directory
         self._writers: dict[str, ArchiveFile] = {}
+        self._descriptors = {name: RetainedDescriptors(directory / name) for name in ARCHIVE_FILE_NAMES}
         self._unreadable_since_seconds: dict[str, float] = {}
         self._is_interrupted = False
         for name in ARCHIVE_FILE_NAMES if generation else ():
@@ -174,6 +176,7 @@ class ArchiveFiles:
         for files in (self.readers, self._writers):
             if name in files:
                 files.pop(name).close()
+        self._descriptors[name].close()
 
     def _run_query(self, name: str, query: Query, needs_new_connection: bool = False) -> bool:
         """Return whether `query` succeeds, and otherwise mark the file as damaged or raise StorageError."""
@@ -202,10 +205,11 @@ class ArchiveFiles:
     def _is_readable(self, name: str) -> bool:
         """Return whether plain reads of the whole file succeed. A missing file counts as empty."""
         try:
-            with suppress(FileNotFoundError), (self._directory / name).open("rb") as file:
-                offset, file_size = 0, os.fstat(file.fileno()).st_size
+            with suppress(FileNotFoundError):
+                descriptor = self._descriptors[name].get_descriptor()
+                offset, file_size = 0, os.fstat(descriptor).st_size
                 read_size = min(file_size // _MIN_READ_COUNT + 1, _MAX_READ_SIZE)
-                while size := len(os.pread(file.fileno(), read_size, offset)):
+                while size := len(os.pread(descriptor, read_size, offset)):
                     self._check_interruption()
                     offset += size
         except OSError:
