@@ -2,23 +2,23 @@
 
 Points are encoded uncompressed, and a collector adds votes without subgroup checks. That is sound
 because every verification checks the subgroup of the sum. Keys are checked once, together with their
-proofs of possession. blst signs in constant time, and hashes and pairs faster; arkworks adds points,
-because only its binding decodes unchecked ones. See journal/roster.md and journal/speed-contribution.md.
+proofs of possession. arkworks adds points, because only its binding decodes unchecked ones.
+See journal/roster.md and journal/speed-contribution.md.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
-from functools import cache, cached_property, lru_cache
+from functools import cached_property, lru_cache
 
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 from py_arkworks_bls12381 import G1Point, G2Point
-from pyblst import BlstP1Element, BlstP2Element, final_verify, miller_loop
+
+from peermean.crypto.bls_backends import BACKEND, GROUP_ORDER
 
 VOTE_SIGNATURE_SIZE = 96
 
 _KEY_GROUP_SIZE = 4
-_GROUP_ORDER = 0x73EDA753299D7D483339D80809A1D80553BDA402FFFE5BFEFFFFFFFF00000001
 _VOTE_DOMAIN = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 _POSSESSION_DOMAIN = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 
@@ -27,22 +27,17 @@ class VoteSecretKey:
     """A BLS key pair, derived from a 32-byte seed."""
 
     def __init__(self, seed: bytes) -> None:
-        self._scalar = int.from_bytes(blake3(seed).digest(64)) % (_GROUP_ORDER - 1) + 1
+        self._scalar = int.from_bytes(blake3(seed).digest(64)) % (GROUP_ORDER - 1) + 1
 
     @cached_property
     def public_key(self) -> bytes:
-        compressed = _get_blst_generator().scalar_mul(self._scalar).compress()
-        return G2Point.from_compressed_bytes_unchecked(compressed).to_xy_bytes_be()
+        return BACKEND.derive_public_key(self._scalar).to_xy_bytes_be()
 
     def sign(self, digest: bytes) -> bytes:
-        return self._sign_point(_hash_vote(digest))
+        return BACKEND.sign_message(self._scalar, digest, _VOTE_DOMAIN).to_xy_bytes_be()
 
     def prove_possession(self) -> bytes:
-        return self._sign_point(_hash_key(self.public_key))
-
-    def _sign_point(self, message: BlstP1Element) -> bytes:
-        compressed = message.scalar_mul(self._scalar).compress()
-        return G1Point.from_compressed_bytes_unchecked(compressed).to_xy_bytes_be()
+        return BACKEND.sign_message(self._scalar, self.public_key, _POSSESSION_DOMAIN).to_xy_bytes_be()
 
 
 def verify_possession(public_key: bytes, proof: bytes) -> bool:
@@ -52,7 +47,7 @@ def verify_possession(public_key: bytes, proof: bytes) -> bool:
         signature = _decode_signature(proof)
     except ValueError:
         return False
-    return _check_pairing(_hash_key(public_key), key, signature)
+    return _check_pairing(public_key, _POSSESSION_DOMAIN, key, signature)
 
 
 def aggregate_signatures(signatures: Iterable[bytes]) -> bytes:
@@ -101,7 +96,7 @@ class VoteKeys:
         self, digest: bytes, points: Mapping[int, G1Point], signers: list[int], is_known_invalid: bool = False
     ) -> list[int]:
         if not is_known_invalid and _check_pairing(
-            _hash_vote(digest), self._sum_keys(np.array(signers, np.intp)), _sum_signatures(points, signers)
+            digest, _VOTE_DOMAIN, self._sum_keys(np.array(signers, np.intp)), _sum_signatures(points, signers)
         ):
             return signers
         if len(signers) <= 1:
@@ -119,11 +114,6 @@ class VoteKeys:
         return sum(map(self._subset_sums.__getitem__, subsets), G2Point.identity())
 
 
-@cache
-def _get_blst_generator() -> BlstP2Element:
-    return BlstP2Element().uncompress(G2Point().to_compressed_bytes())
-
-
 def _decode_signature(signature: bytes) -> G1Point:
     if len(signature) != VOTE_SIGNATURE_SIZE:
         raise ValueError(f"signature has {len(signature)} bytes, expected {VOTE_SIGNATURE_SIZE}")
@@ -134,30 +124,16 @@ def _sum_signatures(points: Mapping[int, G1Point], signers: Iterable[int]) -> G1
     return sum(map(points.__getitem__, signers), G1Point.identity())
 
 
-def _hash_key(public_key: bytes) -> BlstP1Element:
-    return BlstP1Element().hash_to_group(public_key, _POSSESSION_DOMAIN)
-
-
-@lru_cache(maxsize=256)
-def _hash_vote(digest: bytes) -> BlstP1Element:
-    """Cached, because a voter later verifies the certificate of the same digest."""
-    return BlstP1Element().hash_to_group(digest, _VOTE_DOMAIN)
-
-
 @lru_cache(maxsize=128)
 def _verify_vote(digest: bytes, key: G2Point, signature: bytes) -> bool:
     """Cached, because one certificate can arrive in several messages."""
     try:
-        return _check_pairing(_hash_vote(digest), key, _decode_signature(signature))
+        return _check_pairing(digest, _VOTE_DOMAIN, key, _decode_signature(signature))
     except ValueError:
         return False
 
 
-def _check_pairing(message: BlstP1Element, key: G2Point, signature: G1Point) -> bool:
+def _check_pairing(message: bytes, domain: bytes, key: G2Point, signature: G1Point) -> bool:
     if key == G2Point.identity() or not signature.is_in_subgroup():
         return False
-    blst_key = BlstP2Element().uncompress(key.to_compressed_bytes())
-    blst_signature = BlstP1Element().uncompress(signature.to_compressed_bytes())
-    return bool(
-        final_verify(miller_loop(message, blst_key), miller_loop(blst_signature, _get_blst_generator()))
-    )
+    return BACKEND.check_pairing(message, domain, key, signature)
