@@ -5,6 +5,8 @@ import shutil
 import subprocess
 import sys
 
+import pytest
+
 from peermean import kernel_cache
 
 KERNELS = """
@@ -32,12 +34,41 @@ print(*(len(item.stats.cache_hits) for item in dispatchers), kernels.call_trunca
 """
 
 
-def test_workers_compile_the_later_kernels_with_their_declared_signatures(tmp_path):
-    (tmp_path / "kernels.py").write_text(KERNELS)
+def run_script(tmp_path):
+    """Return each kernel's number of cache hits, and a result."""
     environment = os.environ | {"PYTHONPATH": os.pathsep.join((str(tmp_path), *sys.path))}
     environment["NUMBA_CACHE_DIR"] = str(tmp_path / "cache")
-    output = subprocess.check_output([sys.executable, "-c", SCRIPT], env=environment, text=True)
-    assert output.split() == ["0", "1", "1", "1"]
+    return subprocess.check_output([sys.executable, "-c", SCRIPT], env=environment, text=True).split()
+
+
+def test_workers_compile_the_later_kernels_with_their_declared_signatures(tmp_path):
+    (tmp_path / "kernels.py").write_text(KERNELS)
+    assert run_script(tmp_path) == ["0", "1", "1", "1"]
+
+
+def erase_machine_code(content):
+    """The file still unpickles."""
+    offset = content.index(b"\x7fELF") + 64
+    return content[:offset] + bytes(512) + content[offset + 512 :]
+
+
+@pytest.mark.parametrize(
+    ("suffix", "damage"),
+    [
+        ("nbi", lambda content: b""),
+        ("nbi", lambda content: bytes(len(content))),
+        ("nbc", lambda content: content[: len(content) // 2]),
+        ("nbc", erase_machine_code),
+    ],
+    ids=["empty index", "zeroed index", "truncated data", "zeroed machine code"],
+)
+def test_damaged_cache_files_are_replaced(tmp_path, suffix, damage):
+    (tmp_path / "kernels.py").write_text(KERNELS)
+    run_script(tmp_path)
+    for path in (tmp_path / "cache").rglob(f"*.{suffix}"):
+        path.write_bytes(damage(path.read_bytes()))
+    assert run_script(tmp_path) == ["0", "1", "1", "1"]
+    assert run_script(tmp_path) == ["1", "1", "1", "1"]
 
 
 def test_kernels_compile_without_a_writable_installation_or_home(tmp_path):

@@ -10,17 +10,50 @@ import contextlib
 import importlib
 import itertools
 import os
+import pickle
 import subprocess
 import sys
 import tempfile
+import zlib
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import numba
-from numba.core import event
+from numba.core import caching, event
 
 MAX_WORKER_COUNT = 6
 """Each worker repeats the imports and the compilation of inlined functions, so more gain little."""
+_CHECKSUM_SIZE = 4
+
+
+class _CheckedCacheFile(caching.IndexDataCacheFile):  # type: ignore[misc]
+    """Treats a damaged cache file as a miss. numba neither syncs its files nor checks their content.
+
+    The checksum follows the pickled data, where a process without this class ignores it.
+    """
+
+    def save(self, key: object, data: object) -> None:
+        with contextlib.suppress(OSError):  # On a full disk, the compiled kernel still runs.
+            super().save(key, data)
+
+    def _dump(self, value: object) -> bytes:
+        data: bytes = super()._dump(value)
+        return data + zlib.crc32(data).to_bytes(_CHECKSUM_SIZE)
+
+    def _load_index(self) -> Any:
+        try:
+            return super()._load_index()
+        except Exception:  # Unpickling damaged data can raise any exception.
+            return {}
+
+    def _load_data(self, name: str) -> Any:
+        content = Path(self._data_path(name)).read_bytes()
+        data, checksum = content[:-_CHECKSUM_SIZE], content[-_CHECKSUM_SIZE:]
+        return pickle.loads(data) if zlib.crc32(data).to_bytes(_CHECKSUM_SIZE) == checksum else None
+
+
+caching.IndexDataCacheFile = _CheckedCacheFile
 
 
 def ensure_cache_directory() -> None:

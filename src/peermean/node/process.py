@@ -20,6 +20,7 @@ from aiohttp import web
 
 from peermean.addresses import parse_address
 from peermean.api.config import NodeConfig
+from peermean.core_dumps import disable_core_dumps
 from peermean.errors import InvalidInputError, PeermeanError, UnavailableError
 from peermean.membership.identity import Identity
 from peermean.node.archive import earlier_result_store
@@ -52,6 +53,7 @@ def run_node(
     config: NodeConfig, engine_class: type[Engine] = Engine, roster_watcher: RosterWatcher | None = None
 ) -> None:
     """Run a node until it receives a signal. A launcher passes a `roster_watcher` that it has loaded."""
+    disable_core_dumps()
     configure_logging(config.log_level)
     identity = Identity.load(config.key_file)
     roster_watcher = roster_watcher or RosterWatcher(config.roster_directory)

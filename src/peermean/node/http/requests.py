@@ -36,6 +36,8 @@ def estimate_arrival_time(request: web.Request) -> int:
     A request that was sent after another's response therefore always has the later time.
     """
     info = _get_socket(request).getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED.size)
+    if len(info) < _LAST_DATA_RECEIVED.size:  # Emulators return only the first fields.
+        return time.monotonic_ns()
     age_milliseconds: int = _LAST_DATA_RECEIVED.unpack(info)[0]
     return time.monotonic_ns() - max(0, age_milliseconds - _MAX_KERNEL_TICK_MILLISECONDS) * 10**6
 
