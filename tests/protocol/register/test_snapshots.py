@@ -168,3 +168,17 @@ def test_malformed_reports_and_buckets_are_rejected(closed_shard):
     ]:
         with pytest.raises(ProtocolViolationError, match=message):
             merger.resolvers[FIRST].add_buckets(garbage.digest, buckets)
+
+
+@pytest.mark.parametrize("is_proposer_frozen", [False, True])
+def test_proposer_can_prove_a_withdrawal_that_was_superseded_after_the_merge(is_proposer_frozen):
+    shard, [proposer, *holders] = create_shard()
+    if is_proposer_frozen:
+        proposer.freeze_sessions([FIRST])
+    withdrawal = create_entry(1, is_withdrawal=True)
+    for holder in (proposer, holders[0]):
+        holder.adopt_entry(withdrawal)
+    merger = merge_reports(shard, proposer, holders[:36], [FIRST])
+    proposer.adopt_entry(create_entry(2, is_withdrawal=True))
+    assert proposer.core.find_entry(withdrawal.signed.version) is None
+    assert merger.resolvers[FIRST].find_entry(withdrawal.signed.version) == withdrawal

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from peermean.decoding import ProtocolViolationError
 from peermean.errors import ConflictError, LimitExceededError
 from peermean.protocol.register.attempts import WriteResult
+from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
 from peermean.protocol.register.records import LocalUsageError
 from peermean.protocol.register.replies import Phase, Reply, Verdict
 from peermean.protocol.register.versions import MAX_VERSION_NUMBER, NO_VERSION, Rank
@@ -207,3 +208,32 @@ def test_writer_rejects_a_false_reply(sender, verdict_count, shown, message):
     with pytest.raises(ProtocolViolationError, match=message):
         writer.core.handle_reply(sender, reply)
     assert writer.core.attempts == [attempt]
+
+
+def test_new_key_on_the_same_disk_has_its_own_numbers_and_budget():
+    shard, holders = create_shard([0] * 64)
+    for number in range(MAX_VERSION_NUMBER - BUDGET_VERSION_COUNT, MAX_VERSION_NUMBER):
+        holders[0].handle_request(create_entry(number).signed)
+    writer = WriterNode(shard)
+    for _ in range(2):
+        attempt = writer.run_write(holders, holders)
+    assert (attempt.number, writer.results[FIRST]) == (MAX_VERSION_NUMBER, WriteResult.OVER_BUDGET)
+    rotated = WriterNode(shard, writer.disk, key_generation=1)
+    rotated.run_write(holders, holders)
+    assert rotated.get_state() == "committed"
+
+
+@pytest.mark.parametrize(
+    ("is_pending", "expected"), [(False, WriteResult.UNAVAILABLE), (True, WriteResult.UNDECIDED)]
+)
+def test_cheaters_cannot_feign_a_close_or_fail_a_pending_input(is_pending, expected):
+    shard, holders = create_shard()
+    writer = WriterNode(shard)
+    if is_pending:
+        writer.run_write(holders, [])
+    for holder in holders[:16]:
+        holder.freeze_sessions([FIRST])
+    for holder in holders[16:29]:
+        holder.disk.apply_writes(holder.core.abstain_from_sessions([FIRST]))
+    writer.run_write(holders, [])
+    assert writer.results == {FIRST: expected}

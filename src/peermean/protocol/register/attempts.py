@@ -33,7 +33,7 @@ class WriteResult(Enum):
     """The attempt can no longer commit. The input stays pending, and the outcome decides."""
     OVER_BUDGET = auto()
     UNAVAILABLE = auto()
-    """Too many holders abstain."""
+    """Too many holders abstain, or refuse for reasons that only cheaters may have given."""
 
 
 _PREVIOUS_STAGES = {
@@ -120,7 +120,10 @@ class Attempt:
                 return WriteResult.COMMITTED
             return WriteResult.UNDECIDED if possible_weight < shard.write_quorum else None
         if possible_weight < shard.read_quorum:
-            return _REFUSAL_RESULTS[max(_REFUSAL_RESULTS, key=weights.__getitem__)]
+            verdict = max(_REFUSAL_RESULTS, key=weights.__getitem__)
+            return (
+                _REFUSAL_RESULTS[verdict] if weights[verdict] > shard.fault_bound else WriteResult.UNAVAILABLE
+            )
         return None
 
     def _reset_verdicts(self) -> None:

@@ -1,6 +1,6 @@
 """One holder's registers in one shard: both phases, repair, the freeze, recovery and deletion.
 
-A version has one record, however many sessions it covers. Storage per member and session is bounded:
+A version has one record, however many sessions it covers. Storage per key and session is bounded:
 
 - A promised input is charged to the byte budget.
 - A certified input is never refused for its size, because a holder that lacks one share cannot open the sum.
@@ -240,7 +240,9 @@ class Holder:
             if version not in registers.retained.get(member, ()):
                 self._reference_counts[version] += 1
                 if record.charged_bytes:
-                    registers.budget.charge_bytes(member, record.charged_bytes[index])
+                    registers.budget.charge_bytes(
+                        (member, version.key_generation), record.charged_bytes[index]
+                    )
             is_registered = bool(record.registered_bitmap >> index & 1)
             registers.add_version(member, version, record.certificate is not None, is_registered)
             released += registers.release_withdrawals(member)

@@ -10,10 +10,11 @@ Otherwise the caller fetches, from the peer that sent the summary:
 2. `find_entry` of each version in `list_missing_versions`, for `add_entry`.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.register.holder import Holder
+from peermean.protocol.register.session_registers import TableState
 from peermean.protocol.register.shard import RegisterShard
 from peermean.protocol.register.tables import Table, TableSummary, compute_tag
 from peermean.protocol.register.versions import NO_VERSION, Entry, Version, verify_entry
@@ -31,7 +32,10 @@ class TableResolver:
         self._tables = {self.base.digest: self.base}
         self._unproven_rows: dict[bytes, set[tuple[int, Version]]] = {self.base.digest: set()}
         """Per table: the member and version of each row whose entry is unknown."""
-        self._fetched_entries: dict[Version, Entry] = {}
+        self._entries: dict[Version, Entry] = {}
+        """Those that were fetched, and the withdrawals in use, which the holder deletes once superseded."""
+        if self._registers.state is not TableState.FROZEN:
+            self._pin_withdrawals(map(self.base.get_version, self.base.list_withdrawal_rows()))
 
     def add_summary(self, summary: TableSummary) -> None:
         """Try to reconstruct the table of `summary`. `find_table` tells whether that succeeded."""
@@ -48,6 +52,7 @@ class TableResolver:
         if table.digest == summary.digest:
             self._tables[table.digest] = table
             self._unproven_rows[table.digest] = set()
+            self._pin_withdrawals(versions.values())
 
     def add_buckets(self, table_digest: bytes, buckets: Mapping[int, bytes]) -> None:
         table = self.base.replace_buckets(buckets)
@@ -57,6 +62,7 @@ class TableResolver:
         rows = [(self._shard.members[index], table.get_version(index)) for index in row_indexes]
         self._unproven_rows[table_digest] = {row for row in rows if not self._is_certified(*row)}
         self._tables[table_digest] = table
+        self._pin_withdrawals(version for _, version in set(rows) - self._unproven_rows[table_digest])
 
     def add_entry(self, entry: Entry) -> None:
         """Use `entry` as the proof of a row. Ignore it if no table needs it."""
@@ -65,7 +71,7 @@ class TableResolver:
             return
         verify_entry(self._shard, entry)
         if self._session_id in entry.signed.session_ids:
-            self._fetched_entries[entry.signed.version] = entry
+            self._entries[entry.signed.version] = entry
             for rows in self._unproven_rows.values():
                 rows.discard(row)
 
@@ -82,9 +88,14 @@ class TableResolver:
 
     def find_entry(self, version: Version) -> Entry | None:
         """Return the entry of a row of any certified table, for a peer."""
-        return self._fetched_entries.get(version) or self._holder.find_entry(version)
+        return self._entries.get(version) or self._holder.find_entry(version)
+
+    def _pin_withdrawals(self, certified_versions: Iterable[Version]) -> None:
+        for version in certified_versions:
+            if version.is_withdrawal and (entry := self.find_entry(version)):
+                self._entries[version] = entry
 
     def _is_certified(self, member: int, version: Version) -> bool:
-        if entry := self._fetched_entries.get(version):
+        if entry := self._entries.get(version):
             return entry.signed.member == member
         return version in self._registers.list_certified(member)

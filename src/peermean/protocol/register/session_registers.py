@@ -71,7 +71,7 @@ class SessionRegisters:
         if version < promised:
             return Verdict.SUPERSEDED
         is_charged = self.state is TableState.OPEN and version != promised and not version.is_withdrawal
-        if is_charged and not self.budget.has_room(member, byte_count):
+        if is_charged and not self.budget.has_room((member, version.key_generation), byte_count):
             return Verdict.OVER_BUDGET
         return _STATE_VERDICTS[self.state]
 

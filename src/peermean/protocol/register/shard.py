@@ -11,7 +11,11 @@ from peermean.decoding import ProtocolViolationError
 
 
 class Validator(Protocol):
-    """Each method returns False for malformed bytes. Honest holders must eventually give equal answers."""
+    """Each method returns False for malformed bytes.
+
+    What one honest holder accepts, all must eventually accept, permanently: also after an expulsion or a
+    fraud proof. Otherwise honest reports become unusable. Only the manifest drops members.
+    """
 
     def verify_member_signature(
         self, member: int, key_generation: int, statement: bytes, signature: bytes
@@ -36,6 +40,11 @@ class RegisterShard:
     validator: Validator
     read_quorum: int = READ_QUORUM
     write_quorum: int = WRITE_QUORUM
+
+    @property
+    def fault_bound(self) -> int:
+        """The most cheating share indexes with which the two quorums still share an honest one."""
+        return self.read_quorum + self.write_quorum - len(self.holders) - 1
 
     @cached_property
     def holder_weights(self) -> Counter[int]:

@@ -79,6 +79,9 @@ class Table:
         fields = self._rows.view(_ROW_FIELDS)
         return _list_indexes((fields["number"] > 0) & (fields["flag"] == 0))
 
+    def list_withdrawal_rows(self) -> list[int]:
+        return _list_indexes(self._rows.view(_ROW_FIELDS)["flag"] > 0)
+
     def list_replaced_rows(self, base: "Table") -> list[int]:
         """Return the indexes of the rows that are not empty and differ from `base`."""
         return _list_indexes((self._rows != base._rows) & (self._rows != b""))

@@ -40,6 +40,11 @@ class Version(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False
     digest: bytes
     is_withdrawal: bool
 
+    @property
+    def position(self) -> tuple[Rank, int, int]:
+        """The fields that a writer chooses before it deals."""
+        return self.rank, self.key_generation, self.number
+
 
 NO_VERSION = Version(Rank.STANDING, 0, 0, bytes(DIGEST_SIZE), False)
 """The value of an empty register. It is lower than every valid version."""

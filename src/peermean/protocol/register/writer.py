@@ -13,6 +13,8 @@ the timers: it resends to `Attempt.list_unanswered_holders`, also for the attemp
 Only a live API call, which has the manual rank, goes above a version that a holder has shown. The first phase
 ends with its call or its process. A certified entry is resent unchanged, until refusals rule out a quorum.
 The sessions of one attempt share a rank, so manual and automatic submissions are never batched together.
+Each of their calls must have begun before the attempt. Finish a session's migrated write before a manual one
+begins: even an abandoned manual attempt blocks every automatic one.
 """
 
 from collections.abc import Iterable
@@ -42,6 +44,9 @@ from peermean.protocol.register.versions import (
     verify_signed_version,
 )
 
+_FAILURES = (WriteResult.CLOSED, WriteResult.OVER_BUDGET, WriteResult.UNAVAILABLE)
+"""They are not reported for a pending input, which may be an earlier attempt of the same call."""
+
 
 class InputState(StrEnum):
     NONE = "none"
@@ -55,8 +60,8 @@ class InputRecord(msgspec.Struct, array_like=True, frozen=True):
     """What this disk knows of the member's register in one session."""
 
     session_id: bytes
-    chosen: tuple[Rank, int] = (Rank.STANDING, 0)
-    """The rank and number of the latest attempt."""
+    chosen: tuple[Rank, int, int] = (Rank.STANDING, 0, 0)
+    """The rank, key generation and number of the latest attempt."""
     certified: Version = NO_VERSION
     """The latest version for which this disk has requested or made a certificate."""
     is_committed: bool = False
@@ -113,7 +118,7 @@ class Writer:
         """Choose the next version of `session_ids`, and end their attempts that cannot count yet.
 
         Raise ConflictError if `rank` is automatic and a session has a manual or a shown version, or if
-        a newer key has written.
+        a newer key has written. If that ends a retry while the input is pending, report it as pending.
         """
         records = [self.get_input(session_id) for session_id in sorted(set(session_ids))]
         number = _choose_number(records, rank, self._key_generation)
@@ -125,7 +130,7 @@ class Writer:
                     earlier, dict.fromkeys(attempt.session_ids, WriteResult.SUPERSEDED), effects
                 )
         for record in records:
-            self._store_input(replace(record, chosen=(rank, number)), effects)
+            self._store_input(replace(record, chosen=(rank, self._key_generation, number)), effects)
         self.attempts.append(attempt)
         return attempt, effects
 
@@ -239,8 +244,8 @@ class Writer:
     ) -> bool:
         """Store `shown` unless it may be a later attempt of this disk. Return whether to retry above it."""
         record = self.get_input(session_id)
-        is_latest = record.chosen == (attempt.rank, attempt.number)
-        if shown > record.shown and (is_latest or (shown.rank, shown.number) > record.chosen):
+        is_latest = record.chosen == (attempt.rank, self._key_generation, attempt.number)
+        if shown > record.shown and (is_latest or shown.position > record.chosen):
             self._store_input(replace(record, shown=shown), effects)
         return is_latest and attempt.is_live
 
@@ -255,7 +260,7 @@ class Writer:
         for session_id in sorted(attempt.active_session_ids.intersection(results)):
             attempt.active_session_ids.remove(session_id)
             result = results[session_id]
-            if result is WriteResult.CLOSED and self.get_input(session_id).state is InputState.PENDING:
+            if result in _FAILURES and self.get_input(session_id).state is InputState.PENDING:
                 result = WriteResult.UNDECIDED
             effects.results.append(SessionResult(attempt, session_id, result))
             if result is WriteResult.COMMITTED:
@@ -294,13 +299,12 @@ def _choose_number(records: list[InputRecord], rank: Rank, key_generation: int) 
                 f"session {record.session_id.hex()} has a manual submission, or one from another copy of "
                 "this node; only a manual submission can replace it"
             )
-        if (record.shown.rank, record.shown.key_generation) > (rank, key_generation):
+        if max(record.shown.position, record.chosen)[:2] > (rank, key_generation):
             raise ConflictError(f"session {record.session_id.hex()} has a submission under a newer key")
-    numbers = [record.chosen[1] for record in records]
-    for shown in (record.shown for record in records):
-        if (shown.rank, shown.key_generation) == (rank, key_generation):
-            numbers.append(shown.number)
-    number = 1 + max(numbers)
+    highest = max(
+        (rank, key_generation, 0), *(max(record.chosen, record.shown.position) for record in records)
+    )
+    number = highest[2] + 1
     if number > MAX_VERSION_NUMBER:
         raise LimitExceededError(
             f"this member's key has signed the last version number, {MAX_VERSION_NUMBER}"
