@@ -3,6 +3,7 @@
 The register is atomic and ordered by rank, which `register_model` justifies. The member upgrades before the
 migration's timeout; one that does not is absent, as it would have been under 0.4.0. The session may be closed
 from the start. A failed disk check discards the stored input and pauses standing submissions, as in 0.4.0.
+A manual request that commits before the migration comes from another copy of the node.
 """
 
 from enum import Enum, auto
@@ -18,6 +19,7 @@ STANDING_RANK, MIGRATED_RANK, MANUAL_RANK = range(3)
 class MigrationRule(Enum):
     MIGRATION_NEEDS_THE_DISK_CHECK = auto()
     FREEZE_AWAITS_THE_MIGRATION = auto()
+    MANUAL_REQUEST_AWAITS_THE_MIGRATION = auto()
     MIGRATED_RANK_IS_BELOW_MANUAL = auto()
     MIGRATED_RANK_IS_ABOVE_STANDING = auto()
     STORED_WITHDRAWAL_IS_MIGRATED = auto()
@@ -29,7 +31,7 @@ class State(NamedTuple):
     disk_value: str
     is_disk_current: bool
     register_value: str = NO_INPUT
-    register_rank: int = STANDING_RANK
+    promised_rank: int = STANDING_RANK
     migrating_value: str | None = None
     is_migrated: bool = False
     is_frozen: bool = False
@@ -55,6 +57,9 @@ class MigrationModel(Model):
             yield Transition(
                 ("standing submission",), self._write_value(state, "standing input", STANDING_RANK), False
             )
+        if self.allows(MigrationRule.MANUAL_REQUEST_AWAITS_THE_MIGRATION, state.is_migrated):
+            successor = state._replace(promised_rank=MANUAL_RANK)
+            yield Transition(("abandon a manual request after its promises",), successor, False)
         for value in ("new input", NO_INPUT):
             successor = state._replace(expected_value=value, disk_value=value)
             is_no_op = value == state.disk_value == NO_INPUT
@@ -88,5 +93,5 @@ class MigrationModel(Model):
     @staticmethod
     def _write_value(state, value, rank):
         return (
-            state._replace(register_value=value, register_rank=rank) if rank >= state.register_rank else state
+            state._replace(register_value=value, promised_rank=rank) if rank >= state.promised_rank else state
         )

@@ -123,11 +123,13 @@ class HolderRules(Model):
         return Register(max(promise, version), max(entry, version)), True
 
     def handle_repair(self, register, version):
+        """Return the register after it learns the certified `version` without answering."""
+        register = register._replace(promise=max(register.promise, version))
         if not self.allows(RegisterRule.REPAIR_KEEPS_A_FROZEN_TABLE, not register.is_frozen):
             return register
         if not self.allows(RegisterRule.REPAIR_ONLY_RAISES_THE_ENTRY, version > register.entry):
             return register
-        return register._replace(promise=max(register.promise, version), entry=version)
+        return register._replace(entry=version)
 
 
 class RegisterModel(HolderRules):
@@ -151,7 +153,7 @@ class RegisterModel(HolderRules):
         return [State((), (), (Holder(),) * self.quorums.honest_count)]
 
     def iterate_transitions(self, state):
-        for label, successor, is_honest in self._iterate_writer_steps(state):
+        for label, successor, is_honest in self.iterate_writer_steps(state):
             yield Transition(label, self._drop_unused_answers(successor), is_honest)
         for holder, others in iterate_distinct(state.holders):
             for label, successor, is_honest in self.iterate_holder_steps(state, holder, others):
@@ -161,7 +163,7 @@ class RegisterModel(HolderRules):
 
     def find_violation(self, state):
         committed_calls = {item.call_index for item in state.attempts if item.phase is Phase.COMMITTED}
-        for counted_call in self._list_countable_calls(state):
+        for counted_call in self.list_countable_calls(state):
             if any(self._is_replaced_by(state, counted_call, index) for index in committed_calls):
                 return LOST_REQUEST
             if counted_call is not None and not state.calls[counted_call].is_live:
@@ -209,13 +211,13 @@ class RegisterModel(HolderRules):
             successor = self.store_before_answer(holder, holder.register._replace(is_frozen=True))
             entry = holder.register.entry
             yield Transition(("freeze and report", entry), successor.record_answer("reports", entry))
-        if self.allows(RegisterRule.FREEZE_OUTLIVES_THE_OUTCOME) and self._list_countable_calls(state):
+        if self.allows(RegisterRule.FREEZE_OUTLIVES_THE_OUTCOME) and self.list_countable_calls(state):
             yield Transition(("delete the session",), holder._replace(register=Register()))
 
     def store_before_answer(self, holder, register):
         return holder._replace(register=register)
 
-    def _iterate_writer_steps(self, state):
+    def iterate_writer_steps(self, state):
         if len(state.calls) < len(self._requests):
             yield from self._iterate_new_calls(state)
         for index, call in enumerate(state.calls):
@@ -305,7 +307,7 @@ class RegisterModel(HolderRules):
         )
         return state._replace(holders=tuple(sorted(holders)))
 
-    def _list_countable_calls(self, state):
+    def list_countable_calls(self, state):
         """Return the call that each possible snapshot counts, or None for a snapshot without an entry."""
         if self._has_freeze:
             reports = sorted(holder.reports[0] for holder in state.holders if holder.reports)

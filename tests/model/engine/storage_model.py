@@ -79,7 +79,8 @@ class StorageModel(RegisterModel):
         yield "power loss", storage.synced, storage
         yield "backup", register, storage._replace(backup=storage.synced)
         is_abstaining = storage.has_joined and self.enforces(StorageRule.FAILED_DISK_CHECK_ABSTAINS)
-        yield "empty disk", Register(), Storage(has_joined=storage.has_joined, is_abstaining=is_abstaining)
+        erased = storage._replace(synced=Register(), backup=Register(), is_abstaining=is_abstaining)
+        yield "empty disk", Register(), erased
 
         # The replaced disk becomes the backup, so repeated restores are the steps of two running copies.
         backup = storage.backup
