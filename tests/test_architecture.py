@@ -34,10 +34,11 @@ PURE_STANDARD_MODULES = {
         "fractions",
         "functools",
     ),
+    *("__future__", "copy", "graphlib"),
     *("heapq", "hmac", "itertools", "math", "operator", "re", "struct", "types", "typing", "unicodedata"),
 }
-PURE_LIBRARIES = {"blake3", "cryptography", "msgspec", "numba", "numpy", "scipy"}
-PURE_PACKAGES = {"crypto", "decoding", "errors", "membership", "protocol", "statistics"}
+PURE_LIBRARIES = {"blake3", "clarabel", "cryptography", "msgspec", "numba", "numpy", "scipy"}
+PURE_PACKAGES = {"crypto", "decoding", "errors", "frozen", "membership", "protocol", "statistics"}
 
 
 def parse_imports(module, source):
@@ -91,13 +92,23 @@ def find_upward_imports(imports, package):
 
 
 def find_impure_imports(imports):
-    """Return the protocol's imports of anything that could reach a socket, a clock, a disk or randomness."""
+    """Return the imports of `protocol` and `frozen` that could reach a socket, clock, disk or randomness."""
     allowed = PURE_STANDARD_MODULES | PURE_LIBRARIES | {f"peermean.{name}" for name in PURE_PACKAGES}
     return [
         (module, name)
         for module, name in imports
-        if module.startswith("peermean.protocol.")
+        if module.startswith(("peermean.protocol.", "peermean.frozen."))
         and allowed.isdisjoint((name.split(".")[0], ".".join(name.split(".")[:2])))
+    ]
+
+
+def find_live_imports(imports):
+    """Return the imports through which a change of the live formulas or engine could alter an old result."""
+    return [
+        (module, name)
+        for module, name in imports
+        if module.startswith("peermean.frozen.")
+        and name.startswith(("peermean.statistics", "peermean.protocol"))
     ]
 
 
@@ -147,7 +158,7 @@ def test_import_cycle_is_found(imports):
         TopologicalSorter(build_import_graph(imports + planted, "peermean.protocol.core")).prepare()
 
 
-def test_protocol_imports_no_socket_clock_or_disk(imports):
+def test_protocol_and_frozen_import_no_socket_clock_or_disk(imports):
     assert find_impure_imports(imports) == []
 
 
@@ -155,9 +166,25 @@ def test_protocol_imports_no_socket_clock_or_disk(imports):
     "name",
     ["socket", "time", "os.path", "asyncio", "secrets", "peermean.network.transport", "peermean.storage"],
 )
-def test_impure_import_is_found(name):
-    module = "peermean.protocol.phases.mixing.phase"
+@pytest.mark.parametrize("module", ["peermean.protocol.phases.mixing.phase", "peermean.frozen.results"])
+def test_impure_import_is_found(module, name):
     assert find_impure_imports(parse_imports(module, f"import {name}")) == [(module, name)]
+
+
+def test_frozen_imports_neither_statistics_nor_protocol(imports):
+    assert find_live_imports(imports) == []
+
+
+@pytest.mark.parametrize("statement", ["from .. import statistics", "import peermean.protocol.core.quorum"])
+def test_live_import_of_frozen_is_found(statement):
+    planted = parse_imports("peermean.frozen.results", statement)
+    assert find_live_imports(planted) == planted
+
+
+def test_reading_an_outcome_needs_nothing_of_interrupted_sessions(imports):
+    graph = build_import_graph(imports, "peermean.frozen")
+    assert "interrupted" in graph
+    assert [importer for importer, names in graph.items() if "interrupted" in names] == []
 
 
 def test_client_does_not_import_the_node(imports):

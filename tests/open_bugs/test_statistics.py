@@ -4,9 +4,11 @@ import numpy as np
 import pytest
 
 from peermean.crypto.field import encode_vector
-from peermean.statistics.protected.history import append_prices
-from peermean.statistics.spec import Constraint, Objective
-from peermean.statistics.version2.session import FinishedSession
+from peermean.frozen.histories import convert_version2_summary
+from peermean.frozen.statistics.protected.history import append_prices
+from peermean.frozen.statistics.spec import decode_encoded_spec as decode_frozen_spec
+from peermean.frozen.statistics.version2.session import FinishedSession
+from peermean.statistics.spec import Constraint, Objective, encode_spec
 from peermean.testing.topic import Topic
 from tests.statistics import test_distant_corners as corners
 from tests.statistics.curve_markets import generate_market
@@ -105,11 +107,14 @@ def test_earlier_price_of_release_0_2_is_a_substitute():
     for withheld_lanes in ((), (2,)):
         total, opened_groups = PriceSession(spec, withheld_lanes).sums
         passes = [(encode_vector(total), np.packbits(opened_groups).tobytes())]
-        released = FinishedSession(spec, 1000, 5, history, passes, 0)
+        released = FinishedSession(decode_frozen_spec(encode_spec(spec)), 1000, 5, history, passes, 0)
         history = released.summarize_history()
     prices = {lane.lane: lane.price for lane in released.decode_lanes(2, b"") if lane.price}
     spec = create_price_spec(constraints=create_budget(6000))
-    session = PriceSession(spec, history=append_prices(history, prices))
+    history = convert_version2_summary(
+        append_prices(history, prices), spec.lane_names, spec.bounds, spec.decimals
+    )
+    session = PriceSession(spec, history=history)
     assert session.protections.substitute_prices == pytest.approx({"L2": 2500})
 
 

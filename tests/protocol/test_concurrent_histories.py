@@ -51,7 +51,10 @@ def test_sessions_of_one_topic_that_close_together_all_leave_history(state):
     assert layout.previous_prices == pytest.approx([185_500] * 5, rel=0.1)
     assert len(merged.contributors) == len(MEMBERS)
     records = {item.session_id: item.summarize_history(roster) for item in earlier}
-    assert merge_records([records[item] for item in merged.history_ids]) == merged.outcome.progress.history
+    assert (
+        merge_records([records[item] for item in merged.history_ids], merged.outcome.format_version)
+        == merged.outcome.progress.history
+    )
     assert run_together(simulation, "AE")[0].history_ids == (merged.session_id,)
 
 

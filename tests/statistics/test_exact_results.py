@@ -29,8 +29,7 @@ def test_exact_center_that_ten_liars_cannot_displace_locates_a_band(statistic):
     assert topic.create_plan(create_spec(ranges, mode="protected")).layout.bands.has_core.all()
 
 
-@pytest.mark.parametrize(("format_version", "expected"), [(3, None), (4, UNSET)])
-def test_unrequested_mean_is_unset_from_format_4(format_version, expected):
+def test_unrequested_mean_is_unset():
     spec = create_spec([(400, 6000)], statistics=("median",))
-    (lane,) = Topic(format_version=format_version).run_session(spec, create_inputs(12, 1)).lanes
-    assert (lane.mean, lane.influence, lane.lower, lane.upper) == (expected,) * 4
+    (lane,) = Topic().run_session(spec, create_inputs(12, 1)).lanes
+    assert (lane.mean, lane.influence, lane.lower, lane.upper) == (UNSET,) * 4

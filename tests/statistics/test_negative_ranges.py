@@ -1,6 +1,7 @@
 """Protected sessions whose ranges have a negative part that is far larger than the costs."""
 
 from dataclasses import replace
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -63,9 +64,10 @@ def test_figures_follow_from_the_contributions_and_move_by_at_most_their_influen
 
 def test_a_band_of_format_3_that_is_wider_than_its_costs_is_replaced():
     spec, costs = create_spec([WIDE_RANGE] * 100, mode="protected"), generate_costs(500, 100)
-    topic = Topic(format_version=3)
-    topic.run_session(spec, create_submissions(costs))
-    means = replace(topic, format_version=4).run_session(spec, create_submissions(costs)).get_column("mean")
+    topic = Topic(
+        history=(Path(__file__).parents[1] / "upgrade/fixtures/version3-wide-bands.history").read_bytes()
+    )
+    means = topic.run_session(spec, create_submissions(costs)).get_column("mean")
     assert np.median(np.abs(means - costs.mean(axis=0) / 100)) < 0.02 * 500
 
 

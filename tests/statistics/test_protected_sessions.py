@@ -329,19 +329,17 @@ def test_the_owner_sees_which_values_are_limited():
 
 
 @pytest.mark.parametrize(
-    ("format_version", "lane_count", "fields", "expected"),
+    ("lane_count", "fields", "expected"),
     [
-        (3, 9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "2e3b2a7b9f0b7d30"),
-        (3, 600, {"objective": Objective("quadratic")}, "9e740ce622cdbc91"),
-        (4, 9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "104d67bec67376bf"),
-        (4, 600, {"objective": Objective("quadratic")}, "6aaab3086faeb766"),
+        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "104d67bec67376bf"),
+        (600, {"objective": Objective("quadratic")}, "6aaab3086faeb766"),
     ],
 )
-def test_results_and_history_are_bit_identical_on_every_machine(format_version, lane_count, fields, expected):
+def test_results_and_history_are_bit_identical_on_every_machine(lane_count, fields, expected):
     """Every node must derive the same layouts, also from stored outcomes, so a change needs a new version."""
     ranges = [(400 - 90 * (index % 9), 6000 + index) for index in range(lane_count)]
     spec, hasher = create_protected_spec(ranges, max_volume=97, **fields), hashlib.sha256()
-    topic = Topic(format_version=format_version)
+    topic = Topic()
     costs = 160_000 + np.arange(40 * lane_count).reshape(40, -1) ** 3 % 170_001
     present = np.arange(40)[:, np.newaxis] < 40 - np.arange(lane_count) % 37
     for _ in range(3):

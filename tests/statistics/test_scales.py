@@ -10,7 +10,6 @@ from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.spec import Objective
 from peermean.statistics.submission import Submission
 from peermean.statistics.validation import validate_spec
-from peermean.statistics.versions import FORMAT_VERSION
 from peermean.testing.topic import Topic
 from tests.statistics.markets import compute_errors
 from tests.statistics.support import create_spec, create_submissions
@@ -117,7 +116,7 @@ def test_the_longest_vectors_fit_into_a_frame_with_their_proof(
     validate_spec(spec, 16_384)
     bands = Bands(1e6 * ones, band_count * ones, 255 * ones, {"volume": ones, "steepness": ones}, ones)
     for item in (bands, bands.mark_provisional(ones > 0)):
-        layout = ProtectedLayout(spec, 16_384, 5, item, 0.04, FORMAT_VERSION)
+        layout = ProtectedLayout(spec, 16_384, 5, item, 0.04)
         assert 4 * layout.length + layout.circuit.parameters.proof_size <= 12 * 2**20
 
 

@@ -8,6 +8,8 @@ import pytest
 
 from peermean.crypto.field import encode_vector, sum_vectors
 from peermean.errors import InvalidInputError
+from peermean.frozen.statistics.spec import decode_encoded_spec as decode_frozen_spec
+from peermean.frozen.statistics.version2.session import FinishedSession
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.plan import PassTotals, Plan
 from peermean.statistics.pricing.constraints import PriceConstraints
@@ -15,7 +17,6 @@ from peermean.statistics.pricing.joint_problem import decode_solution
 from peermean.statistics.protected.history import History
 from peermean.statistics.spec import Constraint, Coupling, Objective, SessionSpec, encode_spec
 from peermean.statistics.validation import validate_spec, verify_encoded_spec
-from peermean.statistics.version2.session import FinishedSession
 from peermean.testing.reference import compute_linked_prices
 from tests.statistics.support import compute_vector, create_submissions, get_column, open_groups
 
@@ -138,7 +139,9 @@ def test_outcome_format_2_resolves_couplings_in_the_listed_order():
     spec = create_price_spec([None] * 4, couplings=NESTED_COUPLINGS)
     total, opened_groups = PriceSession(spec, withheld_lanes=(2, 3)).sums
     passes = [(encode_vector(total), np.packbits(opened_groups).tobytes())]
-    protections = FinishedSession(spec, 1000, 5, b"", passes, 0).describe_protections()
+    protections = FinishedSession(
+        decode_frozen_spec(encode_spec(spec)), 1000, 5, b"", passes, 0
+    ).describe_protections()
     assert protections.unapplied_constraints == ("couplings[0]",)
 
 

@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.errors import ConflictError
+from peermean.frozen.structures import Version2Outcome, Version2Progress
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain.rules import HALF_OPENED_REASON
 from peermean.protocol.core.frames import Close, Finished, MissingOutcome, OutcomeQuery, OutcomeReply, encode
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.context import get_scratch_prefix
 from peermean.protocol.phases.certification.messages import ResultCertificate, compute_result_statement
-from peermean.protocol.sessions import version2
 from peermean.protocol.sessions.announcement import compute_denial_statement, sign_announcement, sign_close
 from peermean.statistics.spec import encode_spec
 from peermean.testing.instance_recorder import InstanceRecorder
@@ -73,12 +73,12 @@ def restart_with_half_opened_session(version=2, absent_members=()):
 
 def create_version2_refusal(session):
     simulation, session_id = session.simulation, bytes.fromhex(session.id)
-    progress = version2.SessionProgress(session_id, b"", b"", 0, False, (), VERSION2_REASON, True)
+    progress = Version2Progress(session_id, b"", b"", 0, False, (), VERSION2_REASON, True)
     digests, roster = (progress.compute_digest(),), simulation.roster
     statement = compute_result_statement(roster, b"", digests)
     certificate = ResultCertificate(b"", digests, sign_quorum(statement))
     announcement = sign_announcement(roster, simulation.identities[0], 0, encode_spec(session.spec))
-    return encode(version2.Outcome(roster.roster_id, announcement, progress, certificate))
+    return encode(Version2Outcome(roster.roster_id, announcement, progress, certificate))
 
 
 def store_version2_outcome(session):

@@ -7,16 +7,16 @@ import pytest
 from peermean.crypto.field import add_vectors, decode_vector, encode_vector
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError
+from peermean.frozen import version1
+from peermean.frozen.statistics.layout import build_layout
+from peermean.frozen.statistics.spec import decode_encoded_spec
+from peermean.frozen.version1 import shares
+from peermean.frozen.version1.manifest import Manifest
+from peermean.frozen.version1.structures import Outcome, VertexShares
 from peermean.membership.identity import Identity
 from peermean.membership.roster import load_roster
-from peermean.protocol import version1
 from peermean.protocol.core.quorum import QuorumCertificate, decode_bitmap
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.version1 import shares
-from peermean.protocol.version1.manifest import Manifest
-from peermean.protocol.version1.structures import Outcome, VertexShares
-from peermean.statistics.layout import build_layout
-from peermean.statistics.spec import decode_encoded_spec
 
 encode, decode = msgspec.msgpack.encode, msgspec.msgpack.decode
 

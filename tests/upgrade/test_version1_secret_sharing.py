@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from peermean.crypto.field import MODULUS
-from peermean.protocol.version1.secret_sharing import interpolate_share
+from peermean.frozen.version1.secret_sharing import interpolate_share
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -1,6 +1,6 @@
 """Stored outcomes of format version 2 keep their results.
 
-An outcome holds only sums. Its figures derive from the constants in `statistics.version2`, so a change
+An outcome holds only sums. Its figures derive from the constants in `frozen.statistics.version2`, so a change
 to one of those would alter announced results. Such a change needs a new format version.
 """
 
@@ -13,6 +13,7 @@ import numpy as np
 import pytest
 
 from peermean.cli.results import VerificationError, _verify_history
+from peermean.frozen.statistics.protected.history import append_prices
 from peermean.membership.roster import load_roster
 from peermean.protocol.chain.parts import PartLoader
 from peermean.protocol.instance.session_part import create_plan
@@ -24,7 +25,6 @@ from peermean.protocol.sessions.outcome import (
     verify_outcome,
 )
 from peermean.protocol.sessions.outcome_store import OutcomeStore
-from peermean.statistics.protected.history import append_prices
 from peermean.statistics.spec import decode_encoded_spec
 from tests.protocol.chain_support import create_simulation
 from tests.upgrade.generate_version2_outcomes import ARCHIVE_PATH

@@ -6,11 +6,11 @@ from msgspec.structs import replace
 
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError
+from peermean.frozen.interrupted.cancellations import Version2Close
 from peermean.protocol.chain.rules import CANCELLATION_REASON
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.sessions.announcement import verify_close
-from peermean.protocol.sessions.version2_close import Version2Close, convert_cancellation
+from peermean.protocol.sessions.announcement import convert_cancellation, verify_close
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
 from peermean.testing.simulator import Simulation, create_members
@@ -42,11 +42,13 @@ def test_cancellation_that_one_member_holds_refuses_the_session_without_its_orga
 
 def test_only_the_organizers_cancellation_of_that_session_is_converted():
     (identities, roster), session_id = create_members(len(MEMBERS), 8, 0), bytes(32)
-    valid = convert_cancellation(sign_version2_close(identities[0], session_id))
+    valid = convert_cancellation(session_id, encode(sign_version2_close(identities[0], session_id)))
     verify_close(roster, 0, valid)
     for close in (
-        convert_cancellation(sign_version2_close(identities[1], session_id)),
-        convert_cancellation(sign_version2_close(identities[0], session_id, is_cancellation=False)),
+        convert_cancellation(session_id, encode(sign_version2_close(identities[1], session_id))),
+        convert_cancellation(
+            session_id, encode(sign_version2_close(identities[0], session_id, is_cancellation=False))
+        ),
         replace(valid, session_id=b"\1" * 32),
         replace(valid, is_cancellation=False),
         replace(valid, denial=b"\1"),

@@ -5,12 +5,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from peermean.frozen import structures
+from peermean.frozen.sessions import read_slot_session
 from peermean.membership.roster import load_roster
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.session_part import create_plan
 from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.outcome import decode_outcome, render_result, verify_outcome
+from peermean.statistics.spec import decode_encoded_spec
 from peermean.statistics.submission import Submission
 from peermean.testing.simulator import Simulation
 from peermean.testing.topic import Topic
@@ -67,13 +70,14 @@ def test_an_outcome_cannot_be_relabeled_as_format_version_4(release, progress_ve
 @pytest.mark.parametrize("topic", [name for name in TOPICS if name != "exact"])
 def test_a_stored_history_and_submission_work_in_a_new_session(release, topic):
     roster = load_roster(release / "prices/roster.json")
-    outcome = decode_outcome((release / f"prices/{topic} 1.outcome").read_bytes())
-    old_plan, history = outcome.create_part(roster).plan, outcome.progress.history
-    bands = create_plan(roster, old_plan.spec, history).layout.bands
+    outcome = structures.decode_outcome((release / f"prices/{topic} 1.outcome").read_bytes())
+    (old_plan, _), history = read_slot_session(roster, outcome), outcome.progress.history
+    spec = decode_encoded_spec(outcome.announcement.encoded_spec)
+    bands = create_plan(roster, spec, history).layout.bands
     assert bands.has_band.any()
     np.testing.assert_equal(vars(bands), vars(old_plan.layout.bands))
     submission = Submission.from_bytes((release / f"prices/{topic} 1.submission").read_bytes())
-    session = Topic(MEMBER_COUNT, history=history).run_session(old_plan.spec, [submission] * MEMBER_COUNT)
-    expected = submission.costs[:SERVED_LANE_COUNT] / old_plan.spec.scale
+    session = Topic(MEMBER_COUNT, history=history).run_session(spec, [submission] * MEMBER_COUNT)
+    expected = submission.costs[:SERVED_LANE_COUNT] / spec.scale
     means, margins = (session.get_column(name)[:SERVED_LANE_COUNT] for name in ("mean", "margin"))
     assert np.all(np.abs(means - expected) <= 2 * margins)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from peermean.protocol.chain.queue import SessionQueue
 from peermean.protocol.sessions.outcome import decode_outcome, render_result, verify_outcome
-from peermean.statistics.versions import FORMAT_VERSION, LEGACY_FORMAT_VERSION
+from peermean.statistics.versions import FORMAT_VERSION
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.upgrade.generate_version3_slots import MEMBER_COUNT, MEMBERS
@@ -37,14 +37,15 @@ def test_interrupted_slot_ends_after_the_upgrade(release, stage):
     assert len(session.wait_for_result(MEMBERS).counted) == MEMBER_COUNT
 
 
-def test_proposer_cannot_choose_the_earlier_format(monkeypatch):
+@pytest.mark.parametrize("format_version", [3, 4])
+def test_proposer_cannot_choose_an_earlier_format(monkeypatch, format_version):
     choose_composition, legacy_compositions = SessionQueue.choose_composition, []
 
     def choose_legacy_composition(queue, eligibility):
         composition = choose_composition(queue, eligibility)
         if composition is None or eligibility.slot_number > 0:
             return composition
-        legacy_compositions.append(replace(composition, format_version=LEGACY_FORMAT_VERSION))
+        legacy_compositions.append(replace(composition, format_version=format_version))
         return legacy_compositions[-1]
 
     monkeypatch.setattr(SessionQueue, "choose_composition", choose_legacy_composition)

@@ -234,8 +234,8 @@ def _warn_about_limits(client: Client, session_id: str) -> None:
 
 def _verify_history(verified: "VerifiedOutcome", previous_files: list[Path], roster_path: Path) -> None:
     """Raise VerificationError unless the history of `verified` summarizes the outcomes `previous_files`."""
+    from peermean.frozen.histories import add_version2_prices
     from peermean.protocol.sessions.history import HistoryRecord, merge_records
-    from peermean.protocol.sessions.outcome import add_version2_prices
 
     if verified.decoded is None or not verified.history_ids:
         raise VerificationError("the session has no history, so no earlier outcome determines its bands")
@@ -254,7 +254,8 @@ def _verify_history(verified: "VerifiedOutcome", previous_files: list[Path], ros
     if records.keys() != set(verified.history_ids):
         raise VerificationError(f"{description}; pass each outcome with its own --previous")
     usable = [record for session_id in verified.history_ids if (record := records[session_id])]
-    if len(usable) < len(verified.history_ids) or merge_records(usable) != verified.decoded.progress.history:
+    history, format_version = verified.decoded.progress.history, verified.decoded.format_version
+    if len(usable) < len(verified.history_ids) or merge_records(usable, format_version) != history:
         names = ", ".join(map(str, previous_files))
         raise VerificationError(f"the session's history is not the summary of {names}")
 

@@ -17,7 +17,7 @@ from peermean.crypto.tls_certificates import compute_subject_name, encode_certif
 from peermean.membership.identity import Identity
 from peermean.membership.member import Member
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 LINK_PROTOCOL = f"peermean/{PROTOCOL_VERSION}"
 PROBE_PROTOCOL = f"peermean-probe/{PROTOCOL_VERSION}"
 VERSION_MISMATCH_MESSAGE = (

@@ -40,7 +40,6 @@ from peermean.statistics.vector.columns import (
 from peermean.statistics.vector.component import Component, Inputs, LayoutDraft, Totals
 from peermean.statistics.vector.gadgets import LaneBlock
 from peermean.statistics.vector.randomness import LaneRandomness
-from peermean.statistics.versions import FORMAT_VERSION, LEGACY_FORMAT_VERSION
 
 PUBLIC_GROUP = -1
 BLINDING_GROUP = -2
@@ -61,9 +60,7 @@ class Layout(ABC):
         position_groups: NDArray[np.int32],
         group_count: int,
         previous_prices: FloatArray | None,
-        is_legacy: bool,
     ) -> None:
-        self._is_legacy = is_legacy
         self.previous_prices = previous_prices
         self.spec = spec
         self.circuit = circuit
@@ -177,7 +174,7 @@ class Layout(ABC):
 
     @cached_property
     def _constraints(self) -> PriceConstraints:
-        return PriceConstraints(self.spec, self.previous_prices, self._is_legacy)
+        return PriceConstraints(self.spec, self.previous_prices)
 
     def _compute_price_columns(
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes
@@ -200,10 +197,8 @@ class ExactLayout(Layout):
         member_count: int,
         contributor_threshold: int,
         previous_prices: FloatArray | None = None,
-        format_version: int = FORMAT_VERSION,
     ) -> None:
         self.spec = spec
-        self._is_legacy = format_version == LEGACY_FORMAT_VERSION
         self._contributor_threshold = max(contributor_threshold, 1)
         builder = CircuitBuilder()
         self._blocks = [LaneBlock(builder, lanes) for lanes in _partition_lanes(spec)]
@@ -216,14 +211,7 @@ class ExactLayout(Layout):
         position_groups[circuit.blinding_positions] = BLINDING_GROUP
         for channel in channels:
             position_groups[channel.positions] = channel.slot * spec.lane_count + channel.lanes
-        super().__init__(
-            spec,
-            circuit,
-            position_groups,
-            draft.slot_count * spec.lane_count,
-            previous_prices,
-            self._is_legacy,
-        )
+        super().__init__(spec, circuit, position_groups, draft.slot_count * spec.lane_count, previous_prices)
 
     def compute_contribution(
         self, submission: Submission, random_seed: bytes, member_secret: bytes
@@ -255,7 +243,7 @@ class ExactLayout(Layout):
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
     ) -> list[LaneResult]:
         columns = self.decode_statistics(total, opened_groups, prices, byzantine_bound)
-        return build_lane_results(self.spec.lane_names, *columns, self._is_legacy)
+        return build_lane_results(self.spec.lane_names, *columns)
 
     def decode_statistics(
         self, total: FieldVector, opened_groups: BooleanArray, prices: bytes = b"", byzantine_bound: int = 0
@@ -269,14 +257,6 @@ class ExactLayout(Layout):
         reasons = np.where(counts < self._contributor_threshold, "too_few_contributors", "exposing_coupling")
         reasons = np.where(totals.is_published, np.array(None), reasons)
         return LaneColumns(counts, totals.is_published, columns, reasons.tolist())
-
-    def decode_legacy_lanes(
-        self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes
-    ) -> list[LaneResult]:
-        """Return the results with only the fields of outcome formats 1 and 2."""
-        totals = self._read_totals(total, opened_groups)
-        columns = self._compute_columns(totals, byzantine_bound, prices)
-        return build_lane_results(self.spec.lane_names, self.read_counts(total), totals.is_published, columns)
 
     def read_prices(self, total: FieldVector, opened_groups: BooleanArray, prices: bytes) -> FloatArray:
         """Return the published prices in fixed-point units, and NaN on the other lanes."""
@@ -312,7 +292,7 @@ class ExactLayout(Layout):
         if (mean := self._read_averages(totals).get("mean")) is not None:
             intervals.append(mean.compute_interval(np.minimum(_CENTER_LIAR_COUNT, totals.counts - 1)))
         lowest, highest = np.sort([centers / _MAX_CENTER_RATIO, centers * _MAX_CENTER_RATIO], axis=0)
-        is_unreliable: BooleanArray = ~np.isnan(centers) & (not self._is_legacy)
+        is_unreliable: BooleanArray = ~np.isnan(centers)
         for lower, upper in intervals:
             is_unreliable &= (lower < lowest) | (highest < upper)
         return is_unreliable

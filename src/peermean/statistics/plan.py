@@ -17,7 +17,6 @@ from peermean.statistics.spec import BooleanArray, SessionSpec
 from peermean.statistics.submission import Submission
 from peermean.statistics.vector.columns import LaneColumns
 from peermean.statistics.vector.component import PassTotals as PassTotals
-from peermean.statistics.versions import FORMAT_VERSION
 
 
 class Plan:
@@ -34,13 +33,11 @@ class Plan:
         contributor_threshold: int,
         history: bytes,
         persistent_noise: float,
-        format_version: int = FORMAT_VERSION,
     ) -> None:
         self.spec = spec
-        self.format_version = format_version
         self._member_count = member_count
         self._contributor_threshold = contributor_threshold
-        self._encoded_history = history
+        self.encoded_history = history
         self._persistent_noise = persistent_noise
 
     @cached_property
@@ -50,8 +47,8 @@ class Plan:
             self._history.read_bands(),
         )
         if self.spec.mode == "exact":
-            return ExactLayout(*arguments, bands.prices, self.format_version)
-        return ProtectedLayout(*arguments, bands, self._persistent_noise, self.format_version)
+            return ExactLayout(*arguments, bands.prices)
+        return ProtectedLayout(*arguments, bands, self._persistent_noise)
 
     def decode_lanes(self, totals: PassTotals, byzantine_bound: int, prices: bytes = b"") -> list[LaneResult]:
         return self.layout.decode_lanes(totals.total, totals.opened_groups, byzantine_bound, prices)
@@ -109,7 +106,7 @@ class Plan:
 
     @cached_property
     def _history(self) -> History:
-        return History(self.spec, self._encoded_history, is_legacy=self.format_version < FORMAT_VERSION)
+        return History(self.spec, self.encoded_history)
 
     def _read_exact_bands(
         self, layout: ExactLayout, totals: PassTotals, prices: bytes, turnout: float
@@ -122,9 +119,7 @@ class Plan:
             bands = replace(bands, published_prices=layout.read_prices(total, opened_groups, prices))
         is_published = is_moved = ~np.isnan(centers)
         is_unreliable = layout.find_unreliable_centers(total, opened_groups)
-        if self.format_version == FORMAT_VERSION and not (
-            self.spec.needs_buckets or "mean" in self.spec.statistics
-        ):
+        if not (self.spec.needs_buckets or "mean" in self.spec.statistics):
             centers = layout.read_weighted_centers(total, opened_groups)
             is_published = is_unreliable = ~np.isnan(centers)
             is_moved = is_published & ~bands.has_core

@@ -17,7 +17,6 @@ from peermean.statistics.plan import PassTotals, Plan
 from peermean.statistics.results import LaneResult
 from peermean.statistics.spec import FloatArray, SessionSpec
 from peermean.statistics.submission import Submission
-from peermean.statistics.versions import FORMAT_VERSION
 
 Liar = Callable[[Layout], Witness]
 """Chooses a witness for a session."""
@@ -66,7 +65,6 @@ class Topic:
     seed: int = 0
     persistent_noise: float = SessionPolicy().persistent_noise
     history: bytes = b""
-    format_version: int = FORMAT_VERSION
     session_count: int = field(default=0, repr=False)
 
     def derive_secrets(self, member: int) -> tuple[bytes, bytes]:
@@ -76,7 +74,7 @@ class Topic:
 
     def create_plan(self, spec: SessionSpec) -> Plan:
         arguments = self.member_count, self.contributor_threshold, self.history, self.persistent_noise
-        return Plan(spec, *arguments, self.format_version)
+        return Plan(spec, *arguments)
 
     def run_session(
         self, spec: SessionSpec, submissions: Sequence[Submission | None], liars: Sequence[Liar] = ()

@@ -17,7 +17,13 @@ from peermean.files.reports.results import ResultDocument, describe_protections,
 from peermean.membership.roster import Roster
 from peermean.node.owner.sessions import SessionService
 from peermean.protocol.instance.session_part import SessionPart
-from peermean.protocol.sessions.outcome import Outcome, compute_result, decode_outcome, read_announcement
+from peermean.protocol.sessions.outcome import (
+    Outcome,
+    compute_result,
+    decode_outcome,
+    is_frozen_outcome,
+    read_announcement,
+)
 from peermean.statistics.results import SessionResult, WithheldReason
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec, decode_encoded_spec
 from peermean.statistics.vector.columns import LaneColumns
@@ -124,7 +130,7 @@ def derive_figures(roster: Roster, encoded_outcome: bytes) -> tuple[int, ResultF
     """Return the outcome's history generation and its figures."""
     outcome = decode_outcome(encoded_outcome)
     generation = outcome.progress.history_generation if outcome else 0
-    if not isinstance(outcome, Outcome):
+    if not isinstance(outcome, Outcome) or is_frozen_outcome(encoded_outcome):
         spec = decode_encoded_spec(read_announcement(encoded_outcome)[1])
         return generation, extract_figures(compute_result(roster, encoded_outcome), spec)
     totals = (part := outcome.create_part(roster)).totals

@@ -3,10 +3,11 @@
 from collections.abc import Sequence
 
 from peermean.crypto.circuit_merging import compute_merged_proof_size
+from peermean.frozen import LAST_FROZEN_VERSION
 from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.instance.results import SessionProgress
-from peermean.protocol.instance.session_part import Batch, SessionPart
+from peermean.protocol.instance.session_part import Batch, InterruptedPart, SessionPart
 from peermean.protocol.phases.composition.messages import Composition, Participant
 from peermean.protocol.sessions.history import (
     HistoryRecord,
@@ -105,7 +106,7 @@ class PartLoader:
 
     def take_batch(self, composition: Composition) -> Batch | None:
         """Return the batch for one instance, or None if the sessions cannot share one."""
-        if composition.is_legacy:  # It is decided, so the limits do not apply.
+        if composition.is_frozen:  # It is decided, so the limits do not apply.
             return Batch(
                 composition.participants,
                 [self._create_part(item, composition.format_version) for item in composition.participants],
@@ -154,9 +155,13 @@ class PartLoader:
         progress = SessionProgress(
             record.session_id,
             rank.session_id,
-            merge_records(histories),
+            merge_records(histories, format_version),
             rank.generation,
             format_version=format_version,
             concurrent_history_ids=participant.history_ids[1:],
         )
+        if format_version <= LAST_FROZEN_VERSION:
+            return InterruptedPart(
+                self._roster, self._registry.read_announcement(record).encoded_spec, progress
+            )
         return SessionPart(self._roster, self._registry.get_spec(record), progress)

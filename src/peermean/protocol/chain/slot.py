@@ -38,6 +38,7 @@ from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.protocol.status import Observation
 from peermean.statistics.submission import Submission
 from peermean.statistics.validation import exposes_highest_cost
+from peermean.statistics.versions import FORMAT_VERSION
 
 FinishCallback = Callable[[SessionProgress, SessionPart | None, ResultCertificate], None]
 """Stores a session's outcome. A refused session has no part."""
@@ -137,7 +138,7 @@ class Slot(Endpoint):
                 instance.open_sessions(self.decided.manifest)
         elif self.exchange.composition is not None:
             self.agreement.consensus.start()
-            if self.exchange.is_disputed or self.composition.is_legacy or not self.composition.participants:
+            if self.exchange.is_disputed or self.composition.is_frozen or not self.composition.participants:
                 self.agreement.handle_dispute()
             if (
                 self.instance is None
@@ -166,7 +167,7 @@ class Slot(Endpoint):
             self._end_instance()
         if record.refusals:
             self._refusals = [
-                SessionProgress(session_id, b"", b"", 0, refusal=reason)
+                SessionProgress(session_id, b"", b"", 0, refusal=reason, format_version=FORMAT_VERSION)
                 for session_id, reason in record.refusals
             ]
             digests = tuple(item.compute_digest() for item in self._refusals)

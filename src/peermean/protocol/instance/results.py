@@ -7,7 +7,7 @@ without a new format version.
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
-from peermean.statistics.versions import LEGACY_FORMAT_VERSION
+from peermean.frozen import IMPLICIT_FORMAT_VERSION
 
 
 class SessionOpening(msgspec.Struct, array_like=True, frozen=True):
@@ -38,19 +38,15 @@ class SessionProgress(msgspec.Struct, array_like=True, frozen=True):
     history_generation: int
     opening: SessionOpening | None = None
     refusal: str | None = None
-    format_version: int = LEGACY_FORMAT_VERSION
-    """Selects the layout and the formulas. Release 0.3.0 did not encode it, and a refusal needs none."""
+    format_version: int = IMPLICIT_FORMAT_VERSION
+    """Selects the layout and the formulas."""
     concurrent_history_ids: tuple[bytes, ...] = ()
     """The further sessions whose summaries are merged into `history`."""
-
-    @property
-    def legacy_fields(self) -> tuple[object, ...]:
-        return msgspec.structs.astuple(self)[:-2]
 
     @property
     def is_final(self) -> bool:
         return self.opening is not None or self.refusal is not None
 
     def compute_digest(self) -> bytes:
-        fields = (*self.legacy_fields, *self.concurrent_history_ids)
+        fields = (*msgspec.structs.astuple(self)[:-2], *self.concurrent_history_ids)
         return compute_digest(f"session progress {self.format_version}", fields)

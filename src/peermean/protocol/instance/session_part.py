@@ -5,19 +5,20 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from peermean.errors import ConflictError
+from peermean.frozen.histories import convert_version2_summary, is_version2_history
+from peermean.frozen.interrupted.slots import InterruptedLayout
 from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.instance.results import SessionOpening, SessionProgress
 from peermean.protocol.phases.composition.messages import Participant
 from peermean.statistics.layout import Layout
 from peermean.statistics.plan import PassTotals, Plan
-from peermean.statistics.spec import SessionSpec
-from peermean.statistics.versions import FORMAT_VERSION
+from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 
 
-def create_plan(
-    roster: Roster, spec: SessionSpec, history: bytes, format_version: int = FORMAT_VERSION
-) -> Plan:
+def create_plan(roster: Roster, spec: SessionSpec, history: bytes) -> Plan:
+    if is_version2_history(history):
+        history = convert_version2_summary(history, spec.lane_names, spec.bounds, spec.decimals)
     policy = roster.policy
     return Plan(
         spec,
@@ -25,7 +26,6 @@ def create_plan(
         policy.contributor_threshold,
         history,
         policy.session_policy.persistent_noise,
-        format_version,
     )
 
 
@@ -34,11 +34,16 @@ class SessionPart:
 
     def __init__(self, roster: Roster, spec: SessionSpec, progress: SessionProgress) -> None:
         self.progress = progress
-        self.plan = create_plan(roster, spec, progress.history, progress.format_version)
+        self.plan = create_plan(roster, spec, progress.history)
 
     @property
     def layout(self) -> Layout:
         return self.plan.layout
+
+    @property
+    def opening_layout(self) -> Layout | InterruptedLayout:
+        """The layout with which an instance opens the session's sum."""
+        return self.layout
 
     @property
     def opening(self) -> SessionOpening:
@@ -49,10 +54,27 @@ class SessionPart:
 
     @property
     def totals(self) -> PassTotals:
-        return PassTotals.from_bytes(self.opening.total, self.opening.opened_groups, self.layout.group_count)
+        return PassTotals.from_bytes(
+            self.opening.total, self.opening.opened_groups, self.opening_layout.group_count
+        )
 
     def add_opening(self, opening: SessionOpening) -> None:
         self.progress = replace(self.progress, opening=opening)
+
+
+class InterruptedPart(SessionPart):
+    """A session whose slot an earlier release has locked or decided.
+
+    `layout` and `plan` are those of the current format, so only `plan.spec` applies to it.
+    """
+
+    def __init__(self, roster: Roster, encoded_spec: bytes, progress: SessionProgress) -> None:
+        super().__init__(roster, decode_encoded_spec(encoded_spec), progress)
+        self._layout = InterruptedLayout(roster, encoded_spec, progress.history, progress.format_version)
+
+    @property
+    def opening_layout(self) -> InterruptedLayout:
+        return self._layout
 
 
 class Batch:
@@ -62,6 +84,6 @@ class Batch:
         self.parts = parts
         self.participants = participants
         self.layout = BatchLayout(
-            [part.layout for part in parts], [item.session_id for item in self.participants]
+            [part.opening_layout for part in parts], [item.session_id for item in self.participants]
         )
         _ = self.layout.circuit.constraint_system  # Compiled at once, because that frees most of the layout.

@@ -170,7 +170,7 @@ class Instance(Endpoint):
             self.context.instance_id,
             encode_bitmap(manifest.get_counted_mask(session_index)),
             tuple(manifest.get_exclusions(session_index).items()),
-            totals.encode_total(part.layout.position_groups),
+            totals.encode_total(part.opening_layout.position_groups),
             encode_bitmap(totals.opened_groups),
             b"" if self.price_decision is None else self.price_decision.value,
             session_index,

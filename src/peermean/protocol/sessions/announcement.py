@@ -10,11 +10,11 @@ from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import verify_signature
 from peermean.decoding import decode_peer_data
 from peermean.errors import InvalidInputError, PeermeanError
+from peermean.frozen.interrupted.cancellations import is_signed_cancellation
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import Close
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.sessions.version2_close import is_converted_cancellation
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.validation import check_combination, validate_spec, verify_encoded_spec
@@ -88,10 +88,20 @@ def sign_close(identity: Identity, unsigned: Close) -> Close:
 def verify_close(roster: Roster, organizer: int, close: Close) -> None:
     signing_key = roster.members[organizer].signing_key
     is_signed = verify_signature(signing_key, close.compute_statement(), close.signature)
-    if not is_signed and not is_converted_cancellation(signing_key, close):
+    if not is_signed and not _is_converted_cancellation(signing_key, close):
         raise ProtocolViolationError("the close is not signed by the organizer")
     if close.denial:
         verify_denial(roster, close.session_id, close.denial, range(roster.member_count))
+
+
+def convert_cancellation(session_id: bytes, version2_close: bytes) -> Close:
+    """Only the organizer could sign it again, so the encoded `version2_close` serves as the signature."""
+    return Close(session_id, is_cancellation=True, signature=version2_close)
+
+
+def _is_converted_cancellation(signing_key: bytes, close: Close) -> bool:
+    is_converted = close == convert_cancellation(close.session_id, close.signature)
+    return is_converted and is_signed_cancellation(signing_key, close.session_id, close.signature)
 
 
 def compute_denial_statement(session_id: bytes) -> bytes:

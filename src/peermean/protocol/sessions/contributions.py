@@ -1,12 +1,14 @@
 """Reproduces a member's contribution to a result from the outcome, its key and its submission."""
 
+import msgspec
 import numpy as np
 
 from peermean.errors import ConflictError
+from peermean.frozen import contributions as frozen_contributions
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.dealing.input_secrets import derive_input_secrets
-from peermean.protocol.sessions.outcome import Outcome, decode_outcome, list_counted
+from peermean.protocol.sessions.outcome import Outcome, is_frozen_outcome, list_counted
 from peermean.statistics.contribution import Contribution
 from peermean.statistics.contribution_report import ContributedLane, ContributionReport
 from peermean.statistics.protected.layout import ProtectedLayout
@@ -14,13 +16,10 @@ from peermean.statistics.submission import Submission
 
 
 class OpenedSession:
-    """The layout and the counted members of a result. `data` is an outcome that has been verified."""
+    """The layout and the counted members of a result. `data` is a verified outcome of the current format."""
 
     def __init__(self, roster: Roster, data: bytes) -> None:
-        outcome = decode_outcome(data)
-        if not isinstance(outcome, Outcome):
-            raise ConflictError("the session finished before version 0.3.0; only its submission can be read")
-        self.part = outcome.create_part(roster)
+        self.part = msgspec.msgpack.decode(data, type=Outcome).create_part(roster)
         self.counted = list_counted(roster, self.part.opening)
         self.spec, self.layout = self.part.plan.spec, self.part.layout
 
@@ -68,6 +67,10 @@ def build_contribution_report(
     roster: Roster, identity: Identity, outcome: bytes, submission: Submission | None
 ) -> ContributionReport:
     """`submission` is None if the node does not hold the one that it had at the session's close."""
+    if is_frozen_outcome(outcome):
+        encoded_submission = None if submission is None else submission.to_bytes()
+        report = frozen_contributions.build_contribution_report(roster, identity, outcome, encoded_submission)
+        return msgspec.convert(msgspec.to_builtins(report), ContributionReport)
     session = OpenedSession(roster, outcome)
     if roster.get_index(identity.name) not in session.counted:
         raise ConflictError(f"the result does not count {identity.name}, so it contributed nothing")

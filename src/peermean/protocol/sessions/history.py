@@ -17,6 +17,9 @@ import msgspec
 
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.decoding import decode_peer_data
+from peermean.frozen import LAST_FROZEN_VERSION
+from peermean.frozen.histories import is_version2_history
+from peermean.frozen.histories import merge_histories as merge_frozen_histories
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import (
@@ -32,7 +35,6 @@ from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.delivery.uploader import Uploader
 from peermean.protocol.phases.composition.messages import MAX_HISTORY_COUNT
 from peermean.statistics.names import normalize_name
-from peermean.statistics.protected.history import is_version2_history
 from peermean.statistics.protected.history_merging import merge_histories
 
 MAX_OPEN_REQUESTS = 1024
@@ -334,9 +336,10 @@ def _select_latest_ranks(ranks: Iterable[HistoryRank]) -> list[HistoryRank]:
     return [*ordered[:1], *concurrent][:MAX_HISTORY_COUNT]
 
 
-def merge_records(records: Sequence[HistoryRecord]) -> bytes:
-    """Return the history of a session whose composition names `records`, in that order."""
-    return merge_histories([item.summary for item in records], [item.rank.generation for item in records])
+def merge_records(records: Sequence[HistoryRecord], format_version: int) -> bytes:
+    """Return the history of a session of `format_version` whose composition names `records` in that order."""
+    merge_summaries = merge_frozen_histories if format_version <= LAST_FROZEN_VERSION else merge_histories
+    return merge_summaries([item.summary for item in records], [item.rank.generation for item in records])
 
 
 def compute_summary_digest(summary: bytes) -> bytes:

@@ -8,14 +8,14 @@ also to members that lose their disks afterwards. `outcome_poll` ends such a hal
 
 import msgspec
 
+from peermean.frozen.interrupted.cancellations import Version2Close
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.host import Host
 from peermean.protocol.instance.context import SCRATCH_PREFIX, get_scratch_prefix
-from peermean.protocol.sessions.announcement import sign_close
+from peermean.protocol.sessions.announcement import convert_cancellation, sign_close
 from peermean.protocol.sessions.registry import Registry
-from peermean.protocol.sessions.version2_close import Version2Close, convert_cancellation
 
 _MIGRATED_KEY = "chain-started"
 RELEASED_SESSIONS_KEY = "released-sessions"
@@ -70,7 +70,7 @@ def migrate_sessions(roster: Roster, identity: Identity, host: Host, registry: R
             if record.is_closed and record.organizer == roster.get_index(identity.name):
                 record.signed_close = sign_close(identity, Close(session_id))
             if released.cancellation is not None:
-                record.signed_cancellation = convert_cancellation(released.cancellation)
+                record.signed_cancellation = convert_cancellation(session_id, encode(released.cancellation))
         registry.save_record(record)
     for prefix in _OBSOLETE_PREFIXES:
         host.delete_prefix(prefix)

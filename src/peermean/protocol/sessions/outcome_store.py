@@ -3,15 +3,15 @@
 import msgspec
 from msgspec.structs import replace
 
+from peermean.frozen.histories import add_version2_prices, is_version2_history
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import Host
 from peermean.protocol.instance.results import SessionProgress
 from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.sessions.history import HistoryRecord, HistoryStore
-from peermean.protocol.sessions.outcome import Outcome, VerifiedOutcome, add_version2_prices
+from peermean.protocol.sessions.outcome import Outcome, VerifiedOutcome
 from peermean.protocol.sessions.registry import Registry, SessionRecord
-from peermean.statistics.protected.history import is_version2_history
 
 OUTCOME_PREFIX = "outcome/"
 _CHECKED_KEY = "outcomes-checked"

@@ -15,8 +15,7 @@ from numpy.typing import NDArray
 from peermean.crypto.batch_hashing import hash_names
 from peermean.statistics.protected.bands import Bands, CapName
 from peermean.statistics.protected.price_origins import decode_origins, find_price_indexes
-from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
-from peermean.statistics.version2 import history as version2_history
+from peermean.statistics.spec import BooleanArray, SessionSpec
 
 # An entry that this many sessions have not confirmed is forgotten, except for its lane's last price.
 MAX_AGE = 12
@@ -63,7 +62,7 @@ class History:
         self._name_keys = hash_names(spec.lane_names)
         self._keys = _hash_ranges(spec) ^ self._name_keys
         if stored.version != _VERSION:
-            stored = _decoder.decode(_convert_history(spec, stored))
+            raise ValueError("a history of outcome format 2 needs frozen.histories.convert_version2_summary")
         # A blank entry at index -1 stands for the unknown lanes.
         self._entries = np.frombuffer(stored.entries + bytes(ENTRY_TYPE.itemsize), ENTRY_TYPE)
         self._prices = np.full(len(self._entries), np.nan)
@@ -141,28 +140,3 @@ class History:
 def _hash_ranges(spec: SessionSpec) -> NDArray[np.uint64]:
     ranges = np.ascontiguousarray((spec.bounds / spec.scale).T, "<f8").tobytes()
     return np.frombuffer(_RANGE_CIPHER.encryptor().update(ranges), "<u8")[::2]
-
-
-def is_version2_history(encoded: bytes) -> bool:
-    """Return whether `encoded` summarizes a session of outcome format 2."""
-    return encoded[1:2] == b"\x01"  # `version` follows the array's header.
-
-
-def append_prices(encoded: bytes, prices: dict[str, float]) -> bytes:
-    """Return a history of outcome format 2 with `prices`, which are by lane name and in units of cost."""
-    stored, origins = _decoder.decode(encoded), decode_origins(b"", len(prices), added_age=0)
-    origins["name_key"] = hash_names(tuple(prices))
-    stored.prices, stored.price_origins = np.array(list(prices.values()), "<f8").tobytes(), origins.tobytes()
-    return stored.to_bytes()
-
-
-def _convert_history(spec: SessionSpec, stored: EncodedHistory) -> bytes:
-    """Return a history of outcome format 2 in the current version, for the lanes of `spec`."""
-    old = version2_history.History(spec, stored.to_bytes()).read_bands()
-    prices = np.append(np.frombuffer(stored.prices, "<f8"), np.nan) * spec.scale
-    origins = decode_origins(stored.price_origins, len(prices), added_age=0)
-    indexes = find_price_indexes(hash_names(spec.lane_names), prices, origins, np.full(spec.lane_count, -1))
-    caps: dict[CapName, FloatArray] = dict(old.caps.items())
-    # By default, a session serves as history if it counts half of the members.
-    bands = Bands(old.centers, old.counts, 2 * old.counts, caps, prices[indexes], prices[indexes])
-    return History(spec, b"").encode_update(bands, old.has_band)

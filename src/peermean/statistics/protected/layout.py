@@ -36,7 +36,6 @@ from peermean.statistics.submission import Submission, limit_submission, list_ch
 from peermean.statistics.vector.columns import Columns, LaneColumns, build_lane_results
 from peermean.statistics.vector.component import Totals
 from peermean.statistics.vector.randomness import LaneRandomness
-from peermean.statistics.versions import LEGACY_FORMAT_VERSION
 
 
 class ProtectedLayout(Layout):
@@ -49,9 +48,8 @@ class ProtectedLayout(Layout):
         contributor_threshold: int,
         bands: Bands,
         persistent_noise: float,
-        format_version: int,
     ) -> None:
-        self._is_legacy = format_version == LEGACY_FORMAT_VERSION
+        self._is_legacy = False
         self._weight_ranges = list_weight_ranges(spec, self._is_legacy)
         for name in self._weight_ranges:  # Only a grid finds a cap.
             is_unknown = bands.get_caps(name) == 0
@@ -72,7 +70,7 @@ class ProtectedLayout(Layout):
         circuit = Circuit([block for vector in self._vectors for block in vector.build_blocks()], offset)
         groups = [vector.list_position_groups() for vector in self._vectors]
         position_groups = np.concatenate([*groups, np.full(BLINDING_LENGTH, BLINDING_GROUP)], dtype=np.int32)
-        super().__init__(spec, circuit, position_groups, spec.lane_count, bands.prices, self._is_legacy)
+        super().__init__(spec, circuit, position_groups, spec.lane_count, bands.prices)
 
     def compute_contribution(
         self, submission: Submission, random_seed: bytes, member_secret: bytes

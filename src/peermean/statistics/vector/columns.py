@@ -54,15 +54,9 @@ def build_lane_results(
     counts: IntegerArray,
     is_published: BooleanArray,
     columns: Columns,
-    withheld_reasons: list[WithheldReason | None] | None = None,
-    is_legacy: bool = True,
+    withheld_reasons: list[WithheldReason | None],
 ) -> list[LaneResult]:
-    """Return `columns` by lane, with None on withheld lanes and for NaN. Adding 0 turns -0.0 into 0.0.
-
-    With `is_legacy`, the fields of an unrequested mean are None too, as in outcome formats 1 to 3.
-    """
-    if is_legacy:
-        columns = dict.fromkeys(("mean", "influence", "lower", "upper"), np.array(np.nan)) | columns
+    """Return `columns` by lane, with None on withheld lanes and for NaN. Adding 0 turns -0.0 into 0.0."""
     figures = {
         field: np.where(is_published & ~np.isnan(column), column + 0, np.array(None)).tolist()
         for field, column in columns.items()

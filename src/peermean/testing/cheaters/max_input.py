@@ -15,7 +15,7 @@ from peermean.statistics.submission import Submission, create_extreme_submission
 
 class MaxInputDealer(Dealer):
     def build_witness(self, session_index: int, submission: Submission) -> Witness:
-        return self.context.layout.layouts[session_index].create_extreme_witness()
+        return self.context.layout.get_input_layout(session_index).create_extreme_witness()
 
 
 class _Contribution(Contribution):

@@ -7,10 +7,11 @@ from typing import Annotated
 import msgspec
 
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
+from peermean.frozen import IMPLICIT_FORMAT_VERSION, LAST_FROZEN_VERSION
 from peermean.protocol.consensus.views import SkipNotice, ViewNotice
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.step import Message
-from peermean.statistics.versions import FORMAT_VERSION, LEGACY_FORMAT_VERSION
+from peermean.statistics.versions import FORMAT_VERSION
 
 MAX_HISTORY_COUNT = 12
 """A lane has history if one of this many latest sessions of its topic opened it."""
@@ -43,22 +44,22 @@ class Composition(msgspec.Struct, array_like=True, frozen=True, dict=True):
 
     participants: Annotated[tuple[Participant, ...], msgspec.Meta(max_length=MAX_SESSION_COUNT)] = ()
     is_retry: bool = False
-    format_version: Annotated[int, msgspec.Meta(ge=LEGACY_FORMAT_VERSION, le=FORMAT_VERSION)] = (
-        LEGACY_FORMAT_VERSION
+    format_version: Annotated[int, msgspec.Meta(ge=IMPLICIT_FORMAT_VERSION, le=FORMAT_VERSION)] = (
+        IMPLICIT_FORMAT_VERSION
     )
     """That of its outcomes. Release 0.3.0 did not encode it."""
 
     @property
-    def is_legacy(self) -> bool:
-        """Nobody deals on or prepares such a composition, so it opens only if 0.3.0 has prepared it."""
-        return self.format_version == LEGACY_FORMAT_VERSION
+    def is_frozen(self) -> bool:
+        """Nobody deals on or prepares such a composition, so it opens only if its release prepared it."""
+        return self.format_version <= LAST_FROZEN_VERSION
 
     @property
     def signed_fields(self) -> tuple[object, ...]:
         has_new_fields = any(
             item.concurrent_history_ids or item.summary_digests for item in self.participants
         )
-        if self.is_legacy and not has_new_fields:
+        if self.format_version == IMPLICIT_FORMAT_VERSION and not has_new_fields:
             return tuple((item.session_id, item.history_id) for item in self.participants), self.is_retry
         return msgspec.structs.astuple(self)
 

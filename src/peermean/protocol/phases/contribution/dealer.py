@@ -216,7 +216,7 @@ class Dealer(Step):
 
     def build_witness(self, session_index: int, submission: Submission) -> Witness:
         secrets = derive_input_secrets(self.context.identity, self.context.layout.session_ids[session_index])
-        return self.context.layout.layouts[session_index].build_witness(submission, *secrets)
+        return self.context.layout.get_input_layout(session_index).build_witness(submission, *secrets)
 
     def create_prover(self, circuit: Circuit, submissions: Submissions, random_seed: bytes) -> Prover:
         witness = self.context.layout.merged_circuit.merge_witnesses(

@@ -1,0 +1,1 @@
+"""The estimators of exact sessions: means, ranks and summed slopes without noise."""

@@ -1,0 +1,1 @@
+"""Minimizes the members' summed costs under the public constraints."""

@@ -1,0 +1,112 @@
+"""What earlier sessions say about each lane, and the widths and caps that follow from a lane's count."""
+
+from dataclasses import dataclass, replace
+from typing import Literal
+
+import numpy as np
+
+from peermean.frozen.statistics.spec import BooleanArray, FloatArray, SessionSpec
+
+# What weighs a member on a lane: its volume, or the steepness of its cost curve.
+WeightName = Literal["volume", "steepness"]
+# What a history stores for each lane: the cap of a weight, or the ratio that the lane's last grid showed.
+CapName = Literal["volume", "steepness", "magnitude"]
+
+# A band's upper half-width relative to its center. A thin lane's center is uncertain, and a busy lane can
+# afford a wider band.
+BASE_HALF_WIDTH = 0.30
+_THIN_HALF_WIDTH, _MAX_HALF_WIDTH = 0.41, 0.70
+_THIN_COUNT, _FIRST_BASE_COUNT, _LAST_BASE_COUNT = 8, 10, 20
+# In fixed-point units. Relative steps would be finer than one unit below this magnitude.
+MIN_MAGNITUDE = 8.0
+
+# The capped weights of a lane add up to about this many caps.
+_CAPS_PER_LANE = 14
+_MIN_FILL, _MAX_FILL = 0.3, 0.8
+_EXPONENT_BIT_COUNT = 20
+
+
+@dataclass(frozen=True)
+class Bands:
+    """A lane whose entry in `counts` is 0 has no band.
+
+    `centers` and the last published `prices` (or NaN) are in fixed-point units. `peak_counts` estimate the
+    contributors if every member takes part. `caps` limit each kind of weight, and are 0 if unknown.
+    They also have `magnitude`, a ratio from the lane's last grid that scales the range's minimum magnitude.
+    """
+
+    centers: FloatArray
+    counts: FloatArray
+    peak_counts: FloatArray
+    caps: dict[CapName, FloatArray]
+    prices: FloatArray
+    published_prices: FloatArray | None = None
+    """After a price session: the prices that it published, and NaN elsewhere."""
+    is_provisional: BooleanArray | bool = False
+    """Liars may have displaced such a band, or a cap is unknown. It is a finer part of the lane's grid."""
+
+    @property
+    def has_band(self) -> BooleanArray:
+        return self.counts > 0
+
+    @property
+    def has_core(self) -> BooleanArray:
+        return self.has_band & np.logical_not(self.is_provisional)
+
+    def get_caps(self, name: CapName) -> FloatArray:
+        return self.caps.get(name, np.zeros_like(self.centers))
+
+    def scale_min_magnitudes(self, min_magnitudes: FloatArray) -> FloatArray:
+        ratios = self.get_caps("magnitude")
+        return np.maximum(np.where(ratios > 0, ratios, 1) * min_magnitudes, MIN_MAGNITUDE)
+
+    def remove_lanes(self, is_removed: BooleanArray) -> "Bands":
+        return replace(self, counts=np.where(is_removed, 0, self.counts))
+
+    def mark_provisional(self, is_marked: BooleanArray) -> "Bands":
+        return replace(self, is_provisional=is_marked | self.is_provisional)
+
+
+def compute_half_widths(counts: FloatArray) -> FloatArray:
+    thinness = np.clip((_FIRST_BASE_COUNT - counts) / (_FIRST_BASE_COUNT - _THIN_COUNT), 0, 1)
+    widths = np.minimum(BASE_HALF_WIDTH * np.sqrt(np.maximum(counts / _LAST_BASE_COUNT, 1)), _MAX_HALF_WIDTH)
+    half_widths: FloatArray = widths + thinness * (_THIN_HALF_WIDTH - BASE_HALF_WIDTH)
+    return half_widths
+
+
+def compute_min_magnitudes(spec: SessionSpec) -> FloatArray:
+    """Widths are relative to at least these. Zero is no natural origin in a range with negative costs."""
+    return np.maximum(np.minimum((spec.maximums - spec.minimums) / 4, -4 * spec.minimums), MIN_MAGNITUDE)
+
+
+def compute_target_fills(counts: FloatArray) -> FloatArray:
+    """Return the intended ratio of a lane's mean capped weight to its cap."""
+    return np.clip(_CAPS_PER_LANE / np.maximum(counts, 1), _MIN_FILL, _MAX_FILL)
+
+
+def compute_powers(bases: FloatArray, exponents: FloatArray | float) -> FloatArray:
+    """Approximate powers with `exponents` from 0 to 1 from below. `np.power` differs between machines."""
+    powers = np.ones_like(bases)
+    bits = np.minimum(np.multiply(exponents, 2**_EXPONENT_BIT_COUNT), 2**_EXPONENT_BIT_COUNT - 1).astype(int)
+    for is_set in np.bitwise_and.outer(1 << np.arange(_EXPONENT_BIT_COUNT)[::-1], bits) > 0:
+        bases = np.sqrt(bases)
+        np.multiply(powers, bases, out=powers, where=is_set)
+    return powers
+
+
+def count_tiers(weight_range: tuple[float, float], is_folded: bool) -> int:
+    """Return how many caps span `weight_range` on a grid, at a ratio of about 5, or 10 on a folded one."""
+    return -(-int(weight_range[1] / weight_range[0]).bit_length() * 5 // (18 if is_folded else 12))
+
+
+def list_weight_ranges(spec: SessionSpec, is_legacy: bool = False) -> dict[WeightName, tuple[float, float]]:
+    """Return the smallest and largest value of each kind of weight that `spec` uses."""
+    ranges: dict[WeightName, tuple[float, float]] = {}
+    if spec.needs_volumes:
+        ranges["volume"] = 1, spec.max_volume or 1
+    if spec.objective is not None and spec.objective.max_slope is not None:
+        ranges["steepness"] = (
+            spec.objective.max_slope / 2 ** (20 if is_legacy else 35),
+            spec.objective.max_slope,
+        )
+    return ranges

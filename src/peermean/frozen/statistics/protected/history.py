@@ -1,0 +1,169 @@
+"""The bands that one session of a topic hands to the next, in a compact, versioned encoding.
+
+A lane is identified by its name and range, so a range that an organizer narrows plants no center for a
+wider one. The first entries are the lanes of the session's catalog, in order. The others were in earlier
+catalogs.
+"""
+
+from typing import Final, Literal
+
+import msgspec
+import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from numpy.typing import NDArray
+
+from peermean.crypto.batch_hashing import hash_names
+from peermean.frozen.statistics.protected.bands import Bands, CapName
+from peermean.frozen.statistics.protected.price_origins import decode_origins, find_price_indexes
+from peermean.frozen.statistics.spec import BooleanArray, FloatArray, SessionSpec
+from peermean.frozen.statistics.version2 import history as version2_history
+
+# An entry that this many sessions have not confirmed is forgotten, except for its lane's last price.
+MAX_AGE = 12
+_MAX_RETIRED_LANE_COUNT = 50_000
+_KEY_SIZE = 8
+_MAX_PEAK_COUNT = 255
+_MAX_COUNT = float(np.finfo(np.float16).max)
+# `center` is in units of cost, so an entry outlives a change of `decimals`. A provisional band has a
+# negative `count`.
+ENTRY_TYPE = np.dtype(
+    [("key", "<u8"), ("center", "<f4"), ("count", "<f2"), ("peak_count", "u1"), ("age", "u1")]
+)
+_VERSION: Final = 2
+# Half of a fixed permutation's output hashes all ranges in one call.
+_RANGE_CIPHER = Cipher(algorithms.AES(bytes(16)), modes.ECB())
+
+
+class EncodedHistory(msgspec.Struct, array_like=True):
+    """`caps` has a float32 per entry for each kind of weight, and `prices` a float64 unless it is empty."""
+
+    version: Literal[1, 2]
+    unused: bytes
+    """Version 1 has a digest here."""
+    entries: bytes
+    caps: dict[CapName, bytes]
+    prices: bytes = b""
+    price_origins: bytes = b""
+
+    def to_bytes(self) -> bytes:
+        """Without `price_origins`, these are the bytes of release 0.3.0."""
+        return msgspec.msgpack.encode(self if self.price_origins else msgspec.structs.astuple(self)[:-1])
+
+
+_decoder = msgspec.msgpack.Decoder(EncodedHistory)
+
+
+class History:
+    """`encoded` is empty or a result of `encode_update`, maybe for another catalog than that of `spec`."""
+
+    def __init__(self, spec: SessionSpec, encoded: bytes, is_legacy: bool = False) -> None:
+        self._spec = spec
+        self._is_legacy = is_legacy
+        stored = _decoder.decode(encoded) if encoded else EncodedHistory(_VERSION, b"", b"", {})
+        self._name_keys = hash_names(spec.lane_names)
+        self._keys = _hash_ranges(spec) ^ self._name_keys
+        if stored.version != _VERSION:
+            stored = _decoder.decode(convert_history(spec, encoded))
+        # A blank entry at index -1 stands for the unknown lanes.
+        self._entries = np.frombuffer(stored.entries + bytes(ENTRY_TYPE.itemsize), ENTRY_TYPE)
+        self._prices = np.full(len(self._entries), np.nan)
+        self._prices[: len(stored.prices) // 8] = np.frombuffer(stored.prices, "<f8")
+        self._caps = {name: np.frombuffer(data + bytes(4), "<f4") for name, data in stored.caps.items()}
+        stored_keys = self._entries["key"]
+        self._indexes = np.minimum(np.arange(spec.lane_count), len(stored_keys) - 1)
+        if len(moved := np.flatnonzero(stored_keys[self._indexes] != self._keys)):
+            # The other stored entries belong to the lanes at their own indexes.
+            candidates = np.append(self._indexes[moved], np.arange(spec.lane_count, len(stored_keys)))
+            order = candidates[np.argsort(stored_keys[candidates], kind="stable")]
+            indexes = order.take(np.searchsorted(stored_keys[order], self._keys[moved]), mode="clip")
+            self._indexes[moved] = np.where(stored_keys[indexes] == self._keys[moved], indexes, -1)
+        self._origins = decode_origins(stored.price_origins, len(self._entries), added_age=1)
+        self._price_indexes = find_price_indexes(self._name_keys, self._prices, self._origins, self._indexes)
+
+    def read_bands(self) -> Bands:
+        spec, entries = self._spec, self._entries.take(self._indexes)
+        return Bands(
+            np.clip(np.rint(entries["center"].astype(np.float64) * spec.scale), spec.minimums, spec.maximums),
+            np.abs(entries["count"].astype(np.float64)),
+            entries["peak_count"].astype(np.float64),
+            {name: caps[self._indexes].astype(np.float64) for name, caps in self._caps.items()},
+            self._prices[self._price_indexes] * spec.scale,
+            is_provisional=entries["count"] < 0,
+        )
+
+    def encode_update(self, bands: Bands, is_confirmed: BooleanArray) -> bytes:
+        """Return the history after a session that ended with `bands` and opened the lanes `is_confirmed`."""
+        ages = np.where(is_confirmed, 0, np.minimum(self._entries["age"][self._indexes] + 1, MAX_AGE))
+        entries = np.zeros(self._spec.lane_count, ENTRY_TYPE)
+        entries["key"], entries["age"] = self._keys, ages
+        entries["center"] = bands.centers / self._spec.scale
+        entries["count"] = np.minimum(bands.counts, _MAX_COUNT) * (ages < MAX_AGE)
+        entries["count"][(entries["count"] > 0) & bands.is_provisional] *= -1
+        entries["peak_count"] = np.minimum(np.rint(bands.peak_counts), _MAX_PEAK_COUNT)
+        is_retired = self._entries["age"] + 1 < MAX_AGE
+        if not self._is_legacy:
+            has_last_price = ~np.isnan(self._prices)
+            has_last_price[np.isin(self._origins["name_key"], self._name_keys)] = False
+            is_retired |= has_last_price
+        is_retired[self._indexes] = is_retired[-1] = False
+        retired_indexes = np.flatnonzero(is_retired)[:_MAX_RETIRED_LANE_COUNT]
+        retired = self._entries[retired_indexes]
+        retired["age"] = np.minimum(retired["age"] + 1, MAX_AGE)
+        retired["count"][retired["age"] == MAX_AGE] = 0
+        caps: dict[CapName, bytes] = {}
+        for name in sorted(bands.caps):
+            stored_caps = self._caps.get(name, np.zeros(len(self._entries)))
+            caps[name] = np.append(bands.caps[name], stored_caps[retired_indexes]).astype("<f4").tobytes()
+        encoded_entries, prices = (
+            entries.tobytes() + retired.tobytes(),
+            self._encode_prices(bands, retired_indexes),
+        )
+        return EncodedHistory(_VERSION, b"", encoded_entries, caps, *prices).to_bytes()
+
+    def _encode_prices(self, bands: Bands, retired_indexes: NDArray[np.intp]) -> tuple[bytes, bytes]:
+        """Return the fields `prices` and `price_origins`."""
+        indexes = np.append(self._price_indexes, retired_indexes)
+        prices, origins = self._prices[indexes], self._origins[indexes]
+        lane_count = self._spec.lane_count
+        origins["name_key"][:lane_count] = self._name_keys
+        if self._is_legacy:  # Release 0.3.0 rescaled every price, which can change its last bit.
+            prices[:lane_count] = bands.prices / self._spec.scale
+        if bands.published_prices is not None:
+            lanes = np.flatnonzero(~np.isnan(bands.published_prices))
+            prices[lanes], origins["age"][lanes] = bands.published_prices[lanes] / self._spec.scale, 0
+        # The bits of a computed NaN differ between machines.
+        if (is_unknown := np.isnan(prices)).all():
+            return b"", b""
+        encoded_prices = np.where(is_unknown, np.nan, prices).astype("<f8").tobytes()
+        return encoded_prices, b"" if self._is_legacy else origins.tobytes()
+
+
+def _hash_ranges(spec: SessionSpec) -> NDArray[np.uint64]:
+    ranges = np.ascontiguousarray((spec.bounds / spec.scale).T, "<f8").tobytes()
+    return np.frombuffer(_RANGE_CIPHER.encryptor().update(ranges), "<u8")[::2]
+
+
+def is_version2_history(encoded: bytes) -> bool:
+    """Return whether `encoded` summarizes a session of outcome format 2."""
+    return encoded[1:2] == b"\x01"  # `version` follows the array's header.
+
+
+def append_prices(encoded: bytes, prices: dict[str, float]) -> bytes:
+    """Return a history of outcome format 2 with `prices`, which are by lane name and in units of cost."""
+    stored, origins = _decoder.decode(encoded), decode_origins(b"", len(prices), added_age=0)
+    origins["name_key"] = hash_names(tuple(prices))
+    stored.prices, stored.price_origins = np.array(list(prices.values()), "<f8").tobytes(), origins.tobytes()
+    return stored.to_bytes()
+
+
+def convert_history(spec: SessionSpec, encoded: bytes) -> bytes:
+    """Return a history of outcome format 2 in the current version, for the lanes of `spec`."""
+    stored = _decoder.decode(encoded)
+    old = version2_history.History(spec, stored.to_bytes()).read_bands()
+    prices = np.append(np.frombuffer(stored.prices, "<f8"), np.nan) * spec.scale
+    origins = decode_origins(stored.price_origins, len(prices), added_age=0)
+    indexes = find_price_indexes(hash_names(spec.lane_names), prices, origins, np.full(spec.lane_count, -1))
+    caps: dict[CapName, FloatArray] = dict(old.caps.items())
+    # By default, a session serves as history if it counts half of the members.
+    bands = Bands(old.centers, old.counts, 2 * old.counts, caps, prices[indexes], prices[indexes])
+    return History(spec, b"").encode_update(bands, old.has_band)

@@ -1,0 +1,400 @@
+"""Divides each lane's costs into segments, and the lanes into classes with one vector format each.
+
+A lane with a band has a *core* of finely divided segments around its center, and coarse outer segments. A
+lane without one has a grid over its whole range, and a *provisional* band is a finer part of that. A member
+contributes one *level*: the number of steps below its cost, counted through all segments.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from functools import cached_property, partial
+
+import numpy as np
+
+from peermean.frozen.statistics.protected.bands import (
+    MIN_MAGNITUDE,
+    Bands,
+    WeightName,
+    compute_half_widths,
+    compute_min_magnitudes,
+    compute_powers,
+    count_tiers,
+    list_weight_ranges,
+)
+from peermean.frozen.statistics.protected.geometry import (
+    compute_band_prices,
+    compute_fractional_levels,
+    compute_grid_prices,
+    compute_mirrored_prices,
+    count_members_beyond,
+    integrate_segments,
+)
+from peermean.frozen.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+from peermean.frozen.statistics.vector.channels import compute_counter_multipliers
+
+# A smaller catalog affords more segments, which follow larger moves.
+_SMALL_LANE_COUNT = 500
+# The outer knots, relative to the edge of the core.
+_SHORT_RATIOS = (1.27, 1.82)
+_MEDIUM_RATIOS = (1.14, 1.3, 1.55, 1.85, 2.7)
+_LONG_RATIOS = (1.14, 1.3, 1.55, 1.85, 2.4, 3.4)
+# Up to this peak count, a folded band is sized for the contributors that fit in one element.
+_MAX_COMPACT_PEAK_COUNT, _COMPACT_CAPACITY = 80, 106
+_PRICE_SEGMENT_COUNT = 6
+# A penalty multiplies a liar's effect on the price, and a narrower band offsets that.
+_PENALTY_WIDTH_FACTOR = 0.88
+# A quartile is the mean cost of this share of the members around it, so that it moves continuously.
+_QUARTILE_WINDOW = 0.3
+
+# A band shows how many costs are beyond its outermost knots by each of these multiples of their magnitude,
+# unless the range ends within `_MIN_TAIL_RATIO` of them. Only the margin uses that.
+TAIL_RATIOS, _MIN_TAIL_RATIO = (0.4, 2, 8), 1.5
+
+# A provisional band divides this many segments of the grid into this many parts each.
+_FINE_SEGMENT_COUNT, _FINE_STEP_COUNT = 5, 3
+# The ratio of adjacent grid knots.
+_GRID_RATIO = 1.18
+# The waves of `tiers` need a period that is wider than a lane's costs.
+_MIN_WEIGHTED_GRID_RATIO = 1.12
+_MIN_MIRRORED_GRID_RATIO = 1.001
+# The last size covers every valid range from 0.
+_GRID_SIZES, _LEGACY_GRID_SIZES = (18, 24, 36, 54, 72, 84, 108, 132, 180), (18, 24, 36, 54, 84, 162)
+# The segments of all wide lanes together, unless the minimum size gives more.
+_MAX_GRID_SEGMENTS, _LEGACY_MAX_GRID_SEGMENTS, _MIN_LIMITED_GRID_SIZE = 1_440_000, 84_000, 54
+# A catalog whose lanes would have more segments together keeps the plain grid for its provisional bands.
+_MAX_FINE_SEGMENTS = 2_400_000
+# The caps of one kind of weight on all lanes with curves together. This keeps every dealing within a frame.
+_MAX_SHAPE_TIERS = 150_000
+# So does this limit on their other elements. A lane has a level, and at most this many other bits.
+_MAX_SHAPE_ELEMENTS, _SHAPE_BIT_COUNT = 1_850_000, 40
+
+
+@dataclass(frozen=True)
+class LaneFormat:
+    """`steps` has the step count of each segment: 2^k - 1, and 1 in the first and the last segment.
+
+    The sums of a lane are readable if it has at most `capacity` contributors. `core` is empty for a grid.
+    """
+
+    steps: tuple[int, ...]
+    core: range
+    capacity: int
+    cap_counts: tuple[tuple[WeightName, int], ...]
+    """Under how many caps a member sends each kind of weight."""
+    has_slopes: bool
+    is_folded: bool
+    is_legacy: bool = False
+    """Whether the session has outcome format 3."""
+    fine_rows: range = range(0)
+    """The segments of a grid that a provisional band has divided into thirds."""
+    tail_count: int = 0
+    """How many of `TAIL_RATIOS` a band compares a cost with."""
+
+    @property
+    def grid_positions(self) -> FloatArray:
+        """The position of each knot of a grid, in undivided segments."""
+        thirds = [1 if row in self.fine_rows else _FINE_STEP_COUNT for row in range(len(self.steps))]
+        positions: FloatArray = np.cumsum([0.0, *thirds]) / _FINE_STEP_COUNT
+        return positions
+
+    @property
+    def has_shapes(self) -> bool:
+        """Whether a curve is sent as a shape, and not as its slopes at the knots."""
+        return self.has_slopes and not self.is_legacy
+
+    @property
+    def has_public_count(self) -> bool:
+        """Whether the lane's counter has all contributors, or only those between the outermost knots."""
+        return self.is_folded or not self.core
+
+    @property
+    def weight_steps(self) -> int:
+        return 7 if self.core else 3
+
+    def count_products(self, name: WeightName) -> int:
+        """A weight multiplies a grid's two waves, or the core's segments. Legacy slopes include theirs."""
+        return len(self.core) * (name == "volume" or self.has_shapes) if self.core else 2
+
+
+@dataclass(frozen=True)
+class LaneClass:
+    """The catalog indexes `lanes`. `prices` has a row per knot, ascends strictly and may exceed `bounds`."""
+
+    format: LaneFormat
+    lanes: IntegerArray
+    prices: FloatArray
+    bounds: FloatArray
+    min_magnitudes: FloatArray
+    width_factor: float = 1
+    """Multiplies the half-widths that follow from the counts."""
+
+    @cached_property
+    def knots(self) -> FloatArray:
+        knots: FloatArray = np.minimum(np.maximum(self.prices, self.bounds[0]), self.bounds[1])
+        return knots
+
+    @cached_property
+    def widths(self) -> FloatArray:
+        return self.knots[1:] - self.knots[:-1]
+
+    @cached_property
+    def steps(self) -> FloatArray:
+        return np.array(self.format.steps, np.float64)[:, np.newaxis]
+
+    @property
+    def outermost_magnitudes(self) -> FloatArray:
+        return self.compute_magnitudes(np.maximum(-self.prices[0], self.prices[-1]))
+
+    @property
+    def core_rows(self) -> slice:
+        return slice(self.format.core.start, self.format.core.stop)
+
+    def compute_band_ends(self, centers: FloatArray, counts: FloatArray) -> FloatArray:
+        """Return the two ends of the core of a band around `centers`."""
+        half_widths = self.width_factor * compute_half_widths(counts)
+        return np.clip(self._compute_band(centers, half_widths, ()), *self.bounds)
+
+    def count_distant_members(
+        self, centers: FloatArray, counts: FloatArray, segments: FloatArray
+    ) -> FloatArray:
+        """Return how many members a band around `centers` would have well outside one end of its core."""
+        ends = self._compute_band(centers, compute_half_widths(counts), _SHORT_RATIOS[:1])
+        return count_members_beyond(self.knots, self.steps.ravel(), ends, centers, counts, segments)
+
+    def compute_magnitudes(self, costs: FloatArray) -> FloatArray:
+        return np.maximum(np.abs(costs), self.min_magnitudes)
+
+    def compute_tail_distances(self) -> FloatArray:
+        ratios = np.array(TAIL_RATIOS[: self.format.tail_count], np.float64)[:, np.newaxis]
+        distances: FloatArray = ratios * self.outermost_magnitudes
+        return distances
+
+    def count_exceeded_tails(self, costs: FloatArray) -> IntegerArray:
+        distances = np.maximum(self.prices[0] - costs, costs - self.prices[-1])
+        counts: IntegerArray = (distances > self.compute_tail_distances()).sum(axis=0)
+        return counts
+
+    def locate_costs(self, costs: FloatArray) -> FloatArray:
+        """Return the fractional level of each cost."""
+        return compute_fractional_levels(
+            self.prices, self.bounds, self.steps.ravel(), np.ascontiguousarray(costs, np.float64)
+        )
+
+    def compute_shares(self, levels: IntegerArray) -> FloatArray:
+        """Return the share of each segment that lies below `levels`."""
+        return np.clip((levels - np.cumsum(self.steps, axis=0)) / self.steps + 1, 0, 1)
+
+    def integrate_shares(self, shares: FloatArray) -> FloatArray:
+        """Return the mean of the costs whose mean shares are `shares`."""
+        if shares.shape != (len(self.steps), len(self.lanes)):
+            raise ValueError(
+                f"shares has shape {shares.shape}, expected a row per segment and a column per lane"
+            )
+        return integrate_segments(self.knots, np.ascontiguousarray(shares))
+
+    def estimate_quantiles(self, shares: FloatArray, share_above: float) -> FloatArray:
+        return self.integrate_shares(np.clip((shares - share_above) / _QUARTILE_WINDOW + 0.5, 0, 1))
+
+    def _compute_band(
+        self, centers: FloatArray, half_widths: FloatArray, ratios: tuple[float, ...]
+    ) -> FloatArray:
+        is_signed = _find_symmetric_bands(self.bounds, centers, self.min_magnitudes, self.format.is_legacy)
+        factors = np.array([1.0, *ratios])
+        return compute_band_prices(centers, self.min_magnitudes, half_widths, is_signed, factors, 1)
+
+
+def add_rows(rows: FloatArray) -> FloatArray:
+    """Add in order. `np.sum` leaves the order to the implementation."""
+    total: FloatArray = sum(rows[1:], rows[0])
+    return total
+
+
+def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands, is_legacy: bool) -> list[LaneClass]:
+    bounds, min_magnitudes = spec.bounds.astype(np.float64), compute_min_magnitudes(spec)
+    has_penalty = spec.objective is not None and spec.objective.below_cost_penalty != 1
+    width_factor = _PENALTY_WIDTH_FACTOR if has_penalty else 1
+    half_widths = width_factor * compute_half_widths(bands.counts)
+    band_magnitudes = min_magnitudes if is_legacy else bands.scale_min_magnitudes(min_magnitudes)
+    is_signed = _find_symmetric_bands(bounds, bands.centers, band_magnitudes, is_legacy)
+    size_limit = _compute_size_limit(spec, member_count, is_legacy)
+    classes: list[LaneClass] = []
+    for is_selected, ratios, lane_format in _list_band_formats(spec, member_count, bands, is_legacy):
+        if len(lanes := np.flatnonzero(is_selected & bands.has_core)):
+            columns = bands.centers[lanes], band_magnitudes[lanes], half_widths[lanes], is_signed[lanes]
+            prices = compute_band_prices(*columns, np.array([1.0, *ratios]), len(lane_format.core))
+            band = LaneClass(
+                lane_format, lanes, prices, bounds.take(lanes, 1), band_magnitudes[lanes], width_factor
+            )
+            classes += [band] if is_legacy or size_limit == _GRID_SIZES[0] else _split_by_tail(band)
+    for all_lanes, size in _list_grid_sizes(bounds, np.flatnonzero(~bands.has_core), size_limit, is_legacy):
+        for has_history in (False, True):
+            if not len(lanes := all_lanes[bands.has_band[all_lanes] == has_history]):
+                continue
+            create_grid = partial(_create_grid, spec, member_count, lanes, size, width_factor, is_legacy)
+            # Together with the sums of weights, divided segments would reveal too much to subtraction.
+            is_divided = has_history and not list_weight_ranges(spec)
+            grid = _divide_grid(create_grid(can_fold=False), bands.centers[lanes]) if is_divided else None
+            if grid is None or len(grid.format.steps) > min(
+                size_limit, _MAX_FINE_SEGMENTS // spec.lane_count
+            ):
+                grid = create_grid(can_fold=spec.lane_count > _SMALL_LANE_COUNT)
+            classes.append(grid)
+    return classes
+
+
+def _split_by_tail(band: LaneClass) -> Iterator[LaneClass]:
+    reaches = np.maximum(band.prices[0] - band.bounds[0], band.bounds[1] - band.prices[-1])
+    has_tail = reaches > _MIN_TAIL_RATIO * band.outermost_magnitudes
+    for tail_count, is_selected in ((0, ~has_tail), (len(TAIL_RATIOS), has_tail)):
+        if len(indexes := np.flatnonzero(is_selected)):
+            columns = (item.take(indexes, -1) for item in (band.prices, band.bounds, band.min_magnitudes))
+            prices, bounds, min_magnitudes = columns
+            lane_format = replace(band.format, tail_count=tail_count)
+            yield LaneClass(
+                lane_format, band.lanes[indexes], prices, bounds, min_magnitudes, band.width_factor
+            )
+
+
+def _compute_size_limit(spec: SessionSpec, member_count: int, is_legacy: bool) -> int:
+    if not spec.needs_curves or is_legacy:
+        return _MAX_FINE_SEGMENTS
+    bit_count = _MAX_SHAPE_ELEMENTS * len(compute_counter_multipliers(member_count)) // spec.lane_count
+    return max(bit_count - _SHAPE_BIT_COUNT, _GRID_SIZES[0])
+
+
+def _create_grid(
+    spec: SessionSpec,
+    member_count: int,
+    lanes: IntegerArray,
+    even_size: int,
+    width_factor: float,
+    is_legacy: bool,
+    can_fold: bool,
+) -> LaneClass:
+    bounds = spec.bounds.astype(np.float64).take(lanes, 1)
+    # Ranks and gaps need the exact segments. With both signs or on a finer grid, honest members would cancel.
+    has_both_signs = _find_signed_ranges(bounds) if is_legacy else _find_mirrored_ranges(bounds)
+    has_shapes = spec.needs_curves and not is_legacy
+    is_folded = can_fold and not (spec.needs_buckets or has_shapes or has_both_signs.any())
+    size, ranges = even_size - is_folded, list_weight_ranges(spec, is_legacy)
+    min_ratio = _GRID_RATIO if is_folded else _MIN_WEIGHTED_GRID_RATIO if ranges else 1
+    max_count = _MAX_SHAPE_TIERS // spec.lane_count if has_shapes else size
+    cap_counts = tuple((name, min(count_tiers(ends, is_folded), max_count)) for name, ends in ranges.items())
+    lane_format = LaneFormat(
+        (1,) * size, range(0), member_count, cap_counts, spec.needs_curves, is_folded, is_legacy
+    )
+    prices = _compute_grid(bounds, size, min_ratio)
+    if not is_legacy and has_both_signs.any():
+        prices = np.where(has_both_signs, _compute_mirrored_grid(bounds, size, min_ratio), prices)
+    return LaneClass(lane_format, lanes, prices, bounds, compute_min_magnitudes(spec)[lanes], width_factor)
+
+
+def _divide_grid(grid: LaneClass, centers: FloatArray) -> LaneClass:
+    """Divide the segments around `centers`. Empty segments beyond the range give them the same rows."""
+    size = len(grid.format.steps)
+    starts = (grid.prices[1:-1] <= centers).sum(axis=0) - _FINE_SEGMENT_COUNT // 2
+    starts = np.clip(starts, 1, size - 1 - _FINE_SEGMENT_COUNT)
+    start, added_count = int(starts.max()), _FINE_SEGMENT_COUNT * (_FINE_STEP_COUNT - 1)
+    lane_format = replace(
+        grid.format,
+        steps=(1,) * (size + start - int(starts.min()) + added_count),
+        fine_rows=range(start, start + _FINE_SEGMENT_COUNT + added_count),
+    )
+    whole_positions, fractions = np.divmod(lane_format.grid_positions[:, np.newaxis], 1)
+    rows = whole_positions.astype(np.int64) - (start - starts)
+    lower, upper = (np.take_along_axis(grid.prices, np.clip(item, 0, size), 0) for item in (rows, rows + 1))
+    prices = lower + fractions * (upper - lower) + (rows - np.clip(rows, 0, size))
+    return replace(grid, format=lane_format, prices=prices)
+
+
+def _list_band_formats(
+    spec: SessionSpec, member_count: int, bands: Bands, is_legacy: bool
+) -> Iterator[tuple[BooleanArray | bool, tuple[float, ...], LaneFormat]]:
+    """Yield the lanes and the outer ratios of each format."""
+    cap_counts = tuple((name, 1) for name in list_weight_ranges(spec))
+    is_small = spec.lane_count <= _SMALL_LANE_COUNT
+    has_table = spec.objective is not None and spec.objective.is_tabulated
+    is_folded = not (is_small or has_table or spec.needs_buckets)
+    ratios = _SHORT_RATIOS if is_folded else _LONG_RATIOS if is_small else _MEDIUM_RATIOS
+
+    def create_format(core_steps: tuple[int, ...], capacity: int = member_count) -> LaneFormat:
+        outer_steps, core = (1,) * len(ratios), range(len(ratios), len(ratios) + len(core_steps))
+        steps = outer_steps + core_steps + outer_steps
+        return LaneFormat(steps, core, capacity, cap_counts, spec.needs_curves, is_folded, is_legacy)
+
+    if is_folded:
+        is_compact = (bands.peak_counts <= _MAX_COMPACT_PEAK_COUNT) | (member_count <= _COMPACT_CAPACITY)
+        yield is_compact, ratios, create_format((15,), min(member_count, _COMPACT_CAPACITY))
+        yield ~is_compact, ratios, create_format((31,))
+    elif spec.needs_buckets:
+        yield True, ratios, create_format((1,) * spec.bucket_count)
+    else:
+        yield True, ratios, create_format((3,) * _PRICE_SEGMENT_COUNT if has_table else (31,))
+
+
+def _find_signed_ranges(bounds: FloatArray) -> BooleanArray:
+    """Return the ranges of which over a sixteenth is negative. Format 3 divides them linearly."""
+    is_signed: BooleanArray = -16 * bounds[0] > bounds[1] - bounds[0]
+    return is_signed
+
+
+def _find_mirrored_ranges(bounds: FloatArray) -> BooleanArray:
+    """Return the ranges whose grid is geometric on both sides of 0."""
+    is_mirrored: BooleanArray = -4 * bounds[0] > MIN_MAGNITUDE
+    return is_mirrored
+
+
+def _find_symmetric_bands(
+    bounds: FloatArray, centers: FloatArray, min_magnitudes: FloatArray, is_legacy: bool
+) -> BooleanArray:
+    return _find_signed_ranges(bounds) if is_legacy else (bounds[0] < 0) & (2 * centers < min_magnitudes)
+
+
+def _compute_mirrored_spans(bounds: FloatArray, offsets: FloatArray | float) -> FloatArray:
+    """Return the product of the ratios of all steps of a mirrored grid that is linear within `offsets`."""
+    factors = 1 + np.abs(bounds) / offsets
+    lower, upper = np.where(bounds < 0, 1 / factors, factors)
+    spans: FloatArray = upper / lower
+    return spans
+
+
+def _list_grid_sizes(
+    bounds: FloatArray, lanes: IntegerArray, size_limit: int, is_legacy: bool
+) -> Iterator[tuple[IntegerArray, int]]:
+    """Yield at most two classes, because each takes its own rows of the proof."""
+    if not len(lanes):
+        return
+    minimums, maximums = bounds[:, lanes]
+    sizes = _LEGACY_GRID_SIZES if is_legacy else _GRID_SIZES
+    # The largest ratio of a range's ends that each size but the last covers.
+    reaches = np.cumprod(np.full(sizes[-1], _GRID_RATIO))[np.array(sizes[:-1]) - 3]
+    indexes = np.searchsorted(reaches, (maximums + MIN_MAGNITUDE) / (np.abs(minimums) + MIN_MAGNITUDE))
+    indexes[_find_signed_ranges(bounds)[lanes]] = 2
+    if not is_legacy:
+        indexes = np.searchsorted(reaches, _compute_mirrored_spans(bounds[:, lanes], MIN_MAGNITUDE))
+    if (indexes == 0).any():
+        yield lanes[indexes == 0], sizes[0]
+    if wide_count := int(np.count_nonzero(indexes)):
+        max_segments = _LEGACY_MAX_GRID_SEGMENTS if is_legacy else _MAX_GRID_SEGMENTS
+        max_size = min(max(max_segments // wide_count, _MIN_LIMITED_GRID_SIZE), size_limit)
+        yield lanes[indexes > 0], max(size for size in sizes[: indexes.max() + 1] if size <= max_size)
+
+
+def _compute_grid(bounds: FloatArray, size: int, min_ratio: float) -> FloatArray:
+    """Return geometric knots, or linear ones for negative costs. The first and last are outside the range."""
+    minimums, maximums = bounds[0], np.maximum(bounds[1], bounds[0] + 1)
+    is_linear, offsets = _find_signed_ranges(bounds), np.maximum(-4 * minimums, MIN_MAGNITUDE)
+    starts = minimums + offsets
+    stops = starts + (maximums - minimums)
+    ratios = np.clip(compute_powers(stops / starts, 1 / (size - 2)), min_ratio, _GRID_RATIO)
+    return compute_grid_prices(minimums, maximums, offsets, ratios, is_linear, size)
+
+
+def _compute_mirrored_grid(bounds: FloatArray, size: int, min_ratio: float) -> FloatArray:
+    """Like `_compute_grid`, on both sides of 0. Its linear part around 0 grows until `size` suffices."""
+    bounds = np.stack([bounds[0], np.maximum(bounds[1], bounds[0] + 1)])
+    offsets, reach = np.full(bounds.shape[1], MIN_MAGNITUDE), np.cumprod(np.full(size - 2, _GRID_RATIO))[-1]
+    while ((spans := _compute_mirrored_spans(bounds, offsets)) > reach).any():
+        offsets[spans > reach] *= 2
+    ratios = np.maximum(compute_powers(spans, 1 / (size - 2)), max(min_ratio, _MIN_MIRRORED_GRID_RATIO))
+    return compute_mirrored_prices(bounds[0], bounds[1], offsets, ratios, size)

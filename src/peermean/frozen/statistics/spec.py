@@ -1,0 +1,189 @@
+"""The public description of a session: its catalog of lanes and the statistics to publish.
+
+Users write the JSON form (`decode_spec`). Peers exchange and hash a compact canonical form
+(`encode_spec`), in which the catalog is stored by column. Costs are fixed-point integers in units of
+10^-decimals everywhere except in the JSON form.
+"""
+
+from collections.abc import Sequence
+from functools import cached_property
+from typing import Literal
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from peermean.frozen.statistics.catalog import Catalog, LaneSpec
+
+ENCODING_VERSION = 2
+# Has no `mode`, so its sessions are exact. Stored announcements keep it, because session IDs cover it.
+LEGACY_ENCODING_VERSION = 1
+DEFAULT_MODE: "Mode" = "protected"
+DEFAULT_GRACE_SECONDS = 0.0
+UNENCODED_GRACE_SECONDS = 1.2
+"""The value that the canonical encoding omits. Stored announcements and approvals rely on it."""
+STATISTIC_NAMES = ("mean", "weighted_mean", "trimmed_mean", "median", "quartiles")
+RANK_STATISTIC_NAMES = frozenset({"trimmed_mean", "median", "quartiles"})
+
+Mode = Literal["protected", "exact"]
+IntegerArray = NDArray[np.int64]
+FloatArray = NDArray[np.float64]
+BooleanArray = NDArray[np.bool_]
+
+
+class Constraint(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """`min <= sum of coefficient * price <= max` over the lanes in `terms`; None is unbounded."""
+
+    terms: dict[str, float]
+    min: float | None = None
+    max: float | None = None
+
+
+class Coupling(Struct, frozen=True, forbid_unknown_fields=True):
+    """Defines the price of the catalog lane `lane` as a linear combination of other prices.
+
+    Members state a private cost for `lane` as for any other, which couples the lanes in `terms`.
+    """
+
+    lane: str
+    terms: dict[str, float]
+
+
+class Objective(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The family of private costs whose sum the announced prices minimize."""
+
+    type: Literal["quadratic", "curve"]
+    below_cost_penalty: float = 1.0
+    max_slope: float | None = None
+    grid_size: int = 12
+    couplings: tuple[Coupling, ...] = ()
+    constraints: tuple[Constraint, ...] = ()
+
+    @property
+    def is_tabulated(self) -> bool:
+        """Whether members contribute slopes on a grid rather than the coefficients of a parabola."""
+        return self.type == "curve" or self.below_cost_penalty != 1
+
+
+class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, dict=True):
+    """A session's parameters. `closes_at` is in Unix seconds; `noise` is a fraction of a lane's width."""
+
+    topic: str
+    period: str
+    lanes: Sequence[LaneSpec]
+    decimals: int = 2
+    statistics: tuple[str, ...] = ("mean",)
+    closes_at: float | None = None
+    max_volume: int | None = None
+    objective: Objective | None = None
+    noise: float = 0.0
+    """Fresh uniform noise hides a cost from a subtraction of two exact results. Off, because a protected
+    session has its own noise and an exact one is meant to have no error. Set it for an exact session whose
+    members vary between periods (journal/protected-sessions.md)."""
+    trim_count: int = 3
+    bucket_count: int = 13
+    mode: Mode = DEFAULT_MODE
+    grace_seconds: float = DEFAULT_GRACE_SECONDS
+    """A member that is absent at the close for at most this long is counted."""
+
+    def __post_init__(self) -> None:
+        if isinstance(self.lanes, list):
+            msgspec.structs.force_setattr(self, "lanes", tuple(self.lanes))
+
+    @cached_property
+    def catalog(self) -> Catalog:
+        """`lanes` by column. A specification from `decode_encoded_spec` has them only in this form."""
+        return self.lanes if isinstance(self.lanes, Catalog) else Catalog.from_lanes(self.lanes)
+
+    @property
+    def encoding_version(self) -> int:
+        """The version that the specification was decoded from, which also selects its layout."""
+        is_legacy = isinstance(self.lanes, Catalog) and self.lanes.is_legacy and self.mode == "exact"
+        return LEGACY_ENCODING_VERSION if is_legacy else ENCODING_VERSION
+
+    @property
+    def lane_count(self) -> int:
+        return len(self.lanes)
+
+    @property
+    def scale(self) -> int:
+        """Fixed-point units per unit of cost."""
+        return int(10**self.decimals)
+
+    @property
+    def needs_buckets(self) -> bool:
+        return not RANK_STATISTIC_NAMES.isdisjoint(self.statistics)
+
+    @property
+    def needs_curves(self) -> bool:
+        return self.objective is not None and self.objective.type == "curve"
+
+    @property
+    def needs_volumes(self) -> bool:
+        has_quadratic_objective = self.objective is not None and self.objective.type == "quadratic"
+        is_weighted = has_quadratic_objective or "weighted_mean" in self.statistics
+        return is_weighted and (self.max_volume or 1) > 1
+
+    @property
+    def lane_names(self) -> list[str]:
+        return self.catalog.names
+
+    @property
+    def lane_indexes(self) -> dict[str, int]:
+        return self.catalog.shared_names.indexes
+
+    @cached_property
+    def bounds(self) -> IntegerArray:
+        """`minimums` and `maximums` as two rows."""
+        return np.rint(self.catalog.bounds * self.scale).astype(np.int64)
+
+    @cached_property
+    def minimums(self) -> IntegerArray:
+        """Each lane's minimum in fixed-point units."""
+        return self.bounds[0, :]
+
+    @cached_property
+    def maximums(self) -> IntegerArray:
+        """Each lane's maximum in fixed-point units."""
+        return self.bounds[1, :]
+
+    @property
+    def noise_amplitudes(self) -> IntegerArray:
+        """The largest noise that a member adds to its cost on each lane, in fixed-point units."""
+        return np.ceil((self.maximums - self.minimums) * self.noise).astype(np.int64)
+
+
+class _EncodedParameters(SessionSpec, frozen=True):
+    grace_seconds: float = UNENCODED_GRACE_SECONDS
+
+
+class _EncodedSpec(Struct, array_like=True, forbid_unknown_fields=True):
+    """The columns are decoded as views, so a running session shares them with its announcement."""
+
+    version: int
+    parameters: _EncodedParameters
+    encoded_names: memoryview
+    bound_type: Literal["<i4", "<i8"]
+    bounds: memoryview
+    attributes: memoryview | None = None
+    default_prices: memoryview | None = None
+
+
+_decoder = msgspec.msgpack.Decoder(_EncodedSpec)
+
+
+def decode_encoded_spec(data: bytes) -> SessionSpec:
+    """Invert `encode_spec`, with no work per lane. Use `validation.verify_encoded_spec` on a peer's data."""
+    encoded = _decoder.decode(data)
+    if not 0 <= encoded.parameters.decimals <= 18:
+        raise ValueError(f"decimals {encoded.parameters.decimals} is out of range")
+    bounds = np.frombuffer(encoded.bounds, encoded.bound_type).reshape(2, -1)
+    is_legacy = encoded.version == LEGACY_ENCODING_VERSION
+    prices = None if encoded.default_prices is None else np.frombuffer(encoded.default_prices, "<f8")
+    catalog = Catalog(
+        encoded.encoded_names, bounds, encoded.parameters.scale, is_legacy, encoded.attributes or b"", prices
+    )
+    mode = "exact" if is_legacy else encoded.parameters.mode
+    parameters = msgspec.structs.replace(encoded.parameters, lanes=catalog, mode=mode)
+    return SessionSpec(**msgspec.structs.asdict(parameters))

@@ -1,0 +1,1 @@
+"""The parts from which every estimator builds its vector, its circuit and its columns of figures."""

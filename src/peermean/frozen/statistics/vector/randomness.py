@@ -1,0 +1,74 @@
+"""A member's secret random values, one per lane."""
+
+from functools import lru_cache
+
+import numpy as np
+from blake3 import blake3
+
+from peermean.crypto.hashing import compute_digest
+from peermean.frozen.statistics.names import normalize_name
+from peermean.frozen.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+
+_CACHED_LANE_COUNT = 4096
+_PERSISTENT_ROW_COUNT = 3
+
+
+class LaneRandomness:
+    """`random_seed` is fresh in each session. Values for different labels are independent."""
+
+    def __init__(self, random_seed: bytes, spec: SessionSpec) -> None:
+        self._random_seed = random_seed
+        self._spec = spec
+        self._fractions: dict[str, FloatArray] = {}
+
+    def draw_fractions(self, label: str) -> FloatArray:
+        """Return uniform values from 0 up to 1."""
+        if label not in self._fractions:
+            seed = compute_digest("lane randomness", self._random_seed, label)
+            self._fractions[label] = _decode_fractions(blake3(seed).digest(4 * self._spec.lane_count))
+        return self._fractions[label]
+
+    def draw_offsets(self, label: str) -> FloatArray:
+        """Return uniform values from -1 up to 1."""
+        return 2 * self.draw_fractions(label) - 1
+
+    def draw_cost_noise(self) -> IntegerArray | int:
+        """Return uniform integers of at most each lane's amplitude of `noise`, in either direction."""
+        if not self._spec.noise:
+            return 0
+        hasher = blake3(self._random_seed, derive_key_context="peermean cost noise")
+        amplitudes = self._spec.noise_amplitudes
+        words = np.frombuffer(hasher.digest(8 * self._spec.lane_count), "<i8")
+        noise: IntegerArray = words % (2 * amplitudes + 1) - amplitudes
+        return noise
+
+    def round_values(self, label: str, values: FloatArray) -> IntegerArray:
+        """Round up with the probability of the fractional part, so that a sum has no bias."""
+        floors = np.floor(values)
+        is_rounded_up = self.draw_fractions(f"{label} rounding") < values - floors
+        return np.add(floors, is_rounded_up).astype(np.int64)
+
+
+def derive_persistent_offsets(
+    member_secret: bytes, spec: SessionSpec, present: BooleanArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return uniform values from -1 up to 1, with a row each for costs, volumes and curves.
+
+    The first array depends only on the member, and the columns of the second also on the lanes' names.
+    """
+    key, names = compute_digest("persistent factor", member_secret), spec.lane_names
+    digests = [_hash_lane_name(key, names[index]) for index in np.flatnonzero(present).tolist()]
+    offsets = np.zeros((_PERSISTENT_ROW_COUNT, spec.lane_count))
+    offsets[:, present] = 2 * _decode_fractions(b"".join(digests)).reshape(-1, _PERSISTENT_ROW_COUNT).T - 1
+    common = _decode_fractions(compute_digest("common factor", member_secret))[:_PERSISTENT_ROW_COUNT]
+    return 2 * common[:, np.newaxis] - 1, offsets
+
+
+@lru_cache(maxsize=_CACHED_LANE_COUNT)
+def _hash_lane_name(key: bytes, name: str) -> bytes:
+    """The sessions of a batch name mostly the same lanes, and so do consecutive periods."""
+    return blake3(normalize_name(name).encode(), key=key).digest(4 * _PERSISTENT_ROW_COUNT)
+
+
+def _decode_fractions(data: bytes) -> FloatArray:
+    return np.frombuffer(data, "<u4").astype(np.float64) / 2**32

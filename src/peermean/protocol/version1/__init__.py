@@ -1,5 +1,0 @@
-"""Verification of the outcomes of protocol version 1, and their results. The formats here never change."""
-
-from peermean.protocol.version1.outcome import VerifiedOutcome, compute_result, is_version1, verify_outcome
-
-__all__ = ["VerifiedOutcome", "compute_result", "is_version1", "verify_outcome"]
