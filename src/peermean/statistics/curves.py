@@ -31,6 +31,9 @@ _LOCAL_CONVEXITY_TOLERANCE, _COST_TOLERANCE = 0.01, 2**-21
 _CANCELLATION_TOLERANCE = 1e-8
 # The same for points, as a fraction of their largest cost. The limit keeps a barrier from raising it.
 _FLOAT_TOLERANCE, _MAX_FLOAT_ERROR = 1e-14, 1e-9
+# Points may be rounded to this many significant digits, as by `%g`. That excuses a fall of up to
+# `_SIGNIFICANT_DIGIT_TOLERANCE` of the steepest slope.
+_SIGNIFICANT_DIGIT_COUNTS, _SIGNIFICANT_DIGIT_TOLERANCE = (6, 7, 8), 0.1
 
 
 def tabulate_curves(spec: SessionSpec, curves: Mapping[str, Curve]) -> Submission:
@@ -126,7 +129,9 @@ def _tabulate_points(
     precision = max((10.0**-count for count in range(16) if (costs.round(count) == costs).all()), default=0)
     precision += min(_FLOAT_TOLERANCE * magnitudes.max(), _MAX_FLOAT_ERROR)
     errors = (_COST_TOLERANCE * magnitudes + precision) / widths
-    secants = _require_rising(lane, prices[:-1], np.diff(costs) / widths, errors)
+    secants = np.diff(costs) / widths
+    digit_errors = _bound_digit_errors(prices, costs) if (secants[1:] < secants[:-1]).any() else 0.0
+    secants = _require_rising(lane, prices[:-1], secants, errors, digit_errors)
     left, right = (np.searchsorted(prices[1:-1], grid, side) for side in ("left", "right"))
     left[0], right[-1] = right[0], left[-1]
     breakpoints = [-np.inf, *prices[1:-1], np.inf]
@@ -134,21 +139,44 @@ def _tabulate_points(
     return (secants[left] + secants[right]) / 2, ends
 
 
+def _bound_digit_errors(prices: FloatArray, costs: FloatArray) -> FloatArray:
+    """Return how much rounding the points to their significant digits can have changed each slope."""
+
+    def bound_difference_errors(values: FloatArray) -> FloatArray:
+        scales = 10.0 ** np.floor(np.log10(np.abs(values).clip(min=1e-300)))
+        for digit_count in _SIGNIFICANT_DIGIT_COUNTS:
+            units = scales * 10.0 ** (1 - digit_count)
+            if (np.abs(values / units - np.rint(values / units)) < 1e-6).all():
+                return np.asarray((units[:-1] + units[1:]) / 2)
+        return np.zeros(len(values) - 1)
+
+    widths = np.diff(prices)
+    price_errors = np.abs(np.diff(costs) / widths) * bound_difference_errors(prices)
+    return np.asarray((bound_difference_errors(costs) + price_errors) / widths)
+
+
 def _require_rising(
-    lane: LaneSpec, prices: FloatArray, slopes: FloatArray, rounding_errors: FloatArray
+    lane: LaneSpec,
+    prices: FloatArray,
+    slopes: FloatArray,
+    rounding_errors: FloatArray,
+    digit_errors: FloatArray | float = 0.0,
 ) -> FloatArray:
     """Return `slopes` with rounding errors evened out, or raise if they show a curve that is not convex.
 
-    `rounding_errors` bound what the precision of the costs can have changed in each slope.
+    `rounding_errors` bound what the precision of the costs can have changed in each slope, and
+    `digit_errors` what a limited number of significant digits can.
     """
     for price in prices[~np.isfinite(slopes)][:1]:
         raise InvalidInputError(f"lane {lane.lane!r}: the curve is not finite near price {price:g}")
     rising = np.maximum.accumulate(slopes)
-    errors = _LOCAL_CONVEXITY_TOLERANCE / 2 * np.abs(slopes) + rounding_errors
+    digit_errors = np.minimum(digit_errors, _SIGNIFICANT_DIGIT_TOLERANCE / 2 * np.abs(slopes).max())
+    errors = _LOCAL_CONVEXITY_TOLERANCE / 2 * np.abs(slopes) + rounding_errors + digit_errors
     is_falling = np.maximum.accumulate(slopes - errors) > slopes + errors
     # Small whole costs look coarsely rounded, so rounding excuses at most the local tolerance.
     limits = np.abs(slopes).max() * np.array([CONVEXITY_TOLERANCE, _LOCAL_CONVEXITY_TOLERANCE])
-    is_falling |= rising - slopes > np.clip(2 * rounding_errors, *limits)
+    falls = np.maximum.accumulate(slopes - digit_errors) - (slopes + digit_errors)
+    is_falling |= falls > np.clip(2 * rounding_errors, *limits)
     for index in np.flatnonzero(is_falling)[:1]:
         raise InvalidInputError(
             f"lane {lane.lane!r}: the curve is not convex: its slope falls from {rising[index]:g} to "
