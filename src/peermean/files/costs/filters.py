@@ -32,6 +32,7 @@ class RowFilter:
             self._values.setdefault(index, set()).add(value)
         self._unmatched = set(self._filters)
         self.seen_values: set[str] = set()
+        self.date_counts: Counter[date] = Counter()
         self._has_later_row = False
         self.date_index = date_index = indexes[options.date_column] if options.date_column else None
         self._date_range = _select_date_range(options, period)
@@ -63,6 +64,7 @@ class RowFilter:
         if self.date_index is None:
             return True
         row_date = self._date_parser.parse_cell(cells[self.date_index])
+        self.date_counts[row_date] += 1
         self._has_later_row |= row_date > self._date_range[1]
         return self._date_range[0] <= row_date <= self._date_range[1]
 

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Sequence
+from datetime import date
 from decimal import Decimal
 from typing import Any
 
@@ -18,6 +19,7 @@ class Findings:
 
     def __init__(self) -> None:
         self.counts: Counter[str] = Counter()
+        self.date_counts: Counter[date] = Counter()
         self.sheet: str | None = None
         self.rows_outside_dates: dict[tuple[int | None, str], dict[Decimal | None, str]] = {}
         """By catalog index (None if empty) and load number: the first row outside the dates for each amount

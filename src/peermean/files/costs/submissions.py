@@ -5,6 +5,7 @@ Every error names the row, the lane and the value, and all errors of a file are 
 
 from codecs import BOM_UTF8
 from dataclasses import dataclass, field
+from datetime import date
 from typing import Any
 
 import msgspec
@@ -36,6 +37,8 @@ class ParsedFile:
     submission: Submission
     report: ReadReport = field(default_factory=ReadReport)
     options_to_save: SavedOptions | None = None
+    date_counts: dict[date, int] = field(default_factory=dict)
+    """The number of rows that match the value filters for each date in `date_column`, in the range or not."""
 
 
 def parse_plain_file(
@@ -101,7 +104,7 @@ def parse_file(
         saved.check_selection(applied_options, spec.period, selection)
     report = msgspec.structs.replace(findings.build_report(), saved_options=applied_options)
     to_save = create_saved_options(options, file.column_names, spec.period, selection)
-    return ParsedFile(submission, report, to_save)
+    return ParsedFile(submission, report, to_save, dict(findings.date_counts))
 
 
 def parse_file_for_encoded_spec(
@@ -169,6 +172,7 @@ def _read_records(
         findings.sheet = source.table.grid.title if len(readers) > 1 else None
         check_rows_above_header(source, findings)
         reader.read_rows()
+        findings.date_counts.update(reader.filter.date_counts)
     findings.sheet = None
     for grid in file.unread_worksheets:
         check_unread_worksheet(grid, file.tables[0], readers[0].named_lanes, records, findings)
