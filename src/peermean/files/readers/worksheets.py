@@ -13,7 +13,7 @@ from datetime import date
 from decimal import Decimal
 from functools import cached_property, lru_cache
 from typing import Any
-from xml.etree.ElementTree import Element, fromstring
+from xml.etree.ElementTree import Element, fromstring, iterparse
 from xml.parsers import expat
 from zipfile import ZipFile
 
@@ -23,7 +23,7 @@ from openpyxl.styles.numbers import BUILTIN_FORMATS, is_date_format
 from openpyxl.utils.escape import unescape
 from openpyxl.worksheet._reader import FORMULA_TAG, INLINE_STRING, VALUE_TAG, WorkSheetParser
 from openpyxl.worksheet.cell_range import CellRange
-from openpyxl.xml.constants import ARC_STYLE
+from openpyxl.xml.constants import ARC_STYLE, SHARED_STRINGS
 
 from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.files.readers.cells import (
@@ -60,6 +60,12 @@ _CODES_BY_SIGN_AND_LOCALE = {
     for sign, code, *locales in map(str.split, _LOCALE_TABLE.split(";"))
     for locale in locales
 }
+_LOCALIZED_FORMATS = {
+    **dict.fromkeys((*range(27, 32), *range(34, 37), *range(50, 59), *range(71, 75), 77, 81), "yyyy-mm-dd"),
+    **dict.fromkeys((32, 33, 75, 76, 78, 79, 80), "h:mm:ss"),
+    **dict.fromkeys((67, 68), "0%"),
+}
+"""Equivalents of the built-in East Asian and Thai formats, which a workbook names only by `numFmtId`."""
 _BRACKETS_AND_PADDING = re.compile(r"\[[^\]]*\]|[_*].")
 _QUOTED_LITERAL = re.compile(r'"[^"]*"|\\.')
 _FORMAT_DIGITS = re.compile(r"(?<![0-9])[0#?][0#?,.]*|general", re.I)
@@ -75,7 +81,7 @@ def open_worksheets(data: bytes, titles: Sequence[str]) -> list[Grid]:
         loader: Any = ExcelReader(stream, read_only=True, data_only=True, keep_links=False)
         # `loader.read` would also validate fonts, fills and defined names, which no value depends on.
         loader.read_manifest()
-        loader.read_strings()
+        loader.shared_strings = list(_read_shared_strings(loader))
         loader.read_workbook()
         loader.read_worksheets()
         format_codes = _read_format_codes(loader.archive)
@@ -94,12 +100,24 @@ def open_worksheets(data: bytes, titles: Sequence[str]) -> list[Grid]:
     ]
 
 
+def _read_shared_strings(loader: Any) -> Iterator[str]:
+    """Yield the escaped texts. openpyxl would decode `_x005F_`, and `unescape` its result again."""
+    if part := loader.package.find(SHARED_STRINGS):
+        with loader.archive.open(part.PartName[1:]) as source:
+            for _, element in iterparse(source):
+                if element.tag.endswith("}si"):
+                    runs = element.findall("{*}t") + element.findall("{*}r/{*}t")
+                    yield "".join(run.text or "" for run in runs)
+                    element.clear()
+
+
 def _read_format_codes(archive: ZipFile) -> list[str]:
     """Return the number format of each cell style."""
     if ARC_STYLE not in archive.namelist():
         return ["General"]
     root = fromstring(archive.read(ARC_STYLE))
-    codes = BUILTIN_FORMATS | {
+    codes = BUILTIN_FORMATS | _LOCALIZED_FORMATS
+    codes |= {
         int(element.attrib["numFmtId"]): element.get("formatCode", "")
         for element in root.iterfind("{*}numFmts/{*}numFmt")
     }

@@ -2,6 +2,7 @@
 
 import csv
 import io
+import re
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
 
@@ -14,6 +15,8 @@ MEDIA_TYPES = {
 }
 TEXT_PREFIX = "'"
 _FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r")
+_ESCAPE_START = re.compile("_(?=x[0-9A-Fa-f]{4}_)")
+"""A workbook's `_x0041_` stands for `A` (ECMA-376, ST_Xstring), unless its first underscore is escaped."""
 
 Table = Sequence[Sequence[str | int | float | Decimal | None]]
 """A header row followed by data rows."""
@@ -47,6 +50,7 @@ def _export_workbook(tables: Mapping[str, Table]) -> bytes:
     workbook = Workbook(write_only=True)
 
     def create_text_cell(text: str) -> Cell:
+        text = _ESCAPE_START.sub("_x005F_", text)
         cell = WriteOnlyCell(worksheet, ILLEGAL_CHARACTERS_RE.sub("\ufffd", text))
         cell.data_type = "s"
         cell.number_format = "@"
