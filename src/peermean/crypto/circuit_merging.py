@@ -53,9 +53,14 @@ class _Component(NamedTuple):
 
 
 class MergedCircuit:
-    """Consumes the constraints of `sources`. The zero witness must satisfy each, with a zero output."""
+    """Consumes the constraints of `sources`. The zero witness must satisfy each, with a zero output.
 
-    def __init__(self, sources: Sequence[Circuit]) -> None:
+    With an `alignment` above 1, each region starts at a multiple of it, and the positions in between are
+    proven to be zero. Then a single source is rearranged too, and `sources` stay usable for other batches.
+    """
+
+    def __init__(self, sources: Sequence[Circuit], alignment: int = 1) -> None:
+        self._alignment = alignment
         self._source_lengths = [source.output_length for source in sources]
         self._blocks: list[BlockDefinition] = []
         self._length = 0
@@ -63,13 +68,14 @@ class MergedCircuit:
         """Per source and block: the merged block, and the first lane there."""
         self._position_ranges: list[list[tuple[slice, slice]]] = [[] for _ in sources]
         """Per source: ranges of its own vector, each with its range in the merged vector."""
-        unmerged_indexes, groups = _group_components(sources)
+        is_rearranged = len(sources) > 1 or alignment > 1
+        unmerged_indexes, groups = _group_components(sources, is_rearranged)
         for index in unmerged_indexes:
             self._append_source(index, sources[index])
         for components in groups:
             self._append_components(components)
-        self.circuit = Circuit(self._blocks, self._length) if len(sources) > 1 else sources[0]
-        if len(sources) > 1:
+        self.circuit = Circuit(self._blocks, self._length) if is_rearranged else sources[0]
+        if len(sources) > 1 and alignment == 1:
             for source in sources:
                 source.release_constraints()
         del self._blocks
@@ -105,6 +111,13 @@ class MergedCircuit:
             values[source_range] = vector[merged_range]
         return values
 
+    def get_position_ranges(self, index: int) -> list[tuple[slice, slice]]:
+        """Return the regions of source `index` in its own order, each with its range in the merged vector."""
+        return sorted(self._position_ranges[index], key=lambda ranges: ranges[0].start)
+
+    def _align_length(self, length: int) -> int:
+        return length + -length % self._alignment
+
     def _append_source(self, source_index: int, source: Circuit) -> None:
         for index, block in enumerate(source.blocks):
             self._lane_starts[source_index][index] = (len(self._blocks), 0)
@@ -112,11 +125,12 @@ class MergedCircuit:
             lane_sources = np.full(block.lane_count, source_index, np.int16)
             self._blocks.append(replace(block, outputs=outputs, lane_sources=lane_sources))
         self._add_range(source_index, 0, self._length, source.blinding_offset)
-        self._length += source.blinding_offset
+        self._length += self._align_length(source.blinding_offset)
 
     def _append_components(self, components: list[_Component]) -> None:
         """Concatenate `components`, which have one structure. A shorter block gets padding lanes."""
-        *starts, lane_count = accumulate((component.lane_count for component in components), initial=0)
+        lane_counts = (self._align_length(component.lane_count) for component in components)
+        *starts, lane_count = accumulate(lane_counts, initial=0)
         first = components[0]
         offsets = {offset: self._length + index * lane_count for index, offset in enumerate(first.regions)}
         lane_sources = np.full((len(first.blocks), lane_count), PADDING_SOURCE, np.int16)
@@ -138,7 +152,7 @@ class MergedCircuit:
 
 def compute_merged_proof_size(sources: Sequence[Circuit]) -> int:
     """Return the proof size of `MergedCircuit(sources)`, without consuming `sources`."""
-    unmerged_indexes, groups = _group_components(sources)
+    unmerged_indexes, groups = _group_components(sources, len(sources) > 1)
     shapes = [
         (block.lane_count, block.variable_count)
         for index in unmerged_indexes
@@ -150,13 +164,15 @@ def compute_merged_proof_size(sources: Sequence[Circuit]) -> int:
     return select_parameters((*shapes, (BLINDING_LENGTH, 1))).proof_size
 
 
-def _group_components(sources: Sequence[Circuit]) -> tuple[list[int], list[list[_Component]]]:
+def _group_components(
+    sources: Sequence[Circuit], is_rearranged: bool
+) -> tuple[list[int], list[list[_Component]]]:
     """Return the indexes of the sources that keep their blocks, and the others' components by structure."""
     unmerged_indexes = []
     groups: defaultdict[Hashable, list[_Component]] = defaultdict(list)
-    constraint_keys = _number_constraint_lists(sources) if len(sources) > 1 else {}
+    constraint_keys = _number_constraint_lists(sources) if is_rearranged else {}
     for index, source in enumerate(sources):
-        if len(sources) > 1 and _is_mergeable(source, constraint_keys):
+        if is_rearranged and _is_mergeable(source, constraint_keys):
             for component in _find_components(index, source):
                 groups[component.describe_structure(constraint_keys)].append(component)
         else:

@@ -10,7 +10,13 @@ import numpy as np
 from numpy import uint64
 from numpy.typing import ArrayLike, NDArray
 
-from peermean.crypto.batch_hashing import BLOCK_WORD_COUNT, compute_stream_blocks, create_state, decode_key
+from peermean.crypto.batch_hashing import (
+    BLOCK_WORD_COUNT,
+    KEY_WORD_COUNT,
+    compute_stream_blocks,
+    create_state,
+    decode_key,
+)
 from peermean.crypto.modular import (
     INPUT_MATRIX,
     INPUT_VECTOR,
@@ -100,6 +106,12 @@ def expand_seed(seed: bytes, length: int) -> FieldVector:
     return elements[:length]
 
 
+def expand_seeds(seeds: Sequence[bytes], length: int) -> FieldMatrix:
+    """Return a row with `expand_seed(seed, length)` for each of `seeds`."""
+    keys = np.frombuffer(b"".join(seeds), _WIRE_TYPE).reshape(len(seeds), KEY_WORD_COUNT)
+    return _sample_rows(keys, length)
+
+
 def encode_vector(vector: FieldVector) -> bytes:
     """Serialize as little-endian 32-bit words, in row-major order."""
     return vector.astype(_WIRE_TYPE, copy=False).tobytes()
@@ -150,3 +162,11 @@ def _sample_elements(elements: FieldVector, length: int, key: FieldVector) -> No
             if filled_count < length:
                 candidates = mask_words(load_pack(state, (word, 0)), 0x7FFFFFFF)
                 filled_count += store_words_below(elements, filled_count, candidates, MODULUS)
+
+
+@compile_kernel(INPUT_MATRIX, INTEGER)
+def _sample_rows(keys: FieldMatrix, length: int) -> FieldMatrix:
+    elements = np.empty(len(keys) * length + PACK_SIZE, np.uint32)
+    for row in range(len(keys)):
+        _sample_elements(elements[row * length :], length, keys[row])
+    return elements[: len(keys) * length].reshape(len(keys), length)

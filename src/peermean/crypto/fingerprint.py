@@ -77,6 +77,12 @@ class Challenge:
         return _evaluate_rows(np.ascontiguousarray(matrix), self._powers)
 
 
+def compute_point_fingerprints(matrix: FieldMatrix, point: FieldVector) -> FieldMatrix:
+    """Return the fingerprint of each row of `matrix` at `point`, as a row of 4 coordinates."""
+    powers = compute_extension_powers(point, _choose_row_length(matrix.shape[1]) + 1)
+    return _evaluate_rows(np.ascontiguousarray(matrix), powers)
+
+
 def _hash_seed(seed: bytes) -> FieldVector:
     return np.frombuffer(blake3(seed, key=_POINT_KEY).digest(), "<u4")
 

@@ -1,0 +1,113 @@
+"""The public description of one sharing: its context, and the dealer's commitment to every share."""
+
+from dataclasses import dataclass
+from enum import IntEnum
+from functools import cached_property
+
+import msgspec
+from blake3 import blake3
+
+from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
+from peermean.crypto.sharing.layout import count_blinding_columns
+from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD, READ_QUORUM, ROW_COUNT, SHARE_COUNT
+
+FORMAT_VERSION = 1
+SEED_SIZE = DIGEST_SIZE
+
+
+class Role(IntEnum):
+    INPUT = 0
+    MASK = 1
+    PACKED_LANE_MASK = 2
+    UNPACKED_LANE_MASK = 3
+
+
+@dataclass(frozen=True)
+class SharingContext:
+    """Everything that streams and points are bound to. No role may take these fields on the dealer's word.
+
+    In particular, a holder whose key is false or omitted can neither derive its share nor prove fraud.
+    """
+
+    session_ids: tuple[bytes, ...]
+    aligned_lengths: tuple[int, ...]
+    """Those of the sessions' `BatchCircuit`."""
+    dealer: bytes
+    owner: bytes
+    """The member whose entry this is. It differs from `dealer` for a mask."""
+    version: int
+    role: Role
+    shard: int
+    holder_keys: tuple[bytes | None, ...]
+    """The X25519 key of each share index, none of small order. None marks an index that gets no share."""
+
+    def __post_init__(self) -> None:
+        if not 0 < len(set(self.session_ids)) == len(self.session_ids) == len(self.aligned_lengths):
+            raise ValueError("session_ids must be distinct, not empty, and as many as aligned_lengths")
+        if len(self.holder_keys) != SHARE_COUNT or len(self.active_keys) < READ_QUORUM:
+            raise ValueError(
+                f"holder_keys must have {SHARE_COUNT} items, at least {READ_QUORUM} of them keys"
+            )
+
+    @cached_property
+    def digest(self) -> bytes:
+        sessions, entry = (self.session_ids, self.aligned_lengths), (self.dealer, self.owner, self.version)
+        return compute_digest(
+            "sharing/context", FORMAT_VERSION, sessions, entry, self.role, self.shard, self.holder_keys
+        )
+
+    @cached_property
+    def active_keys(self) -> dict[int, bytes]:
+        return {index: key for index, key in enumerate(self.holder_keys) if key is not None}
+
+    @property
+    def row_count(self) -> int:
+        return 1 if self.role == Role.UNPACKED_LANE_MASK else ROW_COUNT
+
+    @property
+    def basis_size(self) -> int:
+        """The number of shares that determine a polynomial."""
+        return self.row_count + PRIVACY_THRESHOLD
+
+    @cached_property
+    def column_counts(self) -> list[int]:
+        """The length of each session's part of a share, with its blinding."""
+        blinding_count = count_blinding_columns(self.row_count)
+        return [length // self.row_count + blinding_count for length in self.aligned_lengths]
+
+    def are_stream_indexes_valid(self, indexes: bytes) -> bool:
+        """Return whether `indexes` are 16 active share indexes in ascending order."""
+        return len(indexes) == PRIVACY_THRESHOLD and list(indexes) == sorted(
+            self.active_keys.keys() & indexes
+        )
+
+    def derive_stream_seeds(self, share_index: int, shared_secret: bytes) -> list[bytes]:
+        """Return a seed for each session. None reveals another, also of the same holder's other indexes."""
+        hasher = blake3(shared_secret + bytes([share_index]), key=self.digest)
+        seeds = hasher.digest(SEED_SIZE * len(self.session_ids))
+        return [seeds[start : start + SEED_SIZE] for start in range(0, len(seeds), SEED_SIZE)]
+
+
+class Commitment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """Fixes every share, and one polynomial per column. `fingerprints.Sharing` validates it."""
+
+    one_time_key: bytes
+    stream_indexes: bytes
+    """The 16 share indexes whose stream is their share, in ascending order."""
+    offset_root: bytes
+    binding_fingerprints: bytes = b""
+    """For each row of the basis and each session, the fingerprints at the two binding points."""
+    possession_proof: bytes = b""
+    """The one-time key's signature of `compute_digest`."""
+
+    def compute_point_seed(self, context: SharingContext) -> bytes:
+        """Return the digest of everything that determines a share."""
+        return compute_digest(
+            "sharing/shares", context.digest, self.one_time_key, self.stream_indexes, self.offset_root
+        )
+
+    def compute_digest(self, context: SharingContext) -> bytes:
+        """Return the digest that identifies the sharing in an entry's header."""
+        return compute_digest(
+            "sharing/commitment", self.compute_point_seed(context), self.binding_fingerprints
+        )

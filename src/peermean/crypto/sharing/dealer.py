@@ -1,0 +1,101 @@
+"""The dealer's side of one sharing."""
+
+from collections.abc import Collection
+
+import numpy as np
+from msgspec.structs import replace
+
+from peermean.crypto.field import (
+    FieldMatrix,
+    FieldVector,
+    encode_vector,
+    expand_seed,
+    expand_seeds,
+    subtract_vectors,
+)
+from peermean.crypto.hashing import compute_digest
+from peermean.crypto.sharing.commitment import Commitment, SharingContext
+from peermean.crypto.sharing.fingerprints import (
+    Statement,
+    compute_binding_fingerprints,
+    derive_binding_points,
+)
+from peermean.crypto.sharing.key_exchange import OneTimeKey
+from peermean.crypto.sharing.layout import BatchCircuit
+from peermean.crypto.sharing.offsets import EMPTY_OFFSET, commit_offsets
+from peermean.crypto.sharing.shamir import interpolate_rows, list_secret_points
+from peermean.decoding import ProtocolViolationError
+
+
+class Dealer:
+    """Shares `joint_vector`. Holder i gets `commitment`, `offsets[i]` and the joint fingerprints.
+
+    `stream_indexes` are any 16 active share indexes. They need no offset, so prefer absent holders.
+    """
+
+    def __init__(
+        self,
+        context: SharingContext,
+        batch: BatchCircuit,
+        joint_vector: FieldVector,
+        stream_indexes: Collection[int],
+        random_seed: bytes,
+    ) -> None:
+        self.context, self._batch = context, batch
+        self._stream_indexes = bytes(sorted(stream_indexes))
+        if not context.are_stream_indexes_valid(self._stream_indexes):
+            raise ValueError(f"stream_indexes must be 16 distinct active share indexes: {stream_indexes}")
+        if (
+            context.aligned_lengths != batch.aligned_lengths
+            or len(joint_vector) != batch.circuit.output_length
+        ):
+            raise ValueError("context and joint_vector must have the lengths of batch")
+        self._statement: Statement | None = None
+        self._bases: list[FieldMatrix] = []
+        self._seed = compute_digest("sharing/dealer", random_seed, context.digest)
+        key = OneTimeKey(compute_digest("sharing/one-time key", self._seed))
+        root, offsets = commit_offsets(self._compute_offsets(key, joint_vector))
+        self.offsets = dict.fromkeys(self._stream_indexes, EMPTY_OFFSET) | offsets
+        commitment = Commitment(key.public_key, self._stream_indexes, root)
+        points = derive_binding_points(context, commitment)
+        fingerprints = np.hstack([compute_binding_fingerprints(basis, points) for basis in self._bases])
+        commitment = replace(commitment, binding_fingerprints=encode_vector(fingerprints))
+        self.digest = commitment.compute_digest(context)
+        self.commitment = replace(commitment, possession_proof=key.prove_possession(self.digest))
+
+    def compute_joint_fingerprints(self, statement: Statement) -> bytes:
+        """Answer `statement`. The blinding hides the fingerprints at one point, so another is refused."""
+        if self.digest not in statement.sharing_digests or self._statement not in (None, statement):
+            raise ProtocolViolationError("the statement omits the sharing, or is the second one for it")
+        self._statement = statement
+        columns = self._batch.join_parts(self._bases, self.context.row_count)
+        return encode_vector(statement.compute_joint_fingerprints(columns, self.context.row_count))
+
+    def _compute_offsets(self, key: OneTimeKey, joint_vector: FieldVector) -> dict[int, list[bytes]]:
+        """Fill `_bases`, and return the encoded parts of each index that needs an offset."""
+        context, holder_keys = self.context, self.context.active_keys
+        secrets = {peer_key: key.compute_shared_secret(peer_key) for peer_key in set(holder_keys.values())}
+        seeds = {
+            index: context.derive_stream_seeds(index, secrets[holder_keys[index]]) for index in holder_keys
+        }
+        basis_points = [*list_secret_points(context.row_count), *self._stream_indexes]
+        parts: dict[int, list[bytes]] = {index: [] for index in holder_keys if index not in basis_points}
+        for session_index, vector in enumerate(self._batch.split_vector(joint_vector)):
+            rows = self._build_secret_rows(session_index, vector)
+            streams = expand_seeds(
+                [seeds[index][session_index] for index in (*self._stream_indexes, *parts)], rows.shape[1]
+            )
+            self._bases.append(np.concatenate((rows, streams[: -len(parts)])))
+            shares = interpolate_rows(basis_points, self._bases[-1], list(parts))
+            for values, offset in zip(
+                parts.values(), subtract_vectors(shares, streams[-len(parts) :]), strict=True
+            ):
+                values.append(encode_vector(offset))
+        return parts
+
+    def _build_secret_rows(self, session_index: int, vector: FieldVector) -> FieldMatrix:
+        """Complete `vector` with uniform blinding, and put element k in row k mod `row_count`."""
+        row_count = self.context.row_count
+        length = row_count * self.context.column_counts[session_index] - len(vector)
+        blinding = expand_seed(compute_digest("sharing/blinding", self._seed, session_index), length)
+        return np.concatenate((vector, blinding)).reshape(-1, row_count).T

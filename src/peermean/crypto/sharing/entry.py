@@ -1,0 +1,82 @@
+"""An input's two sharings, of x + m and of the mask m, and the joint range proof about their difference."""
+
+from collections.abc import Collection, Sequence
+
+from peermean.crypto.circuit import Witness
+from peermean.crypto.field import FieldVector, add_vectors, expand_seed, subtract_vectors
+from peermean.crypto.hashing import compute_digest
+from peermean.crypto.range_proof import Prover, verify_proof
+from peermean.crypto.sharing.commitment import Role, SharingContext
+from peermean.crypto.sharing.dealer import Dealer
+from peermean.crypto.sharing.fingerprints import Sharing, Statement
+from peermean.crypto.sharing.layout import BatchCircuit
+from peermean.crypto.sharing.parameters import ROW_COUNT
+from peermean.crypto.sharing.verifier import VerifiedSharing, check_pair
+from peermean.decoding import ProtocolViolationError
+
+
+def deal_mask(
+    context: SharingContext, batch: BatchCircuit, stream_indexes: Collection[int], random_seed: bytes
+) -> tuple[bytes, Dealer]:
+    """Return the mask's seed, which the issuer encrypts for the member, and the mask's sharing."""
+    mask_seed = compute_digest("sharing/mask seed", random_seed, context.digest)
+    return mask_seed, Dealer(context, batch, expand_mask(mask_seed, batch), stream_indexes, random_seed)
+
+
+def expand_mask(mask_seed: bytes, batch: BatchCircuit) -> FieldVector:
+    """Return a joint vector that is uniform at the shared positions, and zero at the others."""
+    vector = expand_seed(compute_digest("sharing/mask", mask_seed), batch.circuit.output_length)
+    return batch.join_parts([part.reshape(1, -1) for part in batch.split_vector(vector)], 1).ravel()
+
+
+class InputDealer(Dealer):
+    """A member's sharing of its masked inputs, given a witness for each session of `batch`."""
+
+    def __init__(
+        self,
+        context: SharingContext,
+        batch: BatchCircuit,
+        witnesses: Sequence[Witness],
+        mask_seed: bytes,
+        stream_indexes: Collection[int],
+        random_seed: bytes,
+    ) -> None:
+        witness = batch.merged_circuit.merge_witnesses(witnesses)
+        self._prover = Prover(
+            batch.circuit, witness, compute_digest("sharing/prover", random_seed, context.digest)
+        )
+        self._mask = expand_mask(mask_seed, batch)
+        super().__init__(
+            context, batch, add_vectors(self._prover.output, self._mask), stream_indexes, random_seed
+        )
+
+    def create_statement(self, header_digest: bytes, mask_digest: bytes) -> Statement:
+        return Statement(header_digest, (self.digest, mask_digest), self._prover.commitment)
+
+    def prove_ranges(self, statement: Statement) -> bytes:
+        """Return the range proof. Only verifiers need it, so it can be computed while receipts arrive."""
+        return self._prover.prove(statement.challenge_seed)
+
+    def check_mask(self, mask: Sharing, statement: Statement, joint_fingerprints: bytes) -> None:
+        """Raise if the issuer has shared another mask than that of its seed, which would fail the proof."""
+        rows = mask.decode_joint_fingerprints(statement, joint_fingerprints)[:ROW_COUNT]
+        expected = self._batch.circuit.create_challenge(statement.challenge_seed).compute_fingerprint(
+            self._mask
+        )
+        if statement.combine_row_fingerprints(rows).tobytes() != expected.tobytes():
+            raise ProtocolViolationError("the issuer's joint_fingerprints do not match mask_seed")
+
+
+def verify_input(
+    batch: BatchCircuit, masked_input: VerifiedSharing, mask: VerifiedSharing, proof: bytes
+) -> None:
+    """Raise unless the difference of the sharings satisfies each session's circuit.
+
+    Either dealer can cause a failure, so it accuses neither.
+    """
+    check_pair(masked_input, mask, (Role.INPUT, Role.MASK))
+    statement, fingerprint = mask.statement, subtract_vectors(masked_input.fingerprint, mask.fingerprint)
+    if not verify_proof(
+        batch.circuit, statement.proof_commitment, statement.challenge_seed, fingerprint, proof
+    ):
+        raise ProtocolViolationError("the range proof is invalid for the shared vectors")

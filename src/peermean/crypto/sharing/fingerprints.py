@@ -1,0 +1,111 @@
+"""The fingerprints that make a sharing verifiable.
+
+Fingerprints are linear, so those of a basis interpolate to those of every share.
+
+- The *binding fingerprints* are per session, at two points that the commitment selects. The shares that match
+  them lie on one polynomial per column. They alone decide about repair and fraud.
+- The *joint fingerprints* cover the joint vector at the point z that the `Statement` selects. They link a
+  sharing to the range proof, or to another sharing. No header can cover them, so the receipts do.
+"""
+
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import count
+
+import numpy as np
+
+from peermean.crypto.extension import evaluate_extension_polynomial, raise_extension_element
+from peermean.crypto.field import FieldMatrix, FieldVector
+from peermean.crypto.fingerprint import FINGERPRINT_LENGTH, compute_point_fingerprints, derive_point
+from peermean.crypto.hashing import compute_digest
+from peermean.crypto.sharing.commitment import Commitment, SharingContext
+from peermean.crypto.sharing.layout import BINDING_COLUMN_COUNT, BINDING_POINT_COUNT, decode_elements
+from peermean.crypto.sharing.parameters import ROW_COUNT
+from peermean.crypto.sharing.shamir import interpolate_rows, list_secret_points
+from peermean.decoding import ProtocolViolationError
+
+
+@dataclass(frozen=True)
+class Statement:
+    """What is fixed before z. The owner signs `digest`, and each dealer answers one statement only."""
+
+    header_digest: bytes
+    """The digest of the header's other fields, such as the roster version and the histories."""
+    sharing_digests: tuple[bytes, bytes]
+    """The input and the mask, or the packed and the unpacked lane mask."""
+    proof_commitment: bytes = b""
+
+    @cached_property
+    def digest(self) -> bytes:
+        return compute_digest(
+            "sharing/statement", self.header_digest, self.sharing_digests, self.proof_commitment
+        )
+
+    @cached_property
+    def challenge_seed(self) -> bytes:
+        """The seed of z, redrawn while z^4 lies in a subfield."""
+        seeds = (compute_digest("sharing/challenge", self.digest, attempt) for attempt in count())
+        # The proper subfields contain only elements of the form a + b * X^2.
+        return next(seed for seed in seeds if _raise_point(seed, ROW_COUNT)[1::2].any())
+
+    def compute_joint_fingerprints(self, joint_columns: FieldMatrix, row_count: int) -> FieldMatrix:
+        """Return the fingerprint of each row of `joint_columns` at z^`row_count`."""
+        return compute_point_fingerprints(joint_columns, _raise_point(self.challenge_seed, row_count))
+
+    def combine_row_fingerprints(self, fingerprints: FieldMatrix) -> FieldVector:
+        """Return the fingerprint of a joint vector at z, given those of its rows."""
+        return evaluate_extension_polynomial(
+            np.ascontiguousarray(fingerprints.T), derive_point(self.challenge_seed)
+        )
+
+
+class Sharing:
+    """A peer's well-formed `commitment` in its `context`. The possession proof is not verified here."""
+
+    def __init__(self, context: SharingContext, commitment: Commitment) -> None:
+        if not context.are_stream_indexes_valid(commitment.stream_indexes):
+            raise ProtocolViolationError("stream_indexes must be 16 active share indexes in ascending order")
+        self.context, self.commitment = context, commitment
+        self.session_indexes = range(len(context.session_ids))
+        length = context.basis_size * len(context.session_ids) * BINDING_COLUMN_COUNT
+        elements = decode_elements(commitment.binding_fingerprints, length, "binding_fingerprints")
+        self._fingerprints = elements.reshape(context.basis_size, -1)
+        self.digest = commitment.compute_digest(context)
+
+    def are_parts_valid(self, share_index: int, parts: dict[int, FieldVector]) -> bool:
+        """Return whether `parts`, by session index, match the binding fingerprints.
+
+        The points are public, so this is sound only for a stream plus a committed offset.
+        """
+        points = derive_binding_points(self.context, self.commitment)
+        expected = self.interpolate_fingerprint(self._fingerprints, share_index).reshape(
+            -1, BINDING_COLUMN_COUNT
+        )
+        return all(
+            compute_binding_fingerprints(part[np.newaxis], points).tobytes() == expected[index].tobytes()
+            for index, part in parts.items()
+        )
+
+    def decode_joint_fingerprints(self, statement: Statement, data: bytes) -> FieldMatrix:
+        """Return a fingerprint for each row of the basis, if `statement` fixes this sharing."""
+        if self.digest not in statement.sharing_digests:
+            raise ProtocolViolationError("the statement does not name the sharing")
+        length = self.context.basis_size * FINGERPRINT_LENGTH
+        return decode_elements(data, length, "joint_fingerprints").reshape(-1, FINGERPRINT_LENGTH)
+
+    def interpolate_fingerprint(self, basis_fingerprints: FieldMatrix, share_index: int) -> FieldVector:
+        points = [*list_secret_points(self.context.row_count), *self.commitment.stream_indexes]
+        return interpolate_rows(points, basis_fingerprints, [share_index]).ravel()
+
+
+def derive_binding_points(context: SharingContext, commitment: Commitment) -> list[FieldVector]:
+    seed = commitment.compute_point_seed(context)
+    return [derive_point(seed + bytes([index])) for index in range(BINDING_POINT_COUNT)]
+
+
+def compute_binding_fingerprints(rows: FieldMatrix, points: list[FieldVector]) -> FieldMatrix:
+    return np.concatenate([compute_point_fingerprints(rows, point) for point in points], axis=1)
+
+
+def _raise_point(seed: bytes, exponent: int) -> FieldVector:
+    return raise_extension_element(derive_point(seed), np.array([exponent], np.uint32)).ravel()

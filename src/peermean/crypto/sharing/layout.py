@@ -1,0 +1,112 @@
+"""The arrangement of sessions' vectors in shares, and their positions in the joint range proof.
+
+A session's *aligned vector* is the regions of its circuit's output, each padded to a multiple of 4. It is the
+same in every batch, so shares from different batches add up. A sharing has one *part* per session:
+
+    [aligned vector][16 elements of proof blinding][8 columns of binding blinding]
+
+Element k is in row k mod `row_count`. The *joint vector* is the output of the batch's circuit. Each element
+of each aligned vector, padding included, has a position of its own there, and so has the first part's proof
+blinding. Two elements with one position could offset each other's errors.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from peermean.crypto.circuit import BLINDING_LENGTH, Circuit
+from peermean.crypto.circuit_merging import MergedCircuit
+from peermean.crypto.field import FieldMatrix, FieldVector, decode_vector
+from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
+from peermean.crypto.sharing.parameters import ROW_COUNT
+from peermean.decoding import ProtocolViolationError
+
+BINDING_POINT_COUNT = 2
+BINDING_COLUMN_COUNT = BINDING_POINT_COUNT * FINGERPRINT_LENGTH
+PADDING_POSITION = -1
+
+
+def count_blinding_columns(row_count: int) -> int:
+    """Return 12 for a packed sharing, and 24 for an unpacked one."""
+    return BLINDING_LENGTH // row_count + BINDING_COLUMN_COUNT
+
+
+def decode_elements(data: bytes, length: int, subject: str) -> FieldVector:
+    """Decode `length` canonical elements from a peer. The error names `subject`."""
+    try:
+        return decode_vector(data, length)
+    except ValueError as error:
+        raise ProtocolViolationError(f"malformed {subject}: {error}") from error
+
+
+class _Region(NamedTuple):
+    source_start: int
+    joint_start: int
+    length: int
+
+    @property
+    def aligned_length(self) -> int:
+        return self.length + -self.length % ROW_COUNT
+
+
+class BatchCircuit:
+    """The joint circuit of one or more sessions. It compiles at its first proof, so callers should cache it.
+
+    `sources` may be in any number of batches, but must never be compiled themselves.
+    """
+
+    def __init__(self, sources: Sequence[Circuit]) -> None:
+        self.merged_circuit = MergedCircuit(sources, alignment=ROW_COUNT)
+        self.circuit = self.merged_circuit.circuit
+        self._source_lengths = [source.output_length for source in sources]
+        self._regions = [
+            [
+                _Region(source.start, joint.start, source.stop - source.start)
+                for source, joint in self.merged_circuit.get_position_ranges(index)
+            ]
+            for index in range(len(sources))
+        ]
+        self.aligned_lengths = tuple(
+            int(sum(region.aligned_length for region in regions)) for regions in self._regions
+        )
+
+    def list_source_positions(self, session_index: int) -> NDArray[np.intp]:
+        """Return each aligned element's position in the session's own vector, or `PADDING_POSITION`."""
+        positions, start = np.full(self.aligned_lengths[session_index], PADDING_POSITION, np.intp), 0
+        for region in self._regions[session_index]:
+            positions[start : start + region.length] = region.source_start + np.arange(region.length)
+            start += region.aligned_length
+        return positions
+
+    def restore_vector(self, session_index: int, aligned_vector: FieldVector) -> FieldVector:
+        """Return `aligned_vector` in the order of the session's own circuit, with a zero blinding."""
+        positions = self.list_source_positions(session_index)
+        is_output = positions != PADDING_POSITION
+        vector = np.zeros(self._source_lengths[session_index], np.uint32)
+        vector[positions[is_output]] = aligned_vector[is_output]
+        return vector
+
+    def split_vector(self, joint_vector: FieldVector) -> list[FieldVector]:
+        """Return the aligned vector of each session. The first is followed by the proof blinding."""
+        return [
+            np.concatenate([joint_vector[positions] for positions in self._list_joint_ranges(index, 1)])
+            for index in range(len(self._regions))
+        ]
+
+    def join_parts(self, parts: Sequence[FieldMatrix], row_count: int) -> FieldMatrix:
+        """Arrange the columns of every session's part as those of the joint vector."""
+        joint = np.zeros((len(parts[0]), self.circuit.output_length // row_count), np.uint32)
+        for index, part in enumerate(parts):
+            end = 0
+            for columns in self._list_joint_ranges(index, row_count):
+                start, end = end, end + columns.stop - columns.start
+                joint[:, columns] = part[:, start:end]
+        return joint
+
+    def _list_joint_ranges(self, session_index: int, row_count: int) -> list[slice]:
+        ranges = [(region.joint_start, region.aligned_length) for region in self._regions[session_index]]
+        if session_index == 0:
+            ranges.append((self.circuit.blinding_offset, BLINDING_LENGTH))
+        return [slice(start // row_count, (start + length) // row_count) for start, length in ranges]
