@@ -301,8 +301,9 @@ class Client:
             functools.partial(self.get_result, session_id), session_id, timeout_seconds, start_seconds
         )
 
-    def get_node(self) -> NodeInfo:
-        return self._get_document("/v1/node", NodeInfo)
+    def get_node(self, own_costs: bool = False) -> NodeInfo:
+        """Return the node's state. Only with `own_costs` do its warnings quote this member's files."""
+        return self._get_document("/v1/node", NodeInfo, **({"own_costs": True} if own_costs else {}))
 
     def get_health(self) -> Health:
         """Return the node's health. Raise UnavailableError only if the node does not answer."""

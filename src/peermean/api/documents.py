@@ -231,6 +231,11 @@ class ScheduleQuery(msgspec.Struct, frozen=True):
     open_hours: Annotated[float, Meta(gt=0, description="From the period's start, in UTC, to the close.")]
 
 
+class NodeQuery(msgspec.Struct, frozen=True):
+    own_costs: Annotated[bool, Meta(description="Let warnings quote this member's files.")] = False
+    """Off, because a status is shared with others to get help. Set it to find an error in a standing file."""
+
+
 class TopicQuery(msgspec.Struct, frozen=True):
     topic: Annotated[str, Meta(description="The topic.")]
 

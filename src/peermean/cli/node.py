@@ -36,10 +36,16 @@ def run_configured_node(config_file: ConfigOption = DEFAULT_CONFIG_FILE) -> None
 
 
 @app.command("status")
-def show_status(config_file: ConfigOption = DEFAULT_CONFIG_FILE, as_json: JsonOption = False) -> None:
+def show_status(
+    own_costs: Annotated[
+        bool, typer.Option("--own-costs", help="Let warnings quote your files. Do not share that output.")
+    ] = False,
+    config_file: ConfigOption = DEFAULT_CONFIG_FILE,
+    as_json: JsonOption = False,
+) -> None:
     """Show the node's readiness, roster, warnings and neighbors."""
     with Client.from_config(config_file) as client:
-        node, health = client.get_node(), client.get_health()
+        node, health = client.get_node(own_costs), client.get_health()
     if as_json:
         print_json(node)
         return

@@ -12,10 +12,12 @@ from peermean.api.documents import Health, NodeInfo, RosterInfo
 from peermean.membership.identity import Identity
 from peermean.network.tls import VERSION_MISMATCH_MESSAGE
 from peermean.node.archive.archiver import Archiver
+from peermean.node.automation.export_store import ExportStore
 from peermean.node.automation.runner import Automation
 from peermean.node.automation.schedules import ScheduleStore
 from peermean.node.automation.webhooks import WebhookSender
 from peermean.node.owner.earlier_results import EarlierResultExchange
+from peermean.node.owner.private_text import render_message
 from peermean.node.owner.result_figures import FigureCache
 from peermean.node.owner.sessions import SessionService
 from peermean.node.owner.turnout import TurnoutPoll
@@ -66,7 +68,9 @@ class Node:
         ]
         self._database = database
         self._roster_watcher = roster_watcher
-        self._automation = Automation(config, self.engines, self.sessions, self.schedules)
+        self._automation = Automation(
+            config, self.engines, self.sessions, self.schedules, ExportStore(self.store)
+        )
         self._archiver = Archiver(self.store)
         self._reclaimer = InstanceReclaimer()
 
@@ -124,7 +128,7 @@ class Node:
     def get_engine_counters(self) -> Counter[str]:
         return sum((version.engine.counters for version in self.engines.versions), Counter())
 
-    def describe(self) -> NodeInfo:
+    def describe(self, shows_own_costs: bool = False) -> NodeInfo:
         current = self.engines.current
         rejections = [f"roster file {name}: {error}" for name, error in self._roster_watcher.errors.items()]
         damage = list_store_warnings(self.config.state_directory, self._database, self.store)
@@ -137,7 +141,8 @@ class Node:
             f"two nodes have run with the key of {name} in the last minute" for name in duplicate_names
         ]
         errors = [self._archiver.error, *(webhook.error for webhook in self.webhooks)]
-        failures = [*self._automation.errors.values(), *filter(None, errors)]
+        failures = [render_message(text, shows_own_costs) for text in self._automation.errors.values()]
+        failures += filter(None, errors)
         state_loss = self.sessions.describe_state_loss(
             item.topic for item in self.config.standing_submissions
         )

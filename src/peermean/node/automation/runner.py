@@ -16,6 +16,7 @@ import msgspec
 from peermean.api.config import NodeConfig, RecurringSession
 from peermean.api.documents import Schedule
 from peermean.errors import ConflictError, PeermeanError
+from peermean.node.automation.export_store import ExportStore
 from peermean.node.automation.schedules import ScheduleStore, check_period
 from peermean.node.automation.standing import StandingSubmitter, get_action_name
 from peermean.node.owner.sessions import SessionService
@@ -42,10 +43,18 @@ def get_period(every: str, now: datetime) -> tuple[str, datetime]:
 
 
 class Automation:
-    """`errors` describes each action that is due and has failed, or that did not submit a file as it is."""
+    """`errors` describes each action that is due and has failed, or that did not submit a file as it is.
+
+    Show an error only through `private_text.render_message`.
+    """
 
     def __init__(
-        self, config: NodeConfig, engines: EngineGroup, sessions: SessionService, schedules: ScheduleStore
+        self,
+        config: NodeConfig,
+        engines: EngineGroup,
+        sessions: SessionService,
+        schedules: ScheduleStore,
+        exports: ExportStore,
     ) -> None:
         self.errors: dict[str, str] = {}
         self._config = config
@@ -53,7 +62,7 @@ class Automation:
         self._sessions = sessions
         self._schedules = schedules
         self._previous_errors: dict[str, str] = {}
-        self._standing = StandingSubmitter(config.standing_submissions, sessions)
+        self._standing = StandingSubmitter(config.standing_submissions, sessions, exports)
         self._announcement_task: asyncio.Task[None] | None = None
 
     async def run_due_actions(self, can_announce: bool) -> None:

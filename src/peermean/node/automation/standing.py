@@ -1,55 +1,72 @@
-"""Standing submissions: which session gets which file, and when.
+"""Standing submissions: each open session of a rule's topic follows the rule's file until it closes.
 
-A standing submission never replaces a cost, undoes a withdrawal or overrides a differencing lock. Whether it
-is made must not depend on both the member's data and the organizer's choices (see `consent`). If the period
-selects the rows, a session whose rows are missing or rejected therefore gets an input without lanes. The rows
-take its place once they are acceptable. Only a period above a week waits for a file that predates its end,
+`export_files` reads the file, and `export_decisions` decides whether it replaces the session's input. An
+automatic input never replaces a manual one, undoes a withdrawal or overrides a differencing lock.
+
+Whether an input is made or replaced must not depend on both the member's data and the organizer's choices
+(see `consent`). If the period selects the rows, a session whose rows are missing or rejected therefore gets a
+placeholder, an input without lanes. Only a period above a week waits for a file that predates its end,
 because its session would otherwise have a result before the members' exports arrive.
-
-A cost is never replaced, so the rows of a period in progress wait for a later export or for `closes_at`.
-Meanwhile the session has no input, whatever the rows. Of the accepted exports with the most rows, the latest
-counts, always with a notice. The node stores its rows, and submits those in place of a rejected file only
-once the file has moved on to later dates, or the wait ends.
 """
 
-import os.path
+import contextlib
+import math
 import re
 import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from copy import copy
-from datetime import UTC, datetime, timedelta
+from dataclasses import dataclass
+from datetime import UTC, date, datetime
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
-import msgspec
+from msgspec.structs import replace
 
 from peermean.api.config import StandingSubmission
 from peermean.api.documents import SessionInfo
 from peermean.crypto.hashing import compute_digest
-from peermean.errors import InvalidInputError, RepeatedDataError
-from peermean.files.costs.filters import PeriodPassedError
+from peermean.errors import (
+    ConflictError,
+    InvalidInputError,
+    NotFoundError,
+    RepeatedDataError,
+    UnavailableError,
+)
 from peermean.files.costs.submissions import ParsedFile
 from peermean.files.options import ReadOptions, parse_read_options
 from peermean.files.readers.dates import parse_period
-from peermean.node.owner.sessions import SessionService
+from peermean.node.automation.export_decisions import (
+    DAY_SECONDS,
+    Decision,
+    ExportSummary,
+    SubmittedExport,
+    compute_next_version_time,
+    decide_export,
+    has_dropped_first_rows,
+    summarize_export,
+)
+from peermean.node.automation.export_files import ExportFile, ExportWatcher
+from peermean.node.automation.export_periods import check_export_period
+from peermean.node.automation.export_store import ExportStore
+from peermean.node.owner.private_text import mark_private
+from peermean.node.owner.sessions import AutomaticInput, SessionService
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.submission import create_empty_submission
 
-MIN_FILE_AGE_SECONDS = 2.0
-"""A file that changed more recently may be incomplete."""
-MAX_CLOCK_LAG_SECONDS = 3600.0
-"""A file server has its own clock, so only this node's observations show the age of a younger file."""
 MAX_QUEUE_SECONDS = 1.0
 """In one pass, no further session of an organizer and topic starts after its others have taken this long."""
-CLOSING_MARGIN_SECONDS = 3600.0
-"""This long before `closes_at`, the rows of a period in progress are submitted as they are."""
-MAX_EXPORT_DELAY_SECONDS = 86_400.0
-"""This long after a period's end, an earlier export counts as its last."""
+CLOSING_MARGIN_SECONDS = 600.0
+"""From this long before `closes_at`, no export is deferred."""
 _DEFAULT_OPTIONS = {"unknown_lanes": "skip", "rounding": "nearest"}
-_STORED_ROWS_NOTICE = "an earlier export counts, without the rows or corrections of any shorter one"
 _SAFE_PERIOD = re.compile(r"\w[\w. -]*")
+_EARLIER_EXPORT_COUNTS = "an earlier export counts"
+_CONFIRMATION_HINT = "as after an incomplete transfer; if it is complete, save it again or submit it yourself"
+_REJECTIONS = {
+    Decision.REMAINDER: "the latest lacks the period's first rows; submit it yourself if it is a correction",
+    Decision.TRUNCATED: f"the end of that export is missing from the latest, {_CONFIRMATION_HINT}",
+}
 
 
 def get_source_file(source: StandingSubmission, period: str) -> Path:
@@ -63,32 +80,6 @@ def get_action_name(session_id: str) -> str:
     return f"standing submission to session {session_id}"
 
 
-def _needs_placeholder(period: str, file: Path) -> bool:
-    """Return whether a missing input would show the dates of loads, and not just a pending export."""
-    if (dates := parse_period(period)) is None:
-        return False
-    export_date = datetime.fromtimestamp(file.stat().st_mtime, UTC).date()
-    return (dates[1] - dates[0]).days < 7 or dates[1] < export_date
-
-
-def compute_submission_time(period: str, closes_at: float | None, exported_at: float) -> float:
-    """Return the Unix time before which a later export may add rows of `period` in time for its session."""
-    if closes_at is None or (dates := parse_period(period)) is None:
-        return 0.0
-    starts_at, last_day_at = (datetime(*day.timetuple()[:3], tzinfo=UTC).timestamp() for day in dates)
-    ends_at = last_day_at + timedelta(days=1).total_seconds()
-    if closes_at <= starts_at or exported_at >= ends_at:
-        return 0.0
-    return min(closes_at - CLOSING_MARGIN_SECONDS, ends_at + MAX_EXPORT_DELAY_SECONDS)
-
-
-def _compute_rule_digest(source: StandingSubmission, terms: SessionSpec) -> bytes:
-    """Cover only what selects and interprets the rows."""
-    file = os.path.normpath(source.file)  # It has `..` if the path of the configuration file does.
-    selection = msgspec.json.encode([file, source.read_options], enc_hook=str, order="sorted")
-    return compute_digest("standing rule", selection, encode_spec(terms))
-
-
 class _Reading(NamedTuple):
     """`key` covers the file and the terms. `result` is the error of a rejected file."""
 
@@ -96,26 +87,71 @@ class _Reading(NamedTuple):
     result: ParsedFile | InvalidInputError
 
 
+@dataclass
+class _Follower:
+    """A rule as it applies to one session. Its mutable fields only save work."""
+
+    session_id: str
+    period: str
+    rule: StandingSubmission
+    attempted_seconds: float = 0.0
+    reading: _Reading | None = None
+    applied_version: bytes | None = None
+    """The version of the file whose values the input is known to have."""
+
+    @property
+    def options(self) -> ReadOptions:
+        return parse_read_options(_DEFAULT_OPTIONS | self.rule.read_options | {"saved_options": "ignore"})
+
+    @property
+    def selects_rows(self) -> bool:
+        options = self.options
+        return bool(options.date_column) and not (options.date_from and options.date_to)
+
+    @property
+    def selects_file(self) -> bool:
+        return "{period}" in self.rule.file.name
+
+    @property
+    def first_selected_date(self) -> date:
+        dates = parse_period(self.period)
+        return dates[0] if dates and not self.options.date_from else self.options.date_range[0]
+
+    def get_reading_terms(self, approved: SessionSpec) -> SessionSpec:
+        return replace(approved, period=self.period if self.selects_rows else "", closes_at=None)
+
+    def needs_placeholder(self, file: ExportFile) -> bool:
+        """Return whether a missing input would show the dates of loads, and not just a pending export."""
+        if not self.selects_rows or (dates := parse_period(self.period)) is None:
+            return False
+        export_date = datetime.fromtimestamp(file.modified_at, UTC).date()
+        return (dates[1] - dates[0]).days < 7 or dates[1] < export_date
+
+
 class StandingSubmitter:
-    def __init__(self, sources: Sequence[StandingSubmission], sessions: SessionService) -> None:
-        self._sources = {source.topic: source for source in sources}
+    def __init__(
+        self, rules: Sequence[StandingSubmission], sessions: SessionService, exports: ExportStore
+    ) -> None:
+        self._rules = {rule.topic: rule for rule in rules}
         self._sessions = sessions
-        self._readings: dict[str, _Reading] = {}
-        self._attempt_times: dict[str, float] = {}
-        self._file_versions: dict[Path, tuple[tuple[int, int], float]] = {}
-        """For a young file: its modification time and size, and when they were first seen."""
+        self._exports = exports
+        self._watcher = ExportWatcher()
+        self._followers: dict[str, _Follower] = {}
 
     def list_due_sessions(self) -> list[SessionInfo]:
-        """Return the sessions that await a file, and forget the readings of all others."""
-        sessions = [
-            session
-            for session in (self._sessions.list_unfinished_sessions() if self._sources else ())
-            if session.status == "open" and session.topic in self._sources
-            if self._sessions.awaits_standing_input(session.id, self._may_be_placeholder(session))
-        ]
-        self._readings = {item.id: self._readings[item.id] for item in sessions if item.id in self._readings}
-        self._attempt_times = {item.id: self._attempt_times.get(item.id, 0.0) for item in sessions}
-        self._sessions.pending_exports.delete_other_exports(self._attempt_times.keys())
+        """Return the sessions that follow a file, and forget the state of all others."""
+        unfinished = self._sessions.list_unfinished_sessions() if self._rules else []
+        sessions = list(filter(self._follows_file, unfinished))
+        self._followers = {
+            item.id: self._followers.get(item.id) or _Follower(item.id, item.period, self._rules[item.topic])
+            for item in sessions
+        }
+        files = set()
+        for follower in self._followers.values():
+            with contextlib.suppress(InvalidInputError):
+                files.add(get_source_file(follower.rule, follower.period))
+        self._watcher.forget_other_files(files)
+        self._exports.delete_exports(self._is_finished)
         return sessions
 
     def schedule_actions(
@@ -123,134 +159,143 @@ class StandingSubmitter:
     ) -> Iterator[tuple[str, Callable[[], Coroutine[Any, Any, None]]]]:
         """Yield the named actions of one pass, least recently tried first. Run each before the next."""
         elapsed_seconds: dict[tuple[str, str], float] = defaultdict(float)
-        for session in sorted(sessions, key=lambda item: self._attempt_times[item.id]):
-            queue = self._sessions.get_organizer(session.id), session.topic
+        followers = (self._followers[session.id] for session in sessions)
+        for follower in sorted(followers, key=lambda item: item.attempted_seconds):
+            queue = self._sessions.get_organizer(follower.session_id), follower.rule.topic
             if elapsed_seconds[queue] < MAX_QUEUE_SECONDS:
-                self._attempt_times[session.id] = start_seconds = time.monotonic()
-                yield get_action_name(session.id), partial(self._submit_file, session)
-                elapsed_seconds[queue] += time.monotonic() - start_seconds
+                follower.attempted_seconds = time.monotonic()
+                yield get_action_name(follower.session_id), partial(self._follow_file, follower)
+                elapsed_seconds[queue] += time.monotonic() - follower.attempted_seconds
 
     def list_notices(self) -> dict[str, str]:
         """Describe the inputs that differ from their files."""
-        notices = self._sessions.standing_notices.list_notices(self._sources)
-        return {key: f"{get_action_name(key)}: {text}" for key, text in notices.items()}
+        notices = self._sessions.standing_notices.list_notices(self._rules)
+        return {key: f"{get_action_name(key)}: {mark_private(text)}" for key, text in notices.items()}
 
-    def _may_be_placeholder(self, session: SessionInfo) -> bool:
-        return session.has_input and "date_column" in self._sources[session.topic].read_options
+    def _follows_file(self, session: SessionInfo) -> bool:
+        if session.status != "open" or session.topic not in self._rules:
+            return False
+        return self._sessions.accepts_automatic_input(session.id)
 
-    async def _submit_file(self, session: SessionInfo) -> None:
-        source = self._sources[session.topic]
-        options = parse_read_options(_DEFAULT_OPTIONS | source.read_options | {"saved_options": "ignore"})
-        file = get_source_file(source, session.period)
-        await self._sessions.request_endorsement(session.id)
-        # An OSError after the approval's write would count as an incomplete job, so the read comes first.
-        try:
-            exported_at = file.stat().st_mtime  # Before the read, so that it is not that of a later export.
-            data = self._read_complete_file(file)
-        except OSError as error:
-            if await self._submit_stored_rows(session, error):
-                return
-            raise
-        if data is None:
+    def _is_finished(self, session_id: str) -> bool:
+        """An unknown session may belong to a roster version that is not loaded yet."""
+        with contextlib.suppress(NotFoundError, UnavailableError):
+            return session_id not in self._followers and self._sessions.get_session(session_id).is_final
+        return False
+
+    async def _follow_file(self, follower: _Follower) -> None:
+        session_id = follower.session_id
+        await self._submit_pending_rows(follower)
+        # An OSError after a write in the same step would count as an incomplete job, so the read comes first.
+        file = self._watcher.read_export(get_source_file(follower.rule, follower.period))
+        if file is None or file.version == follower.applied_version:
             return
-        selects_rows = bool(options.date_column) and not (options.date_from and options.date_to)
-        selects_file = file != source.file and parse_period(session.period) is None
-        needs_placeholder = selects_rows and _needs_placeholder(session.period, file)
-        approved = self._sessions.select_standing_terms(session.id, selects_rows or selects_file)
-        terms = msgspec.structs.replace(
-            approved, period=session.period if selects_rows else "", closes_at=None
-        )
-        closes_at = self._sessions.get_spec(session.id).closes_at if selects_rows else None
-        if time.time() < (submits_at := compute_submission_time(session.period, closes_at, exported_at)):
-            message = (
-                f"the file predates the end of period {session.period!r}, so its rows wait for a later "
-                f"export, or until {datetime.fromtimestamp(submits_at, UTC):%Y-%m-%d %H:%M} UTC; submit "
-                "the file yourself if the session may be closed early"
-            )
-            try:
-                parsed = await self._parse_file(session.id, data, terms, options)
-            except InvalidInputError as error:
-                has_rows = self._read_stored_rows(session, approved) is not None
-                detail = "the rows of an earlier export are stored, and now" if has_rows else "so far,"
-                raise InvalidInputError(f"{message}; {detail} {error}") from error
-            stored = self._read_stored_rows(session, approved)
-            if stored is None or parsed.report.row_count >= stored.report.row_count:
-                rule_digest = _compute_rule_digest(source, terms)
-                self._sessions.pending_exports.save_export(session.id, rule_digest, parsed)
-            await self._sessions.wait_until_durable()
-            raise InvalidInputError(message)
+        if file.is_truncated_at_block():
+            raise ConflictError(f"the file ends inside a row and on a block boundary, {_CONFIRMATION_HINT}")
+        approved = await self._select_terms(follower)
+        has_rows = self._exports.read_export(session_id) is not None
+        if not has_rows and self._exports.is_export_lost(session_id):
+            raise ConflictError("the record of the submitted export is damaged; submit later ones yourself")
+        if not (follower.selects_rows or follower.selects_file):
+            check_export_period(self._sessions, self._exports, follower.rule, session_id, file)
         try:
-            try:
-                parsed = await self._parse_file(session.id, data, terms, options)
-            except InvalidInputError as error:
-                if await self._submit_stored_rows(session, error):
-                    return
-                raise
-            stored, notice = self._read_stored_rows(session, approved), ""
-            if stored is not None and parsed.report.row_count < stored.report.row_count:
-                parsed, notice = (
-                    stored,
-                    f"{_STORED_ROWS_NOTICE}; submit the latest yourself if it is complete",
-                )
-            elif stored is not None:
-                notice = "only the latest export counts, without any rows that only earlier ones had"
-            await self._submit_parsed(session, approved, parsed, notice)
+            await self._apply_export(follower, approved, file)
         except (InvalidInputError, RepeatedDataError) as error:
-            if not needs_placeholder:
+            if has_rows:
+                raise type(error)(f"{_EARLIER_EXPORT_COUNTS}; the latest is rejected: {error}") from error
+            if not follower.needs_placeholder(file):
                 raise
-            await self._submit_parsed(session, approved, ParsedFile(create_empty_submission(approved)))
-            raise type(error)(f"the input has no lanes until this is resolved: {error}") from error
-
-    def _read_stored_rows(self, session: SessionInfo, approved: SessionSpec) -> ParsedFile | None:
-        terms = msgspec.structs.replace(approved, period=session.period, closes_at=None)
-        rule_digest = _compute_rule_digest(self._sources[session.topic], terms)
-        return self._sessions.pending_exports.read_export(session.id, rule_digest)
-
-    async def _submit_stored_rows(self, session: SessionInfo, file_error: Exception) -> bool:
-        """Return False if there are none, or if the export that raised `file_error` may yet be corrected."""
-        if not self._sessions.pending_exports.has_export(session.id):
-            return False
-        closes_at = self._sessions.get_spec(session.id).closes_at
-        is_waiting = time.time() < compute_submission_time(session.period, closes_at, exported_at=0)
-        if is_waiting and not isinstance(file_error, PeriodPassedError):
-            return False
-        approved = self._sessions.select_standing_terms(session.id, True)
-        if (stored := self._read_stored_rows(session, approved)) is None:
-            return False
-        notice = f"{_STORED_ROWS_NOTICE}; the latest is rejected: {file_error}"
-        await self._submit_parsed(session, approved, stored, notice)
-        return True
-
-    async def _submit_parsed(
-        self, session: SessionInfo, approved: SessionSpec, parsed: ParsedFile, notice: str = ""
-    ) -> None:
-        max_repeats = self._sources[session.topic].max_repeats
-        await self._sessions.submit_standing_input(session.id, approved, parsed, max_repeats, notice)
-
-    async def _parse_file(
-        self, session_id: str, data: bytes, terms: SessionSpec, options: ReadOptions
-    ) -> ParsedFile:
-        key = compute_digest("standing file", data, encode_spec(terms))
-        reading = next((item for item in self._readings.values() if item.key == key), None)
-        if reading is None:
-            try:
-                reading = _Reading(
-                    key, await self._sessions.uploads.parse_upload(data, terms, options, terms.catalog.bounds)
+            if not self._sessions.get_session(session_id).has_input:
+                placeholder = ParsedFile(create_empty_submission(approved))
+                await self._sessions.submit_automatic_input(
+                    session_id, AutomaticInput(approved, placeholder, follower.rule.max_repeats)
                 )
+            raise type(error)(f"the input has no lanes until this is resolved: {error}") from error
+        follower.applied_version = file.version
+
+    async def _select_terms(self, follower: _Follower) -> SessionSpec:
+        await self._sessions.request_endorsement(follower.session_id)
+        may_select_other_file = follower.selects_file and parse_period(follower.period) is None
+        checks_period_format = follower.selects_rows or may_select_other_file
+        return self._sessions.select_standing_terms(follower.session_id, checks_period_format)
+
+    async def _apply_export(self, follower: _Follower, approved: SessionSpec, file: ExportFile) -> None:
+        """Give the input the values of `file`, or raise why it keeps its own."""
+        parsed = await self._parse_file(follower, file, follower.get_reading_terms(approved))
+        summary = summarize_export(file, parsed, follower.first_selected_date)
+        submitted = self._exports.read_export(follower.session_id)
+        final_at = self._compute_final_time(follower)
+        decision = decide_export(submitted, summary, file, time.time(), final_at)
+        if submitted is None or decision is Decision.SUBMIT:
+            await self._submit_rows(follower, approved, parsed, summary, file.version)
+        elif decision is Decision.UNCHANGED:
+            export = replace(submitted, summary=summary, file_version=file.version)
+            self._exports.save_export(follower.rule.topic, follower.session_id, export)
+            await self._sessions.wait_until_durable()
+        elif decision is Decision.DEFERRED:
+            next_time = datetime.fromtimestamp(compute_next_version_time(submitted, final_at), UTC)
+            raise ConflictError(
+                f"{_EARLIER_EXPORT_COUNTS} until {next_time:%Y-%m-%d %H:%M} UTC, because the input has had "
+                f"{submitted.version_count} versions; submit the latest yourself if the session closes before"
+            )
+        else:
+            raise ConflictError(f"{_EARLIER_EXPORT_COUNTS}, because {_REJECTIONS[decision]}")
+
+    async def _submit_rows(
+        self,
+        follower: _Follower,
+        approved: SessionSpec,
+        parsed: ParsedFile,
+        summary: ExportSummary,
+        file_version: bytes,
+    ) -> None:
+        export, notice = SubmittedExport(summary, file_version, 1, time.time()), ""
+        if earlier := self._exports.read_export(follower.session_id):
+            export = SubmittedExport(
+                summary, file_version, earlier.version_count + 1, earlier.first_submitted_at
+            )
+            if has_dropped_first_rows(earlier.summary, summary):
+                notice = "only the latest export counts, without the first rows of an earlier one"
+        save_export = partial(self._exports.save_export, follower.rule.topic, follower.session_id, export)
+        automatic = AutomaticInput(approved, parsed, follower.rule.max_repeats, notice, save_export)
+        await self._sessions.submit_automatic_input(follower.session_id, automatic)
+
+    async def _submit_pending_rows(self, follower: _Follower) -> None:
+        """Submit the rows that release 0.4.0 held back. Their dates are unknown, so assume the earliest."""
+        session_id = follower.session_id
+        if not self._exports.has_pending_rows(session_id):
+            return
+        approved = await self._select_terms(follower)
+        terms = follower.get_reading_terms(approved)
+        if parsed := self._exports.read_pending_rows(session_id, follower.rule, terms):
+            row_count, day = parsed.report.row_count, follower.first_selected_date
+            summary = ExportSummary(b"", b"", row_count, opening_date=day, opening_row_count=row_count)
+            with contextlib.suppress(RepeatedDataError):  # The file or a placeholder counts instead.
+                await self._submit_rows(follower, approved, parsed, summary, file_version=b"")
+        await self._sessions.wait_until_durable()
+
+    def _compute_final_time(self, follower: _Follower) -> float:
+        """Return the Unix time from which an export may be the session's last, or infinity if unknown."""
+        closes_at = self._sessions.get_spec(follower.session_id).closes_at
+        final_at = math.inf if closes_at is None else closes_at - CLOSING_MARGIN_SECONDS
+        if dates := parse_period(follower.period):
+            last_day = datetime.combine(dates[1], datetime.min.time(), UTC)
+            final_at = min(final_at, last_day.timestamp() + DAY_SECONDS)
+        return final_at
+
+    async def _parse_file(self, follower: _Follower, file: ExportFile, terms: SessionSpec) -> ParsedFile:
+        """Sessions with equal terms share one reading."""
+        key = compute_digest("standing file", file.digest, encode_spec(terms))
+        readings = (item.reading for item in self._followers.values() if item.reading)
+        reading = next((item for item in readings if item.key == key), None)
+        if reading is None:
+            arguments = file.data, terms, follower.options, terms.catalog.bounds
+            try:
+                reading = _Reading(key, await self._sessions.uploads.parse_upload(*arguments))
             except InvalidInputError as error:
-                reading = _Reading(key, copy(error))  # A copy has no traceback, which would hold `data`.
-        self._readings[session_id] = reading
+                # A new exception has no traceback, which would hold the file's content.
+                reading = _Reading(key, InvalidInputError(mark_private(str(error))))
+        follower.reading = reading
         if isinstance(reading.result, InvalidInputError):
             raise copy(reading.result)
         return reading.result
-
-    def _read_complete_file(self, file: Path) -> bytes | None:
-        """Return None if the file may have changed in the last MIN_FILE_AGE_SECONDS."""
-        data, status = file.read_bytes(), file.stat()
-        age_seconds = time.time() - status.st_mtime
-        if age_seconds < MAX_CLOCK_LAG_SECONDS:
-            version = status.st_mtime_ns, status.st_size
-            if file not in self._file_versions or self._file_versions[file][0] != version:
-                self._file_versions[file] = version, time.monotonic()
-            age_seconds = time.monotonic() - self._file_versions[file][1]
-        return data if age_seconds >= MIN_FILE_AGE_SECONDS else None

@@ -19,6 +19,7 @@ from peermean.api.documents import (
     CreatedSession,
     Health,
     HistoryQuery,
+    NodeQuery,
     ReportQuery,
     ResultQuery,
     RosterQuery,
@@ -116,7 +117,7 @@ class _Handlers:
         return _encode_response(build_openapi_document(SOFTWARE_VERSION))
 
     async def get_node(self, request: web.Request) -> web.Response:
-        return _encode_response(self._node.describe())
+        return _encode_response(self._node.describe(_parse_query(request, NodeQuery).own_costs))
 
     async def get_report(self, request: web.Request) -> web.Response:
         session_count = _parse_query(request, ReportQuery).sessions

@@ -45,7 +45,12 @@ ENDPOINTS = (
     Endpoint("GET", "/metrics", "get_metrics", "Prometheus metrics.", ("text/plain",)),
     Endpoint("GET", "/v1/openapi.json", "get_openapi", "This description.", (dict,)),
     Endpoint(
-        "GET", "/v1/node", "get_node", "The node's state, rosters and neighbors.", (documents.NodeInfo,)
+        "GET",
+        "/v1/node",
+        "get_node",
+        "The node's state, rosters and neighbors.",
+        (documents.NodeInfo,),
+        queries=(documents.NodeQuery,),
     ),
     Endpoint(
         "GET",

@@ -32,7 +32,6 @@ from peermean.node.archive.session_index import SessionIndex
 from peermean.node.lookups.endorsements import Endorsements
 from peermean.node.lookups.period_lookup import PeriodLookup
 from peermean.node.owner.consent import ConsentStore, FirstRanges
-from peermean.node.owner.pending_exports import PendingExportStore
 from peermean.node.owner.standing_notices import NoticeStore, describe_changes
 from peermean.node.runtime.engines import EngineGroup, RosterEngine
 from peermean.node.runtime.state_loss import StateLossTracker
@@ -73,6 +72,17 @@ class InputRequest(NamedTuple):
     """It runs right before the change, and raises if the request no longer applies."""
 
 
+class AutomaticInput(NamedTuple):
+    """An input from a standing rule. `parsed` was read under the terms `approved`."""
+
+    approved: SessionSpec
+    parsed: ParsedFile
+    max_repeats: int | None
+    notice: str = ""
+    on_stored: Callable[[], None] = lambda: None
+    """Its writes commit atomically with the input."""
+
+
 class SessionService:
     """Methods raise the classes of `peermean.errors`."""
 
@@ -88,7 +98,6 @@ class SessionService:
         self._endorsements = Endorsements(engines)
         self.uploads = UploadParser(store)
         self.standing_notices = NoticeStore(store)
-        self.pending_exports = PendingExportStore(store)
         self.announcement_lock = asyncio.Lock()
         """Held while a thread decodes or validates a document. Several would starve the event loop."""
         self._solver = SolverWorker()
@@ -137,7 +146,7 @@ class SessionService:
         """Make `data` this member's input."""
         async with self._record_check(session_id, data, options) as first:
             parsed = await self.uploads.parse_upload(data, self.get_spec(session_id), options, *first)
-            return await self._submit_parsed(session_id, parsed, allow_repeat, request)
+            return await self._submit_manual_input(session_id, parsed, allow_repeat, request)
 
     async def submit_encoded(
         self, session_id: str, data: bytes, allow_repeat: bool, request: InputRequest
@@ -150,15 +159,11 @@ class SessionService:
         async with self._record_check(session_id, data, ReadOptions(saved_options="ignore")) as first:
             spec = self.get_spec(session_id)
             validate_submission(spec if first.ranges is None else remove_limits(spec), submission)
-            return await self._submit_parsed(session_id, ParsedFile(submission), allow_repeat, request)
+            return await self._submit_manual_input(session_id, ParsedFile(submission), allow_repeat, request)
 
-    def awaits_standing_input(self, session_id: str, may_be_placeholder: bool) -> bool:
-        """Return whether the session has had no submission or withdrawal, or has an input without lanes."""
-        owner = self._find_version(session_id).engine.owner
-        if not may_be_placeholder:
-            return not owner.has_owner_request(session_id)
-        submission = owner.get_submission(session_id)
-        return submission is not None and not submission.present.any()
+    def accepts_automatic_input(self, session_id: str) -> bool:
+        """See `SubmissionStore.accepts_automatic_input`."""
+        return self._find_version(session_id).engine.owner.accepts_automatic_input(session_id)
 
     async def request_endorsement(self, session_id: str) -> None:
         await self._endorsements.request_endorsement(self._find_version(session_id), session_id)
@@ -176,26 +181,25 @@ class SessionService:
             self._consent.check_period_format(spec, self.get_spec)
         return approved
 
-    async def submit_standing_input(
-        self,
-        session_id: str,
-        approved: SessionSpec,
-        parsed: ParsedFile,
-        max_repeats: int | None,
-        notice: str = "",
-    ) -> None:
-        """Submit `parsed`, which was read under `approved`, on the lanes that the session has kept."""
-        spec = self.get_spec(session_id)
-        standing = StandingRequest(summarize_submission(approved, parsed.submission), max_repeats)
-        indexes = find_unchanged_lanes(approved, spec)
+    async def submit_automatic_input(self, session_id: str, automatic: AutomaticInput) -> None:
+        """Submit on the lanes that the session has kept. It ranks below every request of the owner.
+
+        It acknowledges nothing to the owner, so it does not wait for witnesses.
+        """
+        spec, parsed = self.get_spec(session_id), automatic.parsed
+        summary = summarize_submission(automatic.approved, parsed.submission)
+        standing = StandingRequest(summary, automatic.max_repeats)
+        indexes = find_unchanged_lanes(automatic.approved, spec)
         parsed = ParsedFile(project_submission(parsed.submission, indexes), parsed.report)
-        if self.get_session(session_id).has_input and not parsed.submission.present.any():
-            return
-        # With time 0, every request of the owner takes precedence.
+        await self._prepare_locks(session_id, parsed.submission, False, standing)
         request = InputRequest(0, partial(self._check_not_withdrawn, spec))
-        await self._submit_parsed(
-            session_id, parsed, False, request, standing, int((indexes < 0).sum()), notice
-        )
+        receipt = self._store_input(session_id, parsed, False, request, standing)
+        automatic.on_stored()
+        changes = automatic.notice, describe_changes(receipt, int((indexes < 0).sum()))
+        unfinished_ids = {session.id for session in self.list_unfinished_sessions()}
+        notice = "; ".join(filter(None, changes))
+        self.standing_notices.save_notice(spec.topic, session_id, notice, unfinished_ids)
+        await self.wait_until_durable()
 
     async def preview_file(
         self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool
@@ -393,42 +397,41 @@ class SessionService:
             await self.wait_until_durable()
             raise
 
-    async def _submit_parsed(
+    async def _submit_manual_input(
+        self, session_id: str, parsed: ParsedFile, allow_repeat: bool, request: InputRequest
+    ) -> SubmissionReceipt:
+        await self._prepare_locks(session_id, parsed.submission, allow_repeat, standing=None)
+        is_replacement = self._find_version(session_id).engine.owner.may_have_earlier_input(session_id)
+        receipt = self._store_input(session_id, parsed, allow_repeat, request, standing=None)
+        spec = self.get_spec(session_id)
+        self._consent.approve_terms(session_id, spec)
+        self.record_catch_ups()
+        self._state_loss.confirm_topic(spec.topic, self.list_unfinished_sessions)
+        self.standing_notices.delete_notice(spec.topic, session_id)
+        if parsed.options_to_save is not None:
+            self.uploads.save_options(spec.topic, parsed.options_to_save)
+        await (self._wait_until_witnessed(session_id) if is_replacement else self.wait_until_durable())
+        return receipt
+
+    def _store_input(
         self,
         session_id: str,
         parsed: ParsedFile,
         allow_repeat: bool,
         request: InputRequest,
-        standing: StandingRequest | None = None,
-        unapproved_count: int = 0,
-        notice: str = "",
+        standing: StandingRequest | None,
     ) -> SubmissionReceipt:
-        await self._prepare_locks(session_id, parsed.submission, allow_repeat, standing)
+        """Call it right after `_prepare_locks`. The input is automatic if it has `standing`, else manual."""
         owner = self._check_request_order(session_id, request)
         self._find_version(session_id).check_input_allowed(
             session_id, standing is not None, parsed.submission
         )
-        is_replacement = owner.may_have_earlier_input(session_id)
         exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, standing=standing)
-        spec = owner.get_spec(session_id)
         self._applied_arrival_times[bytes.fromhex(session_id)] = request.arrival_time
         report = self._report_limits(session_id, parsed).report
-        receipt = SubmissionReceipt(
+        return SubmissionReceipt(
             session_id, int(parsed.submission.present.sum()), exposure, **msgspec.structs.asdict(report)
         )
-        if standing is None:
-            self._consent.approve_terms(session_id, spec)
-            self.record_catch_ups()
-            self._state_loss.confirm_topic(spec.topic, self.list_unfinished_sessions)
-            self.standing_notices.delete_notice(spec.topic, session_id)
-        else:
-            unfinished_ids = {session.id for session in self.list_unfinished_sessions()}
-            changes = "; ".join(filter(None, (notice, describe_changes(receipt, unapproved_count))))
-            self.standing_notices.save_notice(spec.topic, session_id, changes, unfinished_ids)
-        if parsed.options_to_save is not None:
-            self.uploads.save_options(spec.topic, parsed.options_to_save)
-        await (self._wait_until_witnessed(session_id) if is_replacement else self.wait_until_durable())
-        return receipt
 
     async def _prepare_locks(
         self, session_id: str, submission: Submission, allow_repeat: bool, standing: StandingRequest | None

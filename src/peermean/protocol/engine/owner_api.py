@@ -193,6 +193,9 @@ class OwnerApi:
     def has_owner_request(self, session_id: str) -> bool:
         return self._submissions.has_owner_request(self._find_record(session_id))
 
+    def accepts_automatic_input(self, session_id: str) -> bool:
+        return self._submissions.accepts_automatic_input(self._find_record(session_id))
+
     def is_withdrawn(self, session_id: str) -> bool:
         return self._submissions.is_withdrawn(self._find_record(session_id))
 

@@ -59,6 +59,8 @@ class _Lock(msgspec.Struct, array_like=True):
     """Whether it was restored for a skipped slot, whose decision or outcome will confirm or release it."""
     is_unsettled: bool = False
     """Whether no decision shows that the session counts this member, so its outcome may release the lock."""
+    is_automatic: bool = False
+    """Whether a standing rule made the submission. Releases up to 0.4.0 did not record that."""
 
 
 class _RecentSubmission(msgspec.Struct, array_like=True):
@@ -111,7 +113,12 @@ class SubmissionStore:
         standing: StandingRequest | None = None,
         unfetched_count: int = 0,
     ) -> Exposure | None:
-        """Raise ConflictError if a lock forbids `submission`. Return its exposure in protected mode."""
+        """Raise ConflictError if a lock forbids `submission`. Return its exposure in protected mode.
+
+        With `standing`, the input is automatic, and ranks below every manual submission and withdrawal.
+        """
+        if standing is not None and not self.accepts_automatic_input(record):
+            raise ConflictError("a standing submission cannot replace a manual submission or a withdrawal")
         check_policy(spec, self._policy, self._member_count)
         check_combination(spec)
         summary = standing.summary if standing else summarize_submission(spec, submission)
@@ -136,7 +143,7 @@ class SubmissionStore:
         elif not allow_repeat:
             self._check_data(record, summary)
         if not is_dry_run:
-            self._write_lock(record, summary, allow_repeat and is_exact, charge)
+            self._write_lock(record, summary, allow_repeat and is_exact, charge, standing is not None)
             # A later roster version may set `min_period_hours`.
             recent = _RecentSubmission(record.announced_at, self._host.get_unix_seconds(), not summary)
             self._host.write(_get_recent_key(record), encode(recent))
@@ -168,6 +175,15 @@ class SubmissionStore:
         """Return whether the session has had a submission or a withdrawal, even one that is lost."""
         key = _get_submission_key(record)
         return bool(self._host.list_keys(key) or self._host.list_lost_keys(key))
+
+    def accepts_automatic_input(self, record: SessionRecord) -> bool:
+        """Return whether the session has had no request, or has an input that is known to be automatic."""
+        if not record.has_input:
+            return not self.has_owner_request(record)
+        if (self._read_lock(_get_lock_key(record)) or _Lock()).is_automatic:
+            return True
+        submission = self.read_submission(record)  # No release accepts a manual input without lanes.
+        return submission is not None and not submission.present.any()
 
     def read_submission(self, record: SessionRecord, includes_discarded: bool = False) -> Submission | None:
         stored = self._host.read(_get_submission_key(record)) or _WITHDRAWN
@@ -222,11 +238,16 @@ class SubmissionStore:
             self._host.write(key, encode(msgspec.structs.replace(recent, is_placeholder=False)))
 
     def _write_lock(
-        self, record: SessionRecord, summary: bytes, allow_repeat: bool, charge: Charge | None = None
+        self,
+        record: SessionRecord,
+        summary: bytes,
+        allow_repeat: bool,
+        charge: Charge | None = None,
+        is_automatic: bool = False,
     ) -> None:
         lock_key, summary_prefix = _get_lock_key(record), _get_summary_prefix(record)
         revision = (self._read_lock(lock_key) or _Lock()).revision + 1
-        self._host.write(lock_key, encode(_Lock(revision, allow_repeat, charge)))
+        self._host.write(lock_key, encode(_Lock(revision, allow_repeat, charge, is_automatic=is_automatic)))
         # Other data gets another key, which the filters of all roster versions then load.
         self._host.delete_prefix(summary_prefix)
         self._host.write(summary_prefix + compute_digest("summary", summary)[:8].hex(), summary)

@@ -90,7 +90,7 @@ function renderPage() {
 async function fetchState() {
   const sessionId = getRouteSessionId(SESSION_ROUTE);
   const [node, page, session] = await Promise.all([
-    requestJson("/node", POLL_OPTIONS),
+    requestJson("/node", { ...POLL_OPTIONS, query: { own_costs: true } }),
     requestJson("/sessions", { ...POLL_OPTIONS, query: navigation.getQuery() }),
     sessionId && findSession(sessionId, POLL_OPTIONS),
   ]);

@@ -1,0 +1,144 @@
+"""Decides which export is a session's automatic input. Every function is pure (journal/standing-files.md).
+
+`decide_export` compares an export with the one that the session has. `is_earlier_export` assigns a file to a
+period if neither its name nor its rows do.
+"""
+
+import math
+from datetime import date
+from enum import Enum, auto
+from typing import NamedTuple
+
+import msgspec
+
+from peermean.crypto.hashing import compute_digest
+from peermean.files.costs.submissions import ParsedFile
+from peermean.node.automation.export_files import ExportFile, TailLine
+
+DAY_SECONDS = 86_400.0
+IMMEDIATE_VERSION_COUNT = 35
+PACED_VERSION_COUNT = 10
+"""Each version of an input costs network traffic. These two leave 5 of 50 for a period's final exports."""
+MIN_EARLIER_EXPORT_AGE_SECONDS = DAY_SECONDS / 2
+"""An unused export that precedes an announcement by less than this was made for that session."""
+
+
+class Decision(Enum):
+    SUBMIT = auto()
+    UNCHANGED = auto()
+    """The input already has the export's values."""
+    REMAINDER = auto()
+    """A rolling export has dropped the first rows of the period."""
+    TRUNCATED = auto()
+    """The export lacks the final lines of the submitted one."""
+    DEFERRED = auto()
+    """The export is submitted at `compute_next_version_time`."""
+
+
+class ExportSummary(msgspec.Struct, frozen=True):
+    """An export as one session reads it. It is stored, so a new field needs a default.
+
+    `input_digest` covers all approved lanes, so that no decision depends on those the organizer has kept.
+    `row_count` covers the selected rows, of which `opening_row_count` have the earliest date, `opening_date`.
+    `first_date` and `last_date` span the whole file. Without `date_column`, all dates are equal.
+    """
+
+    file_digest: bytes
+    input_digest: bytes
+    row_count: int
+    tail: list[TailLine] = []
+    opening_date: date = date.min
+    opening_row_count: int = 0
+    first_date: date = date.min
+    last_date: date = date.min
+
+
+class SubmittedExport(msgspec.Struct, frozen=True):
+    """The source of a session's automatic input, which has had `version_count` versions with rows."""
+
+    summary: ExportSummary
+    file_version: bytes
+    version_count: int
+    first_submitted_at: float
+
+
+class EarlierSession(NamedTuple):
+    """A session of the same topic and another period. `ended_at` is infinite while it is unfinished."""
+
+    announced_at: float
+    ended_at: float
+    has_this_export: bool
+    has_manual_input: bool
+    """Its source is unknown, so it may be any file that existed by then."""
+
+
+def summarize_export(file: ExportFile, parsed: ParsedFile, first_selected_date: date) -> ExportSummary:
+    date_counts = parsed.date_counts
+    opening_date = min((day for day in date_counts if day >= first_selected_date), default=date.min)
+    return ExportSummary(
+        file_digest=file.digest,
+        input_digest=compute_digest("standing input", parsed.submission.to_bytes()),
+        row_count=parsed.report.row_count,
+        tail=file.list_tail_lines(),
+        opening_date=opening_date,
+        opening_row_count=date_counts.get(opening_date, 0),
+        first_date=min(date_counts, default=date.min),
+        last_date=max(date_counts, default=date.min),
+    )
+
+
+def decide_export(
+    submitted: SubmittedExport | None, summary: ExportSummary, file: ExportFile, now: float, final_at: float
+) -> Decision:
+    """Decide on `file`, which the session reads as `summary`. See `compute_next_version_time`."""
+    if submitted is None:
+        return Decision.SUBMIT
+    earlier = submitted.summary
+    if summary.file_digest != earlier.file_digest:
+        if summary.row_count < earlier.row_count and has_dropped_first_rows(earlier, summary):
+            return Decision.REMAINDER
+        has_lost_data = (
+            summary.row_count < earlier.row_count and file.lacks_lines(earlier.tail)
+        ) or file.ends_inside_line(earlier.tail)
+        if has_lost_data and not file.is_confirmed:
+            return Decision.TRUNCATED
+    if summary.input_digest == earlier.input_digest:
+        return Decision.UNCHANGED
+    return Decision.DEFERRED if now < compute_next_version_time(submitted, final_at) else Decision.SUBMIT
+
+
+def has_dropped_first_rows(earlier: ExportSummary, later: ExportSummary) -> bool:
+    """Return whether `later` starts after the first selected rows of `earlier`, as a moving window does."""
+    if later.first_date == earlier.opening_date:  # A window can start at any time of that day.
+        return later.opening_row_count < earlier.opening_row_count and later.last_date > earlier.last_date
+    return later.first_date > earlier.opening_date
+
+
+def compute_next_version_time(submitted: SubmittedExport, final_at: float) -> float:
+    """Space the paced versions evenly until `final_at`, from which on any export may be the last."""
+    paced_count = submitted.version_count + 1 - IMMEDIATE_VERSION_COUNT
+    if paced_count <= 0:
+        return 0.0
+    interval_seconds = (final_at - submitted.first_submitted_at) / PACED_VERSION_COUNT
+    if math.isinf(final_at):
+        interval_seconds = DAY_SECONDS
+    return min(submitted.first_submitted_at + paced_count * interval_seconds, final_at)
+
+
+def is_earlier_export(
+    modified_at: float, announced_at: float, earlier: EarlierSession, static_age_seconds: float
+) -> bool:
+    """Return whether a file belongs to `earlier`, and not to the session that arrived at `announced_at`.
+
+    It depends on no row. A file that was `static_age_seconds` old when `earlier` arrived is no periodic
+    export but a fixed table of costs, which belongs to every period.
+    """
+    if modified_at < earlier.announced_at - static_age_seconds:
+        return False
+    ended_at = min(earlier.ended_at, announced_at)
+    if earlier.has_this_export or (earlier.has_manual_input and modified_at < ended_at):
+        return True
+    # No session has used it. An export that has missed its session is nearer to that than to the next one.
+    age_seconds = announced_at - modified_at
+    distance_seconds = max(earlier.announced_at - modified_at, modified_at - ended_at)
+    return age_seconds > MIN_EARLIER_EXPORT_AGE_SECONDS and distance_seconds < (announced_at - ended_at) / 2

@@ -1,0 +1,162 @@
+"""Reads the files of standing rules while other programs write them, and recognizes incomplete ones.
+
+A text file has no end marker, so completeness is inferred. A truncated workbook is an invalid ZIP archive,
+which the reader rejects, so no workbook needs these checks. Nothing here depends on a session.
+"""
+
+import fcntl
+import os
+import re
+import signal
+import time
+from collections.abc import Container
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+
+from peermean.crypto.hashing import compute_digest
+from peermean.errors import UnavailableError
+from peermean.files.readers.workbooks import is_workbook
+
+MIN_FILE_AGE_SECONDS = 2.0
+"""A file that changed more recently may be incomplete."""
+MAX_CLOCK_LAG_SECONDS = 3600.0
+"""A file server has its own clock, so only this node's observations show the age of a younger file."""
+TRANSFER_BLOCK_BYTES = 4096
+"""The buffer sizes of transfer programs and file systems are multiples of this."""
+TAIL_LINE_COUNT = 4
+"""An export that deletes fewer final lines is a correction. Few transfers stop so near their end."""
+_FIRST_FIELD = re.compile(rb"[^,;\t|]*[,;\t|]?")
+_NETWORK_FILE_SYSTEMS = rb"nfs|cifs|smb"
+
+
+class TailLine(NamedTuple):
+    """One of a file's final lines. `key_count` lines of that file have the same first field."""
+
+    text: bytes
+    key_count: int
+
+
+@dataclass(frozen=True)
+class ExportFile:
+    """One version of a file. `is_confirmed` says that its previous version had the same content.
+
+    Two transfers do not stop at the same byte, so a confirmed file is complete.
+    """
+
+    data: bytes = field(repr=False)
+    digest: bytes
+    modified_at: float
+    is_confirmed: bool = False
+
+    @property
+    def version(self) -> bytes:
+        """It differs for each export, even one with unchanged content."""
+        return compute_digest("export version", self.digest, repr(self.modified_at))
+
+    def list_tail_lines(self) -> list[TailLine]:
+        """Return the final lines, without the file's first."""
+        lines = [] if is_workbook(self.data) else self.data.rstrip().rsplit(b"\n", TAIL_LINE_COUNT)[1:]
+        return [TailLine(line.rstrip(), self._count_key(line)) for line in lines if line.strip(b"\r\0")]
+
+    def lacks_lines(self, lines: list[TailLine]) -> bool:
+        """Return whether all `lines` of an earlier version are deleted, and not just edited."""
+        if not lines or is_workbook(self.data):
+            return False
+        return all(
+            b"\n" + line.text not in self.data and self._count_key(line.text) < line.key_count
+            for line in lines
+        )
+
+    def ends_inside_line(self, lines: list[TailLine]) -> bool:
+        """Return whether the file ends with a proper prefix of one of an earlier version's `lines`."""
+        last_line, texts = self._get_unterminated_line(), [line.text for line in lines]
+        return last_line not in (b"", *texts) and any(text.startswith(last_line) for text in texts)
+
+    def is_truncated_at_block(self) -> bool:
+        if self.is_confirmed or is_workbook(self.data):
+            return False
+        return len(self.data) % TRANSFER_BLOCK_BYTES == 0 and bool(self._get_unterminated_line())
+
+    def _get_unterminated_line(self) -> bytes:
+        """In UTF-16, a zero byte follows a line break."""
+        return self.data[max(self.data.rfind(b"\n"), self.data.rfind(b"\r")) + 1 :].rstrip(b"\0")
+
+    def _count_key(self, line: bytes) -> int:
+        return self.data.count(b"\n" + _FIRST_FIELD.findall(line)[0])
+
+
+@dataclass
+class _Observation:
+    signature: tuple[int, ...] = ()
+    first_seen_seconds: float = 0.0
+    is_read: bool = False
+    export: ExportFile | None = None
+    """The last version that was read. It has `signature` if `is_read`."""
+
+
+class ExportWatcher:
+    """Reads each version of a file once, and keeps the latest in memory."""
+
+    def __init__(self) -> None:
+        self._observations: dict[Path, _Observation] = {}
+
+    def read_export(self, file: Path) -> ExportFile | None:
+        """Return None if `file` may have changed in the last MIN_FILE_AGE_SECONDS.
+
+        Raise OSError if it is unreadable, and UnavailableError if its transfer has stalled.
+        """
+        status = file.stat()
+        observation = self._observations.setdefault(file, _Observation())
+        if observation.signature != _get_signature(status):
+            observation.signature, observation.is_read = _get_signature(status), False
+            observation.first_seen_seconds = time.monotonic()
+        if observation.is_read:
+            return observation.export
+        is_recent = time.time() - status.st_mtime < MAX_CLOCK_LAG_SECONDS
+        if is_recent and time.monotonic() - observation.first_seen_seconds < MIN_FILE_AGE_SECONDS:
+            return None
+        has_writer, data = _has_local_writer(file), file.read_bytes()
+        if _get_signature(file.stat()) != observation.signature:
+            return None
+        if has_writer and not is_workbook(data):
+            raise UnavailableError("a program still has the file open for writing, so it may be incomplete")
+        digest, previous = compute_digest("export", data), observation.export
+        is_confirmed = (
+            previous is not None
+            and previous.digest == digest
+            and (previous.is_confirmed or previous.modified_at != status.st_mtime)
+        )
+        observation.export = ExportFile(data, digest, status.st_mtime, is_confirmed)
+        observation.is_read = True
+        return observation.export
+
+    def forget_other_files(self, files: Container[Path]) -> None:
+        self._observations = {file: item for file, item in self._observations.items() if file in files}
+
+
+def _get_signature(status: os.stat_result) -> tuple[int, ...]:
+    """`st_ctime_ns` also changes if the writer preserves the modification time."""
+    return status.st_mtime_ns, status.st_ctime_ns, status.st_size
+
+
+def _has_local_writer(file: Path) -> bool:
+    """Linux refuses a read lease on a file that is open for writing. Return False if leases are unavailable.
+
+    They are unavailable for another user's file. A network file system also refuses them without a writer.
+    """
+    with file.open("rb") as stream:
+        try:
+            # A writer that opens the file during the lease raises this signal. SIGIO would end the process.
+            fcntl.fcntl(stream, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(stream, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        except BlockingIOError:
+            return not _is_network_device(os.fstat(stream.fileno()).st_dev)
+        except OSError:
+            return False
+    return False
+
+
+def _is_network_device(device: int) -> bool:
+    pattern = rb" %d:%d .* - (%b)" % (os.major(device), os.minor(device), _NETWORK_FILE_SYSTEMS)
+    return re.search(pattern, Path("/proc/self/mountinfo").read_bytes()) is not None

@@ -1,0 +1,71 @@
+"""Keeps a file whose name and rows show no period from counting for the wrong one.
+
+The checks use only the file's version and the times of the topic's sessions, never a row.
+"""
+
+import contextlib
+
+from peermean.api.config import StandingSubmission
+from peermean.errors import ConflictError, NotFoundError
+from peermean.files.periods import sort_period_indexes
+from peermean.files.readers.dates import parse_period
+from peermean.node.automation.export_decisions import DAY_SECONDS, EarlierSession, is_earlier_export
+from peermean.node.automation.export_files import ExportFile
+from peermean.node.automation.export_store import ExportStore, ExportUse
+from peermean.node.owner.sessions import SessionService
+from peermean.storage.session_table import SessionFilter, SessionRow
+
+MIN_STATIC_AGE_DAYS = 100
+"""Longer than a quarter, for periods whose names show no length. See `is_earlier_export`."""
+_COMPARED_SESSION_COUNT = 8
+
+
+def check_export_period(
+    sessions: SessionService,
+    exports: ExportStore,
+    rule: StandingSubmission,
+    session_id: str,
+    file: ExportFile,
+) -> None:
+    """Raise ConflictError if `file` may have been exported for another period than the session's."""
+    [own_row] = sessions.find_rows(SessionFilter(id_prefix=session_id))
+    rows = sessions.find_rows(SessionFilter(_COMPARED_SESSION_COUNT, topic=rule.topic))
+    if latest_use := exports.read_latest_use(rule.topic):
+        rows = sessions.find_rows(SessionFilter(id_prefix=latest_use.session_id)) + rows
+    rows = [row for row in rows if row.normalized_name != own_row.normalized_name]
+    if submitted := exports.read_export(session_id):
+        later = next((row for row in rows if _is_later_period(row, own_row)), None)
+        if later is not None and submitted.file_version != file.version:
+            raise ConflictError(
+                f"an earlier export counts, because the latest may be for period {later.period!r}; "
+                "submit it yourself if it is a correction"
+            )
+    elif not rule.reuse_file:
+        dates = parse_period(own_row.period)
+        static_age_seconds = DAY_SECONDS * max(
+            MIN_STATIC_AGE_DAYS, (dates[1] - dates[0]).days if dates else 0
+        )
+        for row in rows:
+            earlier = _describe_session(sessions, row, latest_use == ExportUse(file.version, row.id.hex()))
+            if (row.position < own_row.position or earlier.has_this_export) and is_earlier_export(
+                file.modified_at, own_row.announced_at, earlier, static_age_seconds
+            ):
+                raise ConflictError(
+                    f"it waits for a new export, because the file was written for period {row.period!r}; "
+                    "if your costs are unchanged, save the file again or set the rule's reuse_file"
+                )
+
+
+def _is_later_period(row: SessionRow, own_row: SessionRow) -> bool:
+    pair = sorted([row, own_row])
+    return row.status != "refused" and pair[sort_period_indexes([item.period for item in pair])[-1]] is row
+
+
+def _describe_session(sessions: SessionService, row: SessionRow, has_read_export: bool) -> EarlierSession:
+    """A refused session has used no file."""
+    is_live, has_manual_input = row.status != "refused", False
+    with contextlib.suppress(NotFoundError):
+        session_id = row.id.hex()
+        has_input = is_live and sessions.get_session(session_id).has_input
+        has_manual_input = has_input and not sessions.accepts_automatic_input(session_id)
+    return EarlierSession(row.announced_at, row.finished_at, is_live and has_read_export, has_manual_input)
