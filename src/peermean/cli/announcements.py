@@ -34,8 +34,8 @@ def create_session(
     attributes: Annotated[
         str | None,
         typer.Option(
-            help="Comma-separated columns to publish; default: miles, km, equipment.",
-            rich_help_panel=_SPREADSHEET,
+            help="Comma-separated columns to publish. Default: a spreadsheet's miles, km and equipment; "
+            "all attributes of a document or a copied session."
         ),
     ] = None,
     sheet: Annotated[str | None, typer.Option(help="The worksheet.", rich_help_panel=_SPREADSHEET)] = None,

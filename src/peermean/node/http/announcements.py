@@ -20,8 +20,9 @@ _OBJECTIVE_PARAMETERS = ("below_cost_penalty", "max_slope")
 async def read_announcement(data: bytes, query: AnnouncementQuery, sessions: SessionService) -> SessionSpec:
     """The parameters of `query` replace the fields of a document or of the session `query.copy_from`."""
     fields = _parse_fields(query)
-    if not data.removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"{"):
-        spec = await _assemble_spec(data, query, fields, sessions)
+    is_document = data.removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"{")
+    if not is_document:
+        spec = await _assemble_spec(query.copy_from, fields, sessions)
     elif query.copy_from is None:
         async with sessions.announcement_lock:
             spec = await asyncio.to_thread(decode_spec, data, fields)
@@ -29,6 +30,15 @@ async def read_announcement(data: bytes, query: AnnouncementQuery, sessions: Ses
         raise InvalidInputError(
             "a copied session takes a spreadsheet of lanes or no file, but no JSON document"
         )
+    names = None if query.attributes is None else _split_names(query.attributes)
+    if not is_document and (data or query.copy_from is None):
+        options = ReadOptions(sheet=query.sheet, decimal_separator=query.decimal_separator)
+        lanes = await sessions.uploads.run_in_worker(partial(read_catalog, data, names, options))
+        spec = msgspec.structs.replace(spec, lanes=tuple(lanes))
+    elif query.sheet or query.decimal_separator:
+        raise InvalidInputError("sheet and decimal_separator apply only to a spreadsheet of lanes")
+    elif names is not None:
+        spec = await asyncio.to_thread(_select_attributes, spec, names)
     return msgspec.structs.replace(spec, objective=_update_objective(spec.objective, query))
 
 
@@ -49,21 +59,33 @@ def _parse_fields(query: AnnouncementQuery) -> dict[str, Any]:
 
 
 async def _assemble_spec(
-    data: bytes, query: AnnouncementQuery, fields: dict[str, Any], sessions: SessionService
+    source_id: str | None, fields: dict[str, Any], sessions: SessionService
 ) -> SessionSpec:
-    """Combine the copied session, `fields` and the lanes of the spreadsheet `data`; the later one wins."""
-    if query.copy_from is not None:
-        source = msgspec.to_builtins(sessions.get_spec(query.copy_from), enc_hook=list)
+    """Apply `fields` to a copy of the session `source_id`, or else to a session without lanes."""
+    if source_id is not None:
+        source = msgspec.to_builtins(sessions.get_spec(source_id), enc_hook=list)
         fields = source | {"period": None, "closes_at": None} | fields
     if missing_names := [name for name in ("topic", "period") if fields.get(name) is None]:
         raise InvalidInputError(f"a session without a JSON document needs {' and '.join(missing_names)}")
     async with sessions.announcement_lock:
-        spec = await asyncio.to_thread(decode_spec, '{"lanes": []}', fields)
-    if query.copy_from is not None and not data:
-        return spec
-    options = ReadOptions(sheet=query.sheet, decimal_separator=query.decimal_separator)
-    names = None if query.attributes is None else _split_names(query.attributes)
-    lanes = await sessions.uploads.run_in_worker(partial(read_catalog, data, names, options))
+        return await asyncio.to_thread(decode_spec, '{"lanes": []}', fields)
+
+
+def _select_attributes(spec: SessionSpec, names: list[str]) -> SessionSpec:
+    """Remove every lane attribute but `names`, which match as the columns of a spreadsheet do."""
+    lanes = list(spec.lanes)
+    selected_names = set(map(normalize_column_name, names))
+    # An attribute with a comma in its name arrives as several names.
+    name_parts = {
+        attribute: set(map(normalize_column_name, _split_names(attribute)))
+        for attribute in {attribute for lane in lanes for attribute in lane.attributes}
+    }
+    kept = {attribute: parts for attribute, parts in name_parts.items() if parts and parts <= selected_names}
+    if unknown_names := selected_names.difference(*kept.values()):
+        raise InvalidInputError(f"attributes has {min(unknown_names)!r}, but no lane has that attribute")
+    for index, lane in enumerate(lanes):
+        attributes = {name: value for name, value in lane.attributes.items() if name in kept}
+        lanes[index] = msgspec.structs.replace(lane, attributes=attributes)
     return msgspec.structs.replace(spec, lanes=tuple(lanes))
 
 

@@ -172,6 +172,8 @@ class _Handlers:
         session_id = request.match_info["id"]
         async with self._receive_upload(request) as data:
             if request.content_type == SUBMISSION_MEDIA_TYPE:
+                if options.explicit_values:
+                    raise InvalidInputError(f"{min(options.explicit_values)} applies only to a spreadsheet")
                 receipt = await self._sessions.submit_encoded(session_id, data, allow_repeat, input_request)
             else:
                 receipt = await self._sessions.submit_file(
@@ -309,6 +311,9 @@ def _parse_submission_query(request: web.Request) -> tuple[ReadOptions, bool]:
 
 
 def _parse_query(request: web.Request, query_type: type[Query], *repeatable_names: str) -> Query:
+    for name in set(query_type.__struct_fields__).difference(repeatable_names):
+        if len(set(request.query.getall(name, []))) > 1:
+            raise InvalidInputError(f"query parameter {name} has several values")
     lists = {name: request.query.getall(name, []) for name in repeatable_names}
     try:
         return msgspec.convert({**request.query, **lists}, query_type, strict=False)

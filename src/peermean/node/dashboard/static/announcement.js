@@ -59,7 +59,18 @@ async function createAnnouncementCard(sourceId) {
     "aria-label": "Session file",
     onchange: () => (formUpdate = loadDocument()),
   });
+  const attributesInput = form.element.elements.attributes;
   let formUpdate = null;
+  let filledAttributes = "";
+
+  /** List the attributes that `lanes` would publish, unless the organizer has already edited the list. */
+  function fillAttributes(lanes) {
+    const isEdited = attributesInput.value !== filledAttributes;
+    filledAttributes = listAttributeNames(lanes).join(", ");
+    if (!isEdited) attributesInput.value = filledAttributes;
+    attributesInput.dataset.defaults ??= attributesInput.placeholder;
+    attributesInput.placeholder = filledAttributes ? "none" : attributesInput.dataset.defaults;
+  }
 
   /** Show the fields of a session document, so that the organizer sees and can change them. */
   async function loadDocument() {
@@ -67,9 +78,12 @@ async function createAnnouncementCard(sourceId) {
     const [file] = fileInput.files;
     try {
       const spec = JSON.parse(await file.text());
-      if (!sourceId && file === fileInput.files[0]) form.fillFields(spec);
+      if (sourceId || file !== fileInput.files[0]) return;
+      form.fillFields(spec);
+      fillAttributes(spec.lanes);
     } catch {
       // A spreadsheet has no fields, and the node reports what is wrong with any other file.
+      if (!sourceId && file === fileInput.files[0]) fillAttributes([]);
     }
   }
 
@@ -83,6 +97,7 @@ async function createAnnouncementCard(sourceId) {
   async function submitForm() {
     await formUpdate;
     const query = { ...form.readQuery(), ...(sourceId && { copy_from: sourceId }) };
+    if (filledAttributes) query.attributes ??= ""; // The organizer has removed all of them.
     const body = sourceId && fileInput.files.length === 0 ? "" : await readSelectedFile(fileInput);
     const existing = await findActiveSession(query);
     if (existing) {
@@ -96,7 +111,7 @@ async function createAnnouncementCard(sourceId) {
 
   if (sourceSpec) {
     form.fillFields({ ...sourceSpec, period: suggestNextPeriod(sourceSpec.period), closes_at: null });
-    form.element.elements.attributes.value = listAttributeNames(sourceSpec.lanes).join(", ");
+    fillAttributes(sourceSpec.lanes);
   } else form.element.elements.topic.addEventListener("change", offerCopy);
   const buttonAttributes = { class: "primary", subject: "a new session" };
   return createCard(
