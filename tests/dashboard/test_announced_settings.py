@@ -50,6 +50,17 @@ def test_new_lanes_keep_the_attribute_columns(page, clients):
     assert spec.lanes[0].attributes == {"region": "south"}
 
 
+@pytest.mark.parametrize(("text", "expected"), [("region", {"region": "north"}), ("", {})])
+def test_copy_omits_the_removed_attribute_columns(page, clients, text, expected):
+    lanes = [{"lane": "A-B", "min": 1, "max": 9, "attributes": {"region": "north", "our cost": 5}}]
+    topic = f"removed-{len(expected)}"
+    show_session(page, clients[0].create_session(create_spec(topic, "1", lanes=lanes)))
+    click_button(page, "Announce the next period")
+    page.get_by_text("More options").click()
+    fill_fields(page, {"Attributes": text})
+    assert clients[0].get_spec(submit_announcement(page, f"{topic} · 2")).lanes[0].attributes == expected
+
+
 def test_closing_time_survives_a_document_and_a_second_announcement(page, clients):
     open_announcement(page)
     fill_fields(page, {"Closes at": "2090-01-01T12:00"})

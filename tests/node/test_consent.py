@@ -47,7 +47,7 @@ def announce_session(clients, topic, maximum=6000, **fields):
 
 
 def has_warning(client, text):
-    return any(text in warning for warning in client.get_node().warnings)
+    return any(text in warning for warning in client.get_node(own_costs=True).warnings)
 
 
 @pytest.mark.parametrize("is_file_new", [False, True])

@@ -55,8 +55,8 @@ def test_recurring_session_is_announced_once_and_gets_the_standing_submission(cl
 
     file = Path(node.config_file).with_name(f"costs-{session.period}.csv")
     file.write_text("lane,rate\nCHI-ATL,98765.43x\n")
-    wait_until(lambda: any("98765.43x" in warning for warning in client.get_node().warnings))
-    assert "98765.43" not in node.log_file.read_text()
+    wait_until(lambda: any("98765.43x" in warning for warning in client.get_node(own_costs=True).warnings))
+    assert "98765.43" not in node.log_file.read_text() + str(client.get_node())
     file.write_text("lane,rate\nCHI-ATL,1234.5\n")
     wait_until(lambda: client.get_session(session.id).has_input)
     assert [lane.cost for lane in client.get_input(session.id)] == [1234.5]

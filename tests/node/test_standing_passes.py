@@ -6,11 +6,15 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from peermean.api.config import StandingSubmission
 from peermean.errors import ConflictError
-from peermean.node.automation import standing
+from peermean.files.costs.submissions import ParsedFile
+from peermean.node.automation import export_files, standing
+from peermean.node.automation.export_store import ExportStore
 from peermean.node.automation.runner import Automation
+from peermean.statistics.submission import create_empty_submission
 from tests.files.support import SPEC
 
 
@@ -22,25 +26,37 @@ class Node:
         self.open_sessions, self.attempted_ids, self.errors_during_attempts = [], [], []
         clock = SimpleNamespace(time=lambda: self.now_seconds, monotonic=lambda: self.now_seconds)
         monkeypatch.setattr(standing, "time", clock)
+        monkeypatch.setattr(export_files, "time", clock)
+        monkeypatch.setattr(standing, "check_export_period", Mock())
         self.file = file
         self.write_file(b"lane,cost\n", modified_at=0)
         self.sessions = Mock(
             list_unfinished_sessions=lambda: self.open_sessions,
             get_organizer=lambda session_id: session_id.split()[0],
+            get_spec=lambda _: SPEC,
             request_endorsement=lambda _: asyncio.sleep(0),
             select_standing_terms=lambda *_: SPEC,
-            submit_standing_input=self._reject_input,
+            submit_automatic_input=self._reject_input,
+            wait_until_durable=AsyncMock(),
         )
-        self.sessions.uploads.parse_upload = AsyncMock()
+        self.sessions.uploads.parse_upload = AsyncMock(return_value=ParsedFile(create_empty_submission(SPEC)))
         self.sessions.standing_notices.list_notices.return_value = {}
-        self.sessions.pending_exports.read_export.return_value = None
-        config = Mock(
-            recurring_sessions=(), standing_submissions=[StandingSubmission(topic="van", file=file)]
+        self.stored_values, self.rule = {}, StandingSubmission(topic="van", file=file)
+        self.restart_automation()
+
+    def restart_automation(self, **rule_fields):
+        self.rule, values = replace(self.rule, **rule_fields), self.stored_values
+        store = Mock(
+            read=values.get, write=values.__setitem__, delete_prefix=lambda key: values.pop(key, None)
         )
+        store.list_keys.return_value = store.list_lost_keys.return_value = []
+        config = Mock(recurring_sessions=(), standing_submissions=[self.rule])
         engines = Mock(versions=[])
         engines.scheduler.guard.history.is_suspended.return_value = False
         engines.scheduler.guard.store.is_stopped = False
-        self.automation = Automation(config, engines, self.sessions, Mock(list_schedules=list))
+        self.automation = Automation(
+            config, engines, self.sessions, Mock(list_schedules=list), ExportStore(store)
+        )
 
     def write_file(self, data, modified_at):
         self.file.write_bytes(data)

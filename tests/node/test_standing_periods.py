@@ -11,24 +11,12 @@ import pytest
 
 from peermean.api.documents import Schedule
 from peermean.node.automation.runner import Automation
-from peermean.node.automation.standing import compute_submission_time
 from tests.files.support import create_spec
-from tests.node.support import run_cluster, wait_until
-from tests.node.test_consent import has_warning
-from tests.node.test_standing_rules import announce_session, wait_for_input, wait_for_rejection, write_file
+from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
+from tests.node.test_standing_rules import announce_session, wait_for_input, write_file
 
 DAY_SECONDS = 86_400
 MONDAY = datetime(2027, 1, 4, tzinfo=UTC).timestamp()
-
-
-@pytest.mark.parametrize(
-    ("closing_day", "export_day", "expected_day"),
-    [(5, 0.5, 5 - 1 / 24), (30, 6.9, 8), (30, 7, None), (0, -3, None), (None, 0.5, None)],
-)
-def test_rows_wait_only_while_a_later_export_can_add_some(closing_day, export_day, expected_day):
-    closes_at = None if closing_day is None else MONDAY + closing_day * DAY_SECONDS
-    expected = 0 if expected_day is None else MONDAY + round(expected_day * DAY_SECONDS)
-    assert compute_submission_time("2027-W01", closes_at, MONDAY + export_day * DAY_SECONDS) == expected
 
 
 def configure_rules(cluster):
@@ -50,17 +38,16 @@ def cluster(tmp_path_factory):
         yield running_cluster
 
 
-def test_period_in_progress_waits_for_the_export_after_its_end(cluster):
-    member, today = cluster.nodes[1].create_client(), datetime.now(UTC).date()
-    text = f"lane,cost,shipped\nA,1000,{today}\n"
-    write_file(cluster, "van", text)
-    session_id = announce_session(cluster, "van", str(today), closes_at=time.time() + 3 * DAY_SECONDS)
-    wait_until(
-        lambda: has_warning(member, "wait for a later export") or member.get_session(session_id).has_input
-    )
-    write_file(cluster, "van", f"{text}A,2000,{today}\n", modified_at=time.time() + DAY_SECONDS)
-    lanes = wait_until(lambda: member.get_session(session_id).has_input and member.get_input(session_id))
-    assert [lane.cost for lane in lanes] == [1500]
+@pytest.mark.parametrize("has_deadline", [True, False])
+def test_period_in_progress_gets_the_export_after_its_end(cluster, has_deadline):
+    day = datetime.now(UTC).date() + timedelta(days=has_deadline)
+    write_file(cluster, "van", text := f"lane,cost,shipped\nA,1000,{day}\n")
+    closes_at = time.time() + 3 * DAY_SECONDS if has_deadline else None
+    session_id = announce_session(cluster, "van", str(day), closes_at=closes_at)
+    member = cluster.nodes[1].create_client()
+    assert wait_for_input(member, session_id) == [(1000, None)]
+    write_file(cluster, "van", f"{text}A,2000,{day}\n", modified_at=time.time() + 2 * DAY_SECONDS)
+    wait_until(lambda: wait_for_input(member, session_id) == [(1500, None)])
 
 
 def test_two_recurring_rules_share_a_spec_file(cluster):
@@ -72,38 +59,29 @@ def test_two_recurring_rules_share_a_spec_file(cluster):
     wait_until(lambda: list_period_kinds() == {False, True})
 
 
-def announce_waiting_session(cluster, day_count, costs):
-    """Return the ID and the day of a session that is `day_count` days ahead, once its rule waits."""
+def announce_future_day(cluster, day_count, costs):
+    """Export `costs` for the day that is `day_count` days ahead, and return the ID of its session."""
     day = datetime.now(UTC).date() + timedelta(days=day_count)
     write_file(cluster, "van", "lane,cost,shipped\n" + "".join(f"A,{cost},{day}\n" for cost in costs))
-    session_id = announce_session(cluster, "van", str(day), closes_at=time.time() + 20 * DAY_SECONDS)
-    assert "wait for a later export" in wait_for_rejection(cluster.nodes[1].create_client(), session_id)
-    return session_id, day
+    return announce_session(cluster, "van", str(day), closes_at=time.time() + 20 * DAY_SECONDS)
 
 
-@pytest.mark.parametrize(("day_count", "costs"), [(2, [1000]), (4, [])])
-def test_waiting_rule_has_not_submitted_whatever_its_rows(cluster, day_count, costs):
-    session_id, _ = announce_waiting_session(cluster, day_count, costs)
-    assert cluster.nodes[0].create_client().get_turnout(session_id).submitted_count == 0
+@pytest.mark.parametrize(("day_count", "costs"), [(2, [1100]), (4, [])])
+def test_period_in_progress_has_an_input_whatever_its_rows(cluster, day_count, costs):
+    session_id = announce_future_day(cluster, day_count, costs)
+    assert wait_for_input(cluster.nodes[1].create_client(), session_id) == [(cost, None) for cost in costs]
 
 
-@pytest.mark.parametrize(
-    ("day_count", "later_costs", "expected_cost"),
-    [(6, [], 1500), (8, [900], 1500), (10, [1000, 2400], 1700), (12, [900, 700], 800)],
-)
-def test_latest_export_with_the_most_rows_counts_with_a_notice(
-    cluster, day_count, later_costs, expected_cost
-):
-    member = cluster.nodes[1].create_client()
-    session_id, day = announce_waiting_session(cluster, day_count, [1000, 2000])
-    text = f"lane,cost,shipped\nB,3000,{day + timedelta(days=1)}\n"
-    text += "".join(f"A,{cost},{day}\n" for cost in later_costs)
-    write_file(cluster, "van", text, modified_at=time.time() + (day_count + 1) * DAY_SECONDS)
-    assert wait_for_input(member, session_id) == [(expected_cost, None)]
-    if expected_cost == 1500:
-        wait_until(lambda: has_warning(member, f"{session_id}: an earlier export counts"))
-    else:
-        wait_until(lambda: has_warning(member, f"{session_id}: only the latest export counts"))
+def test_session_that_is_closed_early_counts_the_rows_so_far(cluster):
+    session_id = announce_future_day(cluster, 6, [1200])
+    assert wait_for_input(cluster.nodes[1].create_client(), session_id) == [(1200, None)]
+    for node in cluster.nodes[2:7]:
+        with node.create_client() as client:
+            client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+            client.submit_file(session_id, b"lane,cost\nA,1000\n")
+    with cluster.nodes[0].create_client() as organizer:
+        organizer.close_session(session_id)
+        assert cluster.nodes[1].name in organizer.wait_for_result(session_id, TIMEOUT_SECONDS).counted
 
 
 def test_schedule_that_is_deleted_during_another_announcement_is_not_announced():
@@ -128,7 +106,7 @@ def test_schedule_that_is_deleted_during_another_announcement_is_not_announced()
     engines.scheduler.guard.history.is_suspended.return_value = False
     engines.scheduler.guard.store.is_stopped = False
     config = Mock(recurring_sessions=(), standing_submissions=())
-    automation = Automation(config, engines, sessions, Mock(list_schedules=schedules.copy))
+    automation = Automation(config, engines, sessions, Mock(list_schedules=schedules.copy), Mock())
 
     async def run_pass():
         await automation.run_due_actions(can_announce=True)

@@ -77,7 +77,10 @@ def wait_for_rejection(member, session_id):
 
     def find_warning():
         assert not member.get_session(session_id).has_input
-        return next((text for text in member.get_node().warnings if f"session {session_id}: " in text), None)
+        return next(
+            (text for text in member.get_node(own_costs=True).warnings if f"session {session_id}: " in text),
+            None,
+        )
 
     warning = wait_until(find_warning)
     assert not member.get_session(session_id).has_input
@@ -141,7 +144,7 @@ def test_every_period_gets_an_input_and_later_rows_take_the_place_of_an_empty_on
     )
     write_file(cluster, "daily", text.replace("1710", "2500") + "B,2000,2026-12-02\n")
     assert wait_until(lambda: wait_for_input(member, session_ids[1])) == [(2000, None)]
-    assert wait_for_input(member, session_ids[0]) == [(1710, None)]
+    wait_until(lambda: wait_for_input(member, session_ids[0]) == [(2500, None)])
 
 
 def test_period_cannot_select_a_sibling_file(cluster, member):
@@ -174,6 +177,7 @@ def test_withdrawal_revokes_the_approval_of_new_terms(cluster, member):
     assert "not approved" in wait_for_rejection(
         member, announce_session(cluster, "revoked", "2027-03", decimals=1)
     )
+    write_file(cluster, "revoked", "lane,cost\nA,2200\n", time.time())
     assert wait_for_input(member, announce_session(cluster, "revoked", "2027-04", names="ABC")) == [
         (2200, None)
     ]
@@ -204,8 +208,9 @@ def test_first_session_waits_for_a_missing_file(cluster, member):
 def test_notice_lasts_across_a_later_session_and_a_restart_until_the_input_is_replaced(cluster, member):
     write_file(cluster, "notices", "lane,cost\nA,18730\n")
     wait_for_input(member, first_id := announce_session(cluster, "notices"))
+    second_id = announce_session(cluster, "notices", "2027-02")
     write_file(cluster, "notices", "lane,cost\nA,1873\n")
-    wait_for_input(member, announce_session(cluster, "notices", "2027-02"))
+    wait_for_input(member, second_id)
     cluster.stop()
     cluster.start()
     wait_until(lambda: has_warning(member, f"{first_id}: lane 'A': cost 18730 counts as"))

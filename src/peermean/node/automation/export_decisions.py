@@ -1,10 +1,11 @@
 """Decides which export is a session's automatic input. Every function is pure (journal/standing-files.md).
 
-`decide_export` compares an export with the one that the session has. `is_earlier_export` assigns a file to a
-period if neither its name nor its rows do.
+`decide_export` compares an export with the one that the session has. `find_export_period` assigns a file to
+a period if neither its name nor its rows do.
 """
 
 import math
+from collections.abc import Sequence
 from datetime import date
 from enum import Enum, auto
 from typing import NamedTuple
@@ -65,11 +66,12 @@ class SubmittedExport(msgspec.Struct, frozen=True):
 class EarlierSession(NamedTuple):
     """A session of the same topic and another period. `ended_at` is infinite while it is unfinished."""
 
+    period: str
     announced_at: float
     ended_at: float
     has_this_export: bool
-    has_manual_input: bool
-    """Its source is unknown, so it may be any file that existed by then."""
+    manually_submitted_at: float = -math.inf
+    """The source of a manual input is unknown, so it may be any file that existed by then."""
 
 
 def summarize_export(file: ExportFile, parsed: ParsedFile, first_selected_date: date) -> ExportSummary:
@@ -125,20 +127,23 @@ def compute_next_version_time(submitted: SubmittedExport, final_at: float) -> fl
     return min(submitted.first_submitted_at + paced_count * interval_seconds, final_at)
 
 
-def is_earlier_export(
-    modified_at: float, announced_at: float, earlier: EarlierSession, static_age_seconds: float
-) -> bool:
-    """Return whether a file belongs to `earlier`, and not to the session that arrived at `announced_at`.
+def find_export_period(
+    modified_at: float, announced_at: float, sessions: Sequence[EarlierSession], static_age_seconds: float
+) -> str | None:
+    """Return the period that a file was written for, unless it is that of the session at `announced_at`.
 
-    It depends on no row. A file that was `static_age_seconds` old when `earlier` arrived is no periodic
-    export but a fixed table of costs, which belongs to every period.
+    `sessions` are in announcement order. The result depends on no row. A file that was `static_age_seconds`
+    old when a session arrived is no export for it, but a fixed table of costs, which suits every period.
     """
-    if modified_at < earlier.announced_at - static_age_seconds:
-        return False
-    ended_at = min(earlier.ended_at, announced_at)
-    if earlier.has_this_export or (earlier.has_manual_input and modified_at < ended_at):
-        return True
-    # No session has used it. An export that has missed its session is nearer to that than to the next one.
-    age_seconds = announced_at - modified_at
-    distance_seconds = max(earlier.announced_at - modified_at, modified_at - ended_at)
-    return age_seconds > MIN_EARLIER_EXPORT_AGE_SECONDS and distance_seconds < (announced_at - ended_at) / 2
+    for session in sessions:
+        if modified_at < session.announced_at - static_age_seconds:
+            continue
+        if session.has_this_export or modified_at < session.manually_submitted_at:
+            return session.period
+        if session is sessions[-1] and announced_at - modified_at > MIN_EARLIER_EXPORT_AGE_SECONDS:
+            # An export that has missed the previous session is nearer to that than to the next one.
+            ended_at = min(session.ended_at, announced_at)
+            distance_seconds = max(session.announced_at - modified_at, modified_at - ended_at)
+            if distance_seconds < (announced_at - ended_at) / 2:
+                return session.period
+    return None

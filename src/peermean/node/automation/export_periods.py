@@ -9,14 +9,14 @@ from peermean.api.config import StandingSubmission
 from peermean.errors import ConflictError, NotFoundError
 from peermean.files.periods import sort_period_indexes
 from peermean.files.readers.dates import parse_period
-from peermean.node.automation.export_decisions import DAY_SECONDS, EarlierSession, is_earlier_export
+from peermean.node.automation.export_decisions import DAY_SECONDS, EarlierSession, find_export_period
 from peermean.node.automation.export_files import ExportFile
-from peermean.node.automation.export_store import ExportStore, ExportUse
+from peermean.node.automation.export_store import ExportStore
 from peermean.node.owner.sessions import SessionService
 from peermean.storage.session_table import SessionFilter, SessionRow
 
 MIN_STATIC_AGE_DAYS = 100
-"""Longer than a quarter, for periods whose names show no length. See `is_earlier_export`."""
+"""Longer than a quarter, for periods whose names show no length. See `find_export_period`."""
 _COMPARED_SESSION_COUNT = 8
 
 
@@ -45,15 +45,20 @@ def check_export_period(
         static_age_seconds = DAY_SECONDS * max(
             MIN_STATIC_AGE_DAYS, (dates[1] - dates[0]).days if dates else 0
         )
-        for row in rows:
-            earlier = _describe_session(sessions, row, latest_use == ExportUse(file.version, row.id.hex()))
-            if (row.position < own_row.position or earlier.has_this_export) and is_earlier_export(
-                file.modified_at, own_row.announced_at, earlier, static_age_seconds
-            ):
-                raise ConflictError(
-                    f"it waits for a new export, because the file was written for period {row.period!r}; "
-                    "if your costs are unchanged, save the file again or set the rule's reuse_file"
-                )
+        used_id = latest_use.session_id if latest_use and latest_use.file_version == file.version else None
+        earlier_sessions = [
+            _describe_session(sessions, row, has_read_export=row.id.hex() == used_id)
+            for row in sorted(set(rows))
+            if row.position < own_row.position or row.id.hex() == used_id
+        ]
+        period = find_export_period(
+            file.modified_at, own_row.announced_at, earlier_sessions, static_age_seconds
+        )
+        if period is not None:
+            raise ConflictError(
+                f"it waits for a new export, because the file was written for period {period!r}; "
+                "if your costs are unchanged, save the file again or set the rule's reuse_file"
+            )
 
 
 def _is_later_period(row: SessionRow, own_row: SessionRow) -> bool:
@@ -63,9 +68,10 @@ def _is_later_period(row: SessionRow, own_row: SessionRow) -> bool:
 
 def _describe_session(sessions: SessionService, row: SessionRow, has_read_export: bool) -> EarlierSession:
     """A refused session has used no file."""
-    is_live, has_manual_input = row.status != "refused", False
+    session = EarlierSession(row.period, row.announced_at, row.finished_at, has_this_export=False)
+    if row.status == "refused":
+        return session
     with contextlib.suppress(NotFoundError):
-        session_id = row.id.hex()
-        has_input = is_live and sessions.get_session(session_id).has_input
-        has_manual_input = has_input and not sessions.accepts_automatic_input(session_id)
-    return EarlierSession(row.announced_at, row.finished_at, is_live and has_read_export, has_manual_input)
+        if (submitted_at := sessions.get_manual_submission_time(row.id.hex())) is not None:
+            session = session._replace(manually_submitted_at=submitted_at)
+    return session._replace(has_this_export=has_read_export)

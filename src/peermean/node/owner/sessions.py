@@ -165,6 +165,9 @@ class SessionService:
         """See `SubmissionStore.accepts_automatic_input`."""
         return self._find_version(session_id).engine.owner.accepts_automatic_input(session_id)
 
+    def get_manual_submission_time(self, session_id: str) -> float | None:
+        return self._find_version(session_id).engine.owner.get_manual_submission_time(session_id)
+
     async def request_endorsement(self, session_id: str) -> None:
         await self._endorsements.request_endorsement(self._find_version(session_id), session_id)
 

@@ -196,6 +196,9 @@ class OwnerApi:
     def accepts_automatic_input(self, session_id: str) -> bool:
         return self._submissions.accepts_automatic_input(self._find_record(session_id))
 
+    def get_manual_submission_time(self, session_id: str) -> float | None:
+        return self._submissions.get_manual_submission_time(self._find_record(session_id))
+
     def is_withdrawn(self, session_id: str) -> bool:
         return self._submissions.is_withdrawn(self._find_record(session_id))
 

@@ -185,6 +185,14 @@ class SubmissionStore:
         submission = self.read_submission(record)  # No release accepts a manual input without lanes.
         return submission is not None and not submission.present.any()
 
+    def get_manual_submission_time(self, record: SessionRecord) -> float | None:
+        """Return the Unix time of the session's input, unless it has none or an automatic one."""
+        if not record.has_input or self.accepts_automatic_input(record):
+            return None
+        if stored := self._host.read(_get_recent_key(record)):
+            return msgspec.msgpack.decode(stored, type=_RecentSubmission).submitted_at
+        return record.announced_at
+
     def read_submission(self, record: SessionRecord, includes_discarded: bool = False) -> Submission | None:
         stored = self._host.read(_get_submission_key(record)) or _WITHDRAWN
         if stored in (_WITHDRAWN, _DISCARDED) or (stored.startswith(_DISCARDED) and not includes_discarded):

@@ -1,0 +1,188 @@
+"""A month of standing submissions gives the right averages on running nodes."""
+
+import os
+import random
+import statistics
+import time
+from datetime import UTC, date, datetime, timedelta
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+
+from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
+from tests.node.test_consent import has_warning
+from tests.node.test_standing_submissions import announce_session
+
+GROWING, ROLLING, CORRECTED, STALLED, ABORTED, LATE, MANUAL, WITHDRAWN = MEMBERS = range(1, 9)
+RULES = """
+[[standing_submissions]]
+topic = "loads"
+file = "loads.csv"
+read_options = { date_column = "shipped", load_column = "load", duplicates = "mean" }
+
+[[standing_submissions]]
+topic = "rates"
+file = "rates.csv"
+
+[[standing_submissions]]
+topic = "contract"
+file = "contract.csv"
+reuse_file = true
+"""
+FIRST_DAY = date(2026, 11, 1)
+
+
+class Load(NamedTuple):
+    number: int
+    day: int
+    lane: str
+    cost: int
+
+
+def configure_rules(cluster):
+    for node in cluster.nodes:
+        Path(node.config_file).write_text(Path(node.config_file).read_text() + RULES)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("cluster"), configure_rules) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture
+def clients(cluster):
+    return [node.create_client() for node in cluster.nodes]
+
+
+def get_file(cluster, member, topic):
+    return Path(cluster.nodes[member].config_file).with_name(f"{topic}.csv")
+
+
+def generate_loads(member):
+    """Return a load per lane and day. Days 0 to 29 are November; the others cost far more."""
+    generator = random.Random(member)
+    pairs = [(day, lane) for day in range(-3, 45) for lane in "ABC"]
+    return [
+        Load(70_000 + index, day, lane, generator.randrange(1500, 2500) + 1000 * (day not in range(30)))
+        for index, (day, lane) in enumerate(pairs)
+    ]
+
+
+def format_loads(loads):
+    rows = (f"{load.number},{FIRST_DAY + timedelta(load.day)},{load.lane},{load.cost}\n" for load in loads)
+    return "load,shipped,lane,cost\n" + "".join(rows)
+
+
+def compute_costs(loads):
+    november = [load for load in loads if load.day in range(30)]
+    lanes = {load.lane for load in november}
+    return {lane: statistics.mean(load.cost for load in november if load.lane == lane) for lane in lanes}
+
+
+def wait_for_costs(client, session_id, expected):
+    wait_until(lambda: client.get_session(session_id).has_input)
+    expected = pytest.approx(expected, abs=0.006)
+    wait_until(lambda: {lane.lane: lane.cost for lane in client.get_input(session_id)} == expected)
+
+
+def wait_for_warning(client, session_id, text):
+    wait_until(lambda: has_warning(client, f"{session_id}: {text}"))
+
+
+def finish_session(clients, session_id):
+    wait_until(lambda: clients[0].close_session(session_id))
+    return clients[0].wait_for_result(session_id, TIMEOUT_SECONDS)
+
+
+def test_month_of_load_exports_gives_the_true_averages(cluster, clients):
+    loads = {member: generate_loads(member) for member in MEMBERS}
+    files = {member: get_file(cluster, member, "loads") for member in MEMBERS}
+    session_id = announce_session(clients, "loads", "2026-11", "ABC", mode="exact")
+
+    def export_loads(member, last_day):
+        first_day = last_day - 31 if member == ROLLING else 0
+        exported = [load for load in loads[member] if first_day <= load.day <= last_day]
+        files[member].write_text(format_loads(exported))
+        return exported
+
+    export_loads(LATE, -1)
+    os.utime(files[LATE], (datetime(2026, 10, 31, tzinfo=UTC).timestamp(),) * 2)
+    for day in (6, 13, 20, 30):
+        exports = {member: export_loads(member, day) for member in MEMBERS if member not in (LATE, STALLED)}
+        for member, exported in exports.items():
+            wait_for_costs(clients[member], session_id, compute_costs(exported))
+
+    manual_costs = {"A": 1111, "B": 2222}
+    clients[MANUAL].submit_file(session_id, b"lane,cost\nA,1111\nB,2222\n")
+    clients[WITHDRAWN].withdraw_input(session_id)
+    cluster.stop()
+    cluster.start()
+    for member in (CORRECTED, MANUAL, WITHDRAWN):
+        kept = (load for load in loads[member] if load.lane != "C" and load.day != 12)
+        loads[member] = [load._replace(cost=load.cost + 40) for load in kept]
+        export_loads(member, 30)
+    for member, day in ((GROWING, 44), (ROLLING, 44), (LATE, 35), (ABORTED, 15)):
+        export_loads(member, day)
+    with files[STALLED].open("w") as stream:
+        stream.write(prefix := format_loads(loads[STALLED][:50]))
+        stream.flush()
+        wait_for_warning(clients[STALLED], session_id, "a program still has the file open")
+        assert not clients[STALLED].get_session(session_id).has_input
+        stream.write(format_loads(loads[STALLED]).removeprefix(prefix))
+    for member in (ROLLING, ABORTED):
+        wait_for_warning(clients[member], session_id, "an earlier export counts")
+
+    expected = {member: compute_costs(loads[member]) for member in MEMBERS if member != WITHDRAWN}
+    expected[MANUAL] = manual_costs
+    for member, costs in expected.items():
+        wait_for_costs(clients[member], session_id, costs)
+    result = finish_session(clients, session_id)
+    assert sorted(result.counted) == [cluster.nodes[member].name for member in expected]
+    for lane in result.lanes:
+        values = [costs[lane.lane] for costs in expected.values() if lane.lane in costs]
+        assert (lane.count, lane.mean) == (len(values), pytest.approx(statistics.mean(values), abs=0.006))
+
+
+def test_previous_export_never_counts_for_the_next_period(cluster, clients):
+    def export_cost(member, cost):
+        get_file(cluster, member, "rates").write_text(f"lane,cost\nX,{cost}\n")
+
+    unchanged, late, manual, *punctual = MEMBERS
+    for member in MEMBERS:
+        export_cost(member, 1000)
+    november_id = announce_session(clients, "rates", "2026-11", "X")
+    clients[manual].submit_file(november_id, get_file(cluster, manual, "rates"))
+    for member in MEMBERS:
+        wait_for_costs(clients[member], november_id, {"X": 1000})
+    finish_session(clients, november_id)
+    cluster.stop()
+    cluster.start()
+    december_id = wait_until(lambda: announce_session(clients, "rates", "2026-12", "X"))
+    for member in MEMBERS:
+        wait_for_warning(clients[member], december_id, "it waits for a new export")
+    costs = {unchanged: 1000} | dict.fromkeys(punctual, 1200)
+    for member, cost in costs.items():
+        export_cost(member, cost)
+    for member, cost in costs.items():
+        wait_for_costs(clients[member], december_id, {"X": cost})
+
+    # While two periods are open, an export is for the later one.
+    january_id = announce_session(clients, "rates", "2027-01", "X")
+    export_cost(unchanged, 1400)
+    wait_for_costs(clients[unchanged], january_id, {"X": 1400})
+    wait_for_warning(clients[unchanged], december_id, "an earlier export counts")
+    wait_for_costs(clients[unchanged], december_id, {"X": 1000})
+    assert sorted(finish_session(clients, december_id).counted) == [
+        cluster.nodes[item].name for item in costs
+    ]
+
+
+def test_reuse_file_submits_one_table_for_every_period_and_a_correction_deletes_lanes(cluster, clients):
+    (file := get_file(cluster, 1, "contract")).write_text("lane,cost\nY,900\nZ,950\n")
+    for period in ("2026-11", "2026-12"):
+        session_id = announce_session(clients, "contract", period, "YZ", closes_at=time.time() + 3600)
+        wait_for_costs(clients[1], session_id, {"Y": 900, "Z": 950})
+    file.write_text("lane,cost\nY,900\n")
+    wait_for_costs(clients[1], session_id, {"Y": 900})

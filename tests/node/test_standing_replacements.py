@@ -1,0 +1,223 @@
+"""Which export replaces a session's automatic input, with real files and a stub for the sessions."""
+
+import math
+from datetime import date
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from peermean.crypto.hashing import compute_digest
+from peermean.files.costs.submissions import describe_submission, parse_file
+from peermean.files.options import ReadOptions
+from peermean.node.automation.export_decisions import EarlierSession, find_export_period
+from peermean.node.automation.export_files import TRANSFER_BLOCK_BYTES
+from peermean.statistics.spec import encode_spec
+from tests.files.support import SPEC, create_workbook
+from tests.node.test_standing_passes import Node
+from tests.node.test_standing_periods import DAY_SECONDS, MONDAY
+
+OPTIONS = {"date_column": "date", "duplicates": "mean"}
+WEEK = [(day, 100 * day) for day in range(4, 11)]
+"""The day in January and the cost of each load of 2027-W01. The mean is 700."""
+
+
+def encode_loads(loads):
+    return (
+        "date,lane,cost\n" + "".join(f"2027-01-{day:02},SEA-PDX,{cost}\n" for day, cost in loads)
+    ).encode()
+
+
+class FollowingNode(Node):
+    """Has one open session for 2027-W01. `submitted_costs` lists every version of its input."""
+
+    def __init__(self, file, monkeypatch):
+        super().__init__(file, monkeypatch)
+        self.submitted_costs = []
+        self.sessions.submit_automatic_input = self._accept_input
+        self.sessions.uploads.parse_upload.side_effect = lambda *args: parse_file(*args[:3], ranges=args[3])
+        self.restart_automation(read_options=OPTIONS)
+        self.open_session("organizer 0")
+        self.open_sessions[0].period, self.now_seconds = "2027-W01", MONDAY
+
+    def export_loads(self, loads):
+        return self.export_data(encode_loads(loads))
+
+    def export_data(self, data):
+        self.write_file(data, self.now_seconds)
+        return self.run_passes()
+
+    def run_passes(self):
+        for _ in range(3):
+            self.run_pass()
+        assert "internal error" not in self.get_warning()
+        return self.submitted_costs
+
+    def get_warning(self):
+        return "".join(self.automation.errors.values())
+
+    async def _accept_input(self, _session_id, automatic):
+        self.submitted_costs += [lane.cost for lane in describe_submission(SPEC, automatic.parsed.submission)]
+        automatic.on_stored()
+
+
+@pytest.fixture
+def node(tmp_path, monkeypatch):
+    return FollowingNode(tmp_path / "costs.csv", monkeypatch)
+
+
+REPLACEMENTS = {
+    "growth": (WEEK[:3], WEEK, 700),
+    "edited cost": (WEEK, [(4, 1100), *WEEK[1:]], 800),
+    "deleted last loads": (WEEK, WEEK[:5], 600),
+    "deleted inner loads": (WEEK, [*WEEK[:2], WEEK[5], (12, 900)], 600),
+    "deleted load of the first day": ([(4, 1800), (4, 3000)], [(4, 3000)], 3000),
+    "deleted first day after earlier rows": ([(2, 500), *WEEK], [(3, 500), *WEEK[1:]], 750),
+    "window with more rows": (WEEK[:2], WEEK[1:], 750),
+}
+PARTIAL_EXPORTS = {
+    "window": (WEEK, [*WEEK[1:], (11, 900)], "first rows"),
+    "window without new loads": (WEEK, WEEK[1:], "first rows"),
+    "window from noon": ([(4, 700), *WEEK], [*WEEK, (11, 900)], "first rows"),
+    "window after the period": (WEEK, [(11, 900)], "is rejected"),
+    "one late load": ([(4, 600), (4, 800)], [(4, 900)], "incomplete transfer"),
+    "row boundary": (WEEK, WEEK[:3], "incomplete transfer"),
+    "row boundary, newest first": (WEEK[::-1], WEEK[:1:-1], "first rows"),
+    "row boundary of a correction": (WEEK, [(4, 450), (5, 550)], "incomplete transfer"),
+    "header only": (WEEK, [], "is rejected"),
+    "typo": (WEEK, [(4, "4OO"), *WEEK[1:]], "is rejected"),
+}
+
+
+@pytest.mark.parametrize("name", REPLACEMENTS)
+def test_complete_export_replaces_the_input(node, name):
+    first, second, expected = REPLACEMENTS[name]
+    node.export_loads(first)
+    assert node.export_loads(second)[1:] == [expected]
+    assert not node.get_warning()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("name", PARTIAL_EXPORTS)
+def test_partial_export_keeps_the_input_until_a_complete_one_arrives(node, name, restarts):
+    first, second, cause = PARTIAL_EXPORTS[name]
+    node.export_loads(first)
+    if restarts:
+        node.restart_automation()
+    assert node.export_loads(second) == [700]
+    assert "an earlier export counts" in node.get_warning()
+    assert cause in node.get_warning()
+    assert node.export_loads([*WEEK, (10, 1500)]) == [700, 800]
+    assert not node.get_warning()
+
+
+@pytest.mark.parametrize(("loads", "expected"), [(WEEK[:3], [700, 500]), (WEEK[3:], [700])])
+def test_saving_again_confirms_a_deleted_end_but_no_remainder(node, loads, expected):
+    for export in (WEEK, loads, loads):
+        node.export_loads(export)
+    assert node.submitted_costs == expected
+
+
+@pytest.mark.parametrize(("missing_byte_count", "has_warning"), [(1, False), (2, True)])
+def test_transfer_that_stops_inside_the_last_cost_keeps_the_input(node, missing_byte_count, has_warning):
+    node.export_loads([(4, 1873)])
+    assert node.export_data(encode_loads([(4, 1873)])[:-missing_byte_count]) == [1873]
+    assert bool(node.get_warning()) == has_warning
+
+
+def test_first_export_is_not_read_while_its_writer_stalls_at_a_row_boundary(node):
+    with node.file.open("wb", buffering=0) as stream:
+        stream.write(prefix := encode_loads(WEEK[:3]))
+        assert node.run_passes() == []
+        assert "open for writing" in node.get_warning()
+        stream.write(encode_loads(WEEK).removeprefix(prefix))
+    assert node.run_passes() == [700]
+
+
+def test_first_export_is_not_read_if_it_ends_inside_a_row_on_a_block_boundary(node):
+    data = encode_loads([(4, 1873.25)] * 500)
+    padding = b" " * (TRANSFER_BLOCK_BYTES - data.rindex(b".25", 0, TRANSFER_BLOCK_BYTES))
+    assert node.export_data((padding + data)[:TRANSFER_BLOCK_BYTES]) == []
+    assert "block boundary" in node.get_warning()
+    assert node.export_data(data) == [1873.25]
+
+
+def test_workbook_is_followed_unless_it_is_truncated(node):
+    def encode_workbook(loads):
+        return create_workbook(
+            [["date", "lane", "cost"], *([date(2027, 1, day), "SEA-PDX", cost] for day, cost in loads)]
+        )
+
+    node.export_data(data := encode_workbook(WEEK))
+    assert node.export_data(data[: len(data) // 2]) == [700]
+    assert node.export_data(encode_workbook(WEEK[:3])) == [700, 500]
+
+
+def test_missing_file_keeps_the_input(node):
+    node.export_loads(WEEK)
+    node.file.unlink()
+    assert node.run_passes() == [700]
+
+
+def test_equal_values_are_submitted_once(node):
+    for loads in (WEEK, WEEK, WEEK[::-1], [*WEEK, (11, 900)]):
+        node.export_loads(loads)
+        node.restart_automation()
+    assert node.run_passes() == [700]
+
+
+def test_hourly_exports_use_under_50_versions_and_the_last_counts(node):
+    for hour in range(7 * 24 + 1):
+        node.now_seconds = MONDAY + 3600 * hour
+        assert node.export_loads([(4, 1000 + hour)])[-1] > 1000 + hour - 24
+    assert len(node.submitted_costs) < 50
+    assert node.submitted_costs[-1] == 1168
+
+
+@pytest.mark.parametrize(
+    ("loads", "options", "expected"),
+    [
+        ([(11, 900)], OPTIONS, [700]),
+        (WEEK[3:], OPTIONS, [700]),
+        ([*WEEK, (10, 1500)], OPTIONS, [700, 800]),
+        ([(11, 900)], OPTIONS | {"duplicates": "min"}, []),
+    ],
+)
+def test_rows_that_release_0_4_0_held_back_count_if_the_rule_is_unchanged(node, loads, options, expected):
+    terms = replace(SPEC, period="2027-W01")
+    selection = msgspec.json.encode([str(node.file), OPTIONS], order="sorted")
+    submission = parse_file(encode_loads(WEEK), terms, ReadOptions(**OPTIONS)).submission
+    node.stored_values["node/pending-exports/organizer 0"] = msgspec.msgpack.encode(
+        (
+            compute_digest("standing rule", selection, encode_spec(terms)),
+            submission.to_bytes(),
+            {"row_count": 7},
+        )
+    )
+    (working_directory := node.file.with_name("logs")).mkdir()
+    node.restart_automation(
+        file=working_directory / ".." / node.file.name, read_options=options, max_repeats=53
+    )
+    assert node.export_loads(loads) == expected
+
+
+@pytest.mark.parametrize(
+    ("export_day", "is_used", "manual_day", "expected"),
+    [
+        (-1, True, -math.inf, "November"),
+        (-1, False, 2, "November"),
+        (-1, False, -math.inf, "November"),  # Its session was refused.
+        (6, False, -math.inf, "November"),  # It came after the close.
+        (25, False, 2, None),
+        (31, False, -math.inf, None),
+        (-200, True, -math.inf, None),
+    ],
+)
+def test_export_belongs_to_the_session_that_used_it_or_to_the_nearer_one(
+    export_day, is_used, manual_day, expected
+):
+    november = EarlierSession("November", 0, 5 * DAY_SECONDS, is_used, manual_day * DAY_SECONDS)
+    assert (
+        find_export_period(export_day * DAY_SECONDS, 30 * DAY_SECONDS, [november], 100 * DAY_SECONDS)
+        == expected
+    )
