@@ -8,3 +8,4 @@
 - **Cost.** That notice also appears for ordinary cumulative exports.
 - **Open.** A correction with fewer rows is ignored, and exports are not combined, both as in 0.3.0. Deleting the first load and moving a window give the same two files, so only a new setting could tell them apart.
 - **Tests.** `tests/node/test_standing_periods.py`, `tests/node/test_standing_stored_rows.py`, `tests/open_bugs/test_standing_exports.py`.
+- **Superseded:** a rule now [follows its file](../standing-files.md), which names the current tests.

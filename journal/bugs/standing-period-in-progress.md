@@ -10,3 +10,4 @@
 - **Failed attempt.** Waiting for the period's end without `closes_at` too passed the open test. But an organizer that announced the current week and watched the turnout got no input.
   The node cannot know which export is the last before such a close. It must wait and risk the session, or replace its input, which a standing rule promises never to do.
 - **Tests.** `tests/node/test_standing_periods.py`. The session without `closes_at` is in `tests/open_bugs/test_standing_exports.py`, and the early close in `test_early_close.py`.
+- **Superseded:** a rule now [follows its file](../standing-files.md), which names the current tests.

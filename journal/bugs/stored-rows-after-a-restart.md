@@ -6,3 +6,4 @@
 - **Fix.** The digest covers the normalized path. It does not resolve symbolic links, because an export may be a link whose target changes. A start through another link therefore still counts as a changed rule.
 - **Test.** `tests/node/test_standing_stored_rows.py`.
 - **Cost.** None. No release stored such a digest.
+- **Superseded:** a rule now [follows its file](../standing-files.md), which names the current tests.

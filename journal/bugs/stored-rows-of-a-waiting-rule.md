@@ -7,3 +7,4 @@
 - **Fix.** The row count only produces a notice. A rejected final export gets an input without lanes, with or without stored rows, so the turnout does not show whether there are any. The digest covers the file's path, the read options and the terms. The dashboard offers Withdraw while the node reports a pending rule.
 - **Cost.** A rolling export that still had a part of the period replaced a fuller one, until [a later fix](late-row-replaces-stored-rows.md).
 - **Tests.** `tests/node/test_standing_stored_rows.py`, `tests/node/test_standing_periods.py`, `tests/dashboard/test_late_answers.py`.
+- **Superseded:** a rule now [follows its file](../standing-files.md), which names the current tests.

@@ -8,3 +8,4 @@
 - **Cost.** A session that is closed early does not count the member, whose period stays free. A later export that only deletes a load looks like a rolling window, so the load counts, as in 0.3.0, until the owner submits.
 - **Superseded** in part: [the latest accepted export counts](stored-rows-of-a-waiting-rule.md).
 - **Tests.** `tests/node/test_standing_periods.py`.
+- **Superseded:** a rule now [follows its file](../standing-files.md), which names the current tests.

@@ -149,7 +149,7 @@ def test_previous_export_never_counts_for_the_next_period(cluster, clients):
     def export_cost(member, cost):
         get_file(cluster, member, "rates").write_text(f"lane,cost\nX,{cost}\n")
 
-    unchanged, late, manual, *punctual = MEMBERS
+    unchanged, _late, manual, *punctual = MEMBERS
     for member in MEMBERS:
         export_cost(member, 1000)
     november_id = announce_session(clients, "rates", "2026-11", "X")

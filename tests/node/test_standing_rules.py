@@ -177,7 +177,6 @@ def test_withdrawal_revokes_the_approval_of_new_terms(cluster, member):
     assert "not approved" in wait_for_rejection(
         member, announce_session(cluster, "revoked", "2027-03", decimals=1)
     )
-    write_file(cluster, "revoked", "lane,cost\nA,2200\n", time.time())
     assert wait_for_input(member, announce_session(cluster, "revoked", "2027-04", names="ABC")) == [
         (2200, None)
     ]

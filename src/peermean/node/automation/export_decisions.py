@@ -22,6 +22,8 @@ PACED_VERSION_COUNT = 10
 """Each version of an input costs network traffic. These two leave 5 of 50 for a period's final exports."""
 MIN_EARLIER_EXPORT_AGE_SECONDS = DAY_SECONDS / 2
 """An unused export that precedes an announcement by less than this was made for that session."""
+MAX_JOINT_ANNOUNCEMENT_SECONDS = 3600.0
+"""Sessions that are announced within this time and overlap share a file: no export was due between them."""
 
 
 class Decision(Enum):
@@ -136,7 +138,8 @@ def find_export_period(
     old when a session arrived is no export for it, but a fixed table of costs, which suits every period.
     """
     for session in sessions:
-        if modified_at < session.announced_at - static_age_seconds:
+        is_joint = announced_at < min(session.ended_at, session.announced_at + MAX_JOINT_ANNOUNCEMENT_SECONDS)
+        if is_joint or modified_at < session.announced_at - static_age_seconds:
             continue
         if session.has_this_export or modified_at < session.manually_submitted_at:
             return session.period

@@ -11,6 +11,7 @@ from peermean.api.documents import AnnouncementQuery
 from peermean.errors import InvalidInputError
 from peermean.files.catalogs import read_catalog
 from peermean.files.options import ReadOptions
+from peermean.files.readers.cells import normalize_column_name
 from peermean.node.owner.sessions import SessionService
 from peermean.statistics.spec import Objective, SessionSpec, decode_spec
 
