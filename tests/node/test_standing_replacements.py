@@ -70,7 +70,7 @@ REPLACEMENTS = {
     "growth": (WEEK[:3], WEEK, 700),
     "edited cost": (WEEK, [(4, 1100), *WEEK[1:]], 800),
     "deleted last loads": (WEEK, WEEK[:5], 600),
-    "deleted inner loads": (WEEK, [*WEEK[:2], WEEK[5], (12, 900)], 600),
+    "deleted inner loads": (WEEK, [WEEK[0], WEEK[2], WEEK[4], (12, 900)], 600),
     "deleted load of the first day": ([(4, 1800), (4, 3000)], [(4, 3000)], 3000),
     "deleted first day after earlier rows": ([(2, 500), *WEEK], [(3, 500), *WEEK[1:]], 750),
     "window with more rows": (WEEK[:2], WEEK[1:], 750),

@@ -178,12 +178,13 @@ class SubmissionStore:
 
     def accepts_automatic_input(self, record: SessionRecord) -> bool:
         """Return whether the session has had no request, or has an input that is known to be automatic."""
-        if not record.has_input:
-            return not self.has_owner_request(record)
-        if (self._read_lock(_get_lock_key(record)) or _Lock()).is_automatic:
+        if not self.has_owner_request(record):
             return True
-        submission = self.read_submission(record)  # No release accepts a manual input without lanes.
-        return submission is not None and not submission.present.any()
+        stored = self._host.read(_get_submission_key(record))
+        if stored is None or stored.startswith((_WITHDRAWN, _DISCARDED)):
+            return False
+        lock = self._read_lock(_get_lock_key(record)) or _Lock()
+        return lock.is_automatic or stored.startswith(_EMPTY)  # No manual input is without lanes.
 
     def get_manual_submission_time(self, record: SessionRecord) -> float | None:
         """Return the Unix time of the session's input, unless it has none or an automatic one."""
