@@ -62,8 +62,10 @@ def check_export_period(
 
 
 def _is_later_period(row: SessionRow, own_row: SessionRow) -> bool:
+    if row.status == "refused" or row.finished_at < own_row.announced_at:
+        return False
     pair = sorted([row, own_row])
-    return row.status != "refused" and pair[sort_period_indexes([item.period for item in pair])[-1]] is row
+    return pair[sort_period_indexes([item.period for item in pair])[-1]] is row
 
 
 def _describe_session(sessions: SessionService, row: SessionRow, has_read_export: bool) -> EarlierSession:
