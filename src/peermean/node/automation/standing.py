@@ -254,7 +254,8 @@ class StandingSubmitter:
             export = SubmittedExport(
                 summary, file_version, earlier.version_count + 1, earlier.first_submitted_at
             )
-            if has_dropped_first_rows(earlier.summary, summary):
+            are_dates_known = bool(earlier.file_version)  # See `_submit_pending_rows`.
+            if are_dates_known and has_dropped_first_rows(earlier.summary, summary):
                 notice = "only the latest export counts, without the first rows of an earlier one"
         save_export = partial(self._exports.save_export, follower.rule.topic, follower.session_id, export)
         automatic = AutomaticInput(approved, parsed, follower.rule.max_repeats, notice, save_export)
