@@ -33,7 +33,8 @@ from peermean.statistics.plan import Plan
 from peermean.testing.topic import Topic
 
 SEED = os.urandom(32)
-CASES = (("history", 1), ("exact", 1), ("first", 1), ("history", 40))
+CASES = (("history", 2000, 1), ("first", 2000, 1), ("first", 10_500, 1), ("history", 2000, 40))
+"""The kind of session, its number of lanes and the number of sessions."""
 ABSENT_COUNT = 3
 SUMMED_SHARE_COUNT = 333
 
@@ -79,7 +80,7 @@ def report_step(name, function, operations, message):
 
 
 def measure_roles(batch):
-    keys, mac_keys = [ExchangeKey(os.urandom(32)) for _ in range(64)], [SEED] * 64
+    keys, mac_keys = [ExchangeKey(os.urandom(32)) for _ in range(64)], dict.fromkeys(range(64), SEED)
     session_ids = tuple(os.urandom(16) for _ in batch.aligned_lengths)
     public_keys = tuple(key.public_key for key in keys)
     context = SharingContext(session_ids, batch.aligned_lengths, b"j", b"i", 1, Role.MASK, 0, public_keys)
@@ -99,7 +100,7 @@ def measure_roles(batch):
 
     def run_verifier():
         signatures._valid_signatures.clear()
-        verify_sharing(Sharing(context, dealer.commitment), statement, evidence, dict(enumerate(mac_keys)))
+        verify_sharing(Sharing(context, dealer.commitment), statement, evidence, mac_keys)
 
     dealer, statement, fingerprints = run_dealer()
     shares, receipts = zip(*map(run_holder, range(64)), strict=True)
@@ -171,10 +172,12 @@ def main():
     )
     only_proofs = parser.parse_args().proofs
     configure_allocator()
-    for kind, count in [("history", count) for count in (1, 8, 40)] if only_proofs else CASES:
+    for kind, lane_count, count in (
+        [("history", 2000, count) for count in (1, 8, 40)] if only_proofs else CASES
+    ):
         circuits, witnesses = [], []
         for seed in range(1, count + 1):
-            session = create_session(kind, 2000, seed)
+            session = create_session(kind, lane_count, seed)
             layout = Plan(session.spec, MEMBER_COUNT, 5, session.history, Topic.persistent_noise).layout
             circuits.append(layout.circuit)
             witnesses.append(layout.build_witness(session.submission, SEED, SEED))

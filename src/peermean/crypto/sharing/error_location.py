@@ -3,12 +3,18 @@
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
-from peermean.crypto.field import MODULUS, FieldMatrix, FieldVector, multiply_matrices, multiply_vectors
+from peermean.crypto.field import MODULUS, FieldMatrix, FieldVector
 from peermean.crypto.modular import (
+    INPUT_INDEXES,
+    INPUT_MATRIX,
     INPUT_VECTOR,
+    INTEGER,
     add_elements,
+    add_multiple,
     compile_kernel,
+    compute_inner_product,
     multiply_elements,
     subtract_elements,
 )
@@ -27,21 +33,21 @@ def find_consistent_indexes(indexes: Sequence[int], values: FieldMatrix, basis_s
     These are all correct rows if at most (len(`indexes`) - `basis_size`) / 2 are false.
     Otherwise the result may be empty.
     """
-    syndromes = _compute_syndromes(indexes, values, basis_size)
-    if not syndromes.any():
-        return list(indexes)
-    locators = np.stack([_find_locator(row) for row in syndromes])
-    is_correct = multiply_matrices(locators, _POWERS[indexes, : locators.shape[1]].T).all(axis=0)
-    remaining: list[int] = np.array(indexes)[is_correct].tolist()
-    if len(remaining) <= basis_size or _compute_syndromes(remaining, values[is_correct], basis_size).any():
-        return []
-    return remaining
+    consistent: list[int] = _remove_errors(np.array(indexes, np.intp), values, basis_size).tolist()
+    return consistent
 
 
-def _compute_syndromes(indexes: Sequence[int], values: FieldMatrix, basis_size: int) -> FieldMatrix:
+@compile_kernel(INPUT_INDEXES, INPUT_MATRIX, INTEGER)
+def _compute_syndromes(indexes: NDArray[np.intp], values: FieldMatrix, basis_size: int) -> FieldMatrix:
     """Return a row for each column of `values`. It is zero exactly if the column is a codeword."""
-    weighted = multiply_vectors(values.T, compute_barycentric_weights(indexes))
-    return multiply_matrices(weighted, _POWERS[indexes, : len(indexes) - basis_size])
+    weights = compute_barycentric_weights(indexes)
+    syndromes = np.zeros((values.shape[1], SHARE_COUNT), np.uint32)
+    for row, index in enumerate(indexes):
+        for column in range(len(syndromes)):
+            add_multiple(
+                syndromes[column], _POWERS[index], multiply_elements(values[row, column], weights[row])
+            )
+    return syndromes[:, : max(len(indexes) - basis_size, 0)].copy()
 
 
 @compile_kernel(INPUT_VECTOR)
@@ -70,3 +76,15 @@ def _find_locator(syndromes: FieldVector) -> FieldVector:
     for index in range(degree + 1):
         locator[index] = current[degree - index]
     return locator
+
+
+@compile_kernel(INPUT_INDEXES, INPUT_MATRIX, INTEGER)
+def _remove_errors(indexes: NDArray[np.intp], values: FieldMatrix, basis_size: int) -> NDArray[np.intp]:
+    is_correct = np.ones(len(indexes), np.bool_)
+    for syndromes in _compute_syndromes(indexes, values, basis_size):
+        locator = _find_locator(np.ascontiguousarray(syndromes))
+        for row, index in enumerate(indexes):
+            is_correct[row] &= compute_inner_product(locator, _POWERS[index]) != 0
+    if _compute_syndromes(indexes[is_correct], values[is_correct], basis_size).any():
+        is_correct[:] = False
+    return indexes[is_correct]

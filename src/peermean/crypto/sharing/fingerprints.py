@@ -16,13 +16,25 @@ import numpy as np
 
 from peermean.crypto.extension import evaluate_extension_polynomial, raise_extension_element
 from peermean.crypto.field import FieldMatrix, FieldVector
-from peermean.crypto.fingerprint import FINGERPRINT_LENGTH, compute_point_fingerprints, derive_point
-from peermean.crypto.hashing import compute_digest
+from peermean.crypto.fingerprint import (
+    FINGERPRINT_LENGTH,
+    compute_point_fingerprints,
+    derive_point,
+    precompute_powers,
+)
+from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.crypto.sharing.commitment import Commitment, SharingContext
+from peermean.crypto.sharing.key_exchange import KEY_SIZE, POSSESSION_PROOF_SIZE
 from peermean.crypto.sharing.layout import BINDING_COLUMN_COUNT, BINDING_POINT_COUNT, decode_elements
 from peermean.crypto.sharing.parameters import ROW_COUNT
 from peermean.crypto.sharing.shamir import interpolate_rows, list_secret_points
 from peermean.decoding import ProtocolViolationError
+
+_FIELD_SIZES = {
+    "one_time_key": KEY_SIZE,
+    "offset_root": DIGEST_SIZE,
+    "possession_proof": POSSESSION_PROOF_SIZE,
+}
 
 
 @dataclass(frozen=True)
@@ -50,7 +62,8 @@ class Statement:
 
     def compute_joint_fingerprints(self, joint_columns: FieldMatrix, row_count: int) -> FieldMatrix:
         """Return the fingerprint of each row of `joint_columns` at z^`row_count`."""
-        return compute_point_fingerprints(joint_columns, _raise_point(self.challenge_seed, row_count))
+        powers = precompute_powers(_raise_point(self.challenge_seed, row_count), joint_columns.shape[1])
+        return compute_point_fingerprints(joint_columns, powers)
 
     def combine_row_fingerprints(self, fingerprints: FieldMatrix) -> FieldVector:
         """Return the fingerprint of a joint vector at z, given those of its rows."""
@@ -63,6 +76,9 @@ class Sharing:
     """A peer's well-formed `commitment` in its `context`. The possession proof is not verified here."""
 
     def __init__(self, context: SharingContext, commitment: Commitment) -> None:
+        for name, size in _FIELD_SIZES.items():
+            if len(getattr(commitment, name)) != size:
+                raise ProtocolViolationError(f"{name} must have {size} bytes")
         if not context.are_stream_indexes_valid(commitment.stream_indexes):
             raise ProtocolViolationError("stream_indexes must be 16 active share indexes in ascending order")
         self.context, self.commitment = context, commitment
@@ -98,13 +114,15 @@ class Sharing:
         return interpolate_rows(points, basis_fingerprints, [share_index]).ravel()
 
 
-def derive_binding_points(context: SharingContext, commitment: Commitment) -> list[FieldVector]:
+def derive_binding_points(context: SharingContext, commitment: Commitment) -> list[FieldMatrix]:
+    """Return the precomputed powers of each binding point."""
     seed = commitment.compute_point_seed(context)
-    return [derive_point(seed + bytes([index])) for index in range(BINDING_POINT_COUNT)]
+    points = [derive_point(seed + bytes([index])) for index in range(BINDING_POINT_COUNT)]
+    return [precompute_powers(point, max(context.column_counts)) for point in points]
 
 
-def compute_binding_fingerprints(rows: FieldMatrix, points: list[FieldVector]) -> FieldMatrix:
-    return np.concatenate([compute_point_fingerprints(rows, point) for point in points], axis=1)
+def compute_binding_fingerprints(rows: FieldMatrix, points: list[FieldMatrix]) -> FieldMatrix:
+    return np.concatenate([compute_point_fingerprints(rows, powers) for powers in points], axis=1)
 
 
 def _raise_point(seed: bytes, exponent: int) -> FieldVector:

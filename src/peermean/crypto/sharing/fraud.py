@@ -71,9 +71,7 @@ def verify_fraud(sharing: Sharing, proof: FraudProof) -> None:
         raise ProtocolViolationError(f"fraud proof shows a valid share {share_index}")
 
 
-def disclose_part(
-    sharing: Sharing, share_index: int, seeds: Sequence[bytes], offset: Offset, proof: FraudProof
-) -> Disclosure:
+def disclose_part(sharing: Sharing, seeds: Sequence[bytes], offset: Offset, proof: FraudProof) -> Disclosure:
     """Verify `proof`, and return this holder's part for its session, for the accuser only."""
     verify_fraud(sharing, proof)
     return Disclosure(seeds[proof.session_index], offset.select_sessions([proof.session_index]))

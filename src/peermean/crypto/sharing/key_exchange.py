@@ -11,10 +11,11 @@ from nacl import bindings as sodium
 from nacl.exceptions import CryptoError
 
 from peermean.crypto.hashing import compute_digest
-from peermean.crypto.signatures import SigningKey, verify_signature
+from peermean.crypto.signatures import SIGNATURE_SIZE, SigningKey, verify_signature
 from peermean.decoding import ProtocolViolationError
 
 KEY_SIZE = 32
+POSSESSION_PROOF_SIZE = KEY_SIZE + SIGNATURE_SIZE
 EXCHANGE_PROOF_SIZE = 4 * KEY_SIZE
 
 

@@ -71,6 +71,11 @@ class BatchCircuit:
         self.aligned_lengths = tuple(
             int(sum(region.aligned_length for region in regions)) for regions in self._regions
         )
+        self._joint_ranges = [
+            [(region.joint_start, region.joint_start + region.aligned_length) for region in regions]
+            for regions in self._regions
+        ]
+        self._joint_ranges[0].append((self.circuit.blinding_offset, self.circuit.output_length))
 
     def list_source_positions(self, session_index: int) -> NDArray[np.intp]:
         """Return each aligned element's position in the session's own vector, or `PADDING_POSITION`."""
@@ -91,22 +96,16 @@ class BatchCircuit:
     def split_vector(self, joint_vector: FieldVector) -> list[FieldVector]:
         """Return the aligned vector of each session. The first is followed by the proof blinding."""
         return [
-            np.concatenate([joint_vector[positions] for positions in self._list_joint_ranges(index, 1)])
-            for index in range(len(self._regions))
+            np.concatenate([joint_vector[start:stop] for start, stop in ranges])
+            for ranges in self._joint_ranges
         ]
 
     def join_parts(self, parts: Sequence[FieldMatrix], row_count: int) -> FieldMatrix:
         """Arrange the columns of every session's part as those of the joint vector."""
         joint = np.zeros((len(parts[0]), self.circuit.output_length // row_count), np.uint32)
-        for index, part in enumerate(parts):
-            end = 0
-            for columns in self._list_joint_ranges(index, row_count):
-                start, end = end, end + columns.stop - columns.start
-                joint[:, columns] = part[:, start:end]
+        for part, ranges in zip(parts, self._joint_ranges, strict=True):
+            part_stop = 0
+            for start, stop in ranges:
+                part_start, part_stop = part_stop, part_stop + (stop - start) // row_count
+                joint[:, start // row_count : stop // row_count] = part[:, part_start:part_stop]
         return joint
-
-    def _list_joint_ranges(self, session_index: int, row_count: int) -> list[slice]:
-        ranges = [(region.joint_start, region.aligned_length) for region in self._regions[session_index]]
-        if session_index == 0:
-            ranges.append((self.circuit.blinding_offset, BLINDING_LENGTH))
-        return [slice(start // row_count, (start + length) // row_count) for start, length in ranges]

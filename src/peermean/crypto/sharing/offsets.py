@@ -59,8 +59,6 @@ def decode_offset(
     """Return the committed part for each of `session_indexes`, or nothing for a stream-only index."""
     if share_index not in context.active_keys:
         raise ProtocolViolationError(f"share index {share_index} has no share")
-    if not all(0 <= index < len(context.session_ids) for index in session_indexes):
-        raise ProtocolViolationError(f"a session index is outside the batch of {len(context.session_ids)}")
     if share_index in commitment.stream_indexes:
         if offset != EMPTY_OFFSET:
             raise ProtocolViolationError(f"stream-only index {share_index} has an offset")

@@ -7,8 +7,16 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from peermean.crypto.field import FieldVector, combine_vectors
+from peermean.crypto.field import FieldVector
 from peermean.crypto.fingerprint import Challenge
+from peermean.crypto.modular import (
+    INPUT_VECTOR,
+    INTEGER,
+    VECTOR,
+    add_elements,
+    compile_kernel,
+    subtract_elements,
+)
 from peermean.crypto.sharing.error_location import find_consistent_indexes
 from peermean.crypto.sharing.layout import decode_elements
 from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD, READ_QUORUM, ROW_COUNT, SHARE_COUNT
@@ -18,7 +26,11 @@ from peermean.decoding import ProtocolViolationError
 
 def sum_shares(added: Sequence[FieldVector], subtracted: Sequence[FieldVector] = ()) -> FieldVector:
     """Return a holder's share of a sum. Inputs and lane masks are `added`, and masks are `subtracted`."""
-    return combine_vectors([1] * len(added) + [-1] * len(subtracted), [*added, *subtracted])
+    total = np.zeros(len(added[0]), np.uint32)
+    for sign, shares in ((1, added), (-1, subtracted)):
+        for share in shares:
+            _accumulate_share(total, share, sign)
+    return total
 
 
 class ShareDecoder:
@@ -61,3 +73,12 @@ class ShareDecoder:
             self.vector = rows.T.ravel()
             self.false_indexes = sorted(self._shares.keys() - indexes)
             self._shares.clear()
+
+
+@compile_kernel(VECTOR, INPUT_VECTOR, INTEGER)
+def _accumulate_share(total: FieldVector, share: FieldVector, sign: int) -> None:
+    if len(share) != len(total):
+        raise ValueError("all shares must have the same length")
+    for index in range(len(total)):
+        left, right = total[index], share[index]
+        total[index] = add_elements(left, right) if sign > 0 else subtract_elements(left, right)

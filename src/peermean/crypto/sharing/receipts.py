@@ -4,10 +4,12 @@ A MAC key is any 32-byte secret of the holder and the verifier. The dealer canno
 """
 
 import hmac
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping
 
-from blake3 import blake3
+import numpy as np
 
+from peermean.crypto.batch_hashing import KEY_WORD_COUNT, WordMatrix, decode_key, hash_rows
+from peermean.crypto.field import ELEMENT_SIZE, encode_vector
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.sharing.fingerprints import Sharing, Statement
 from peermean.crypto.sharing.parameters import SHARE_COUNT
@@ -15,6 +17,8 @@ from peermean.decoding import ProtocolViolationError
 
 TAG_SIZE = 16
 RECEIPT_SIZE = SHARE_COUNT * TAG_SIZE
+_TAG_WORD_COUNT = TAG_SIZE // ELEMENT_SIZE
+_TAG_DOMAIN = int.from_bytes(b"tag", "little")
 
 
 def compute_receipt_subject(sharing: Sharing, statement: Statement, joint_fingerprints: bytes) -> bytes:
@@ -22,11 +26,11 @@ def compute_receipt_subject(sharing: Sharing, statement: Statement, joint_finger
     return compute_digest("sharing/receipt", sharing.digest, statement.digest, joint_fingerprints)
 
 
-def create_receipt(subject: bytes, share_index: int, mac_keys: Sequence[bytes | None]) -> bytes:
-    """`mac_keys` has the key for each share index of the verifiers' shard, or None for a removed one."""
-    if len(mac_keys) != SHARE_COUNT:
-        raise ValueError(f"mac_keys has {len(mac_keys)} items, expected {SHARE_COUNT}")
-    return b"".join([_compute_tag(subject, share_index, key) if key else bytes(TAG_SIZE) for key in mac_keys])
+def create_receipt(subject: bytes, share_index: int, mac_keys: Mapping[int, bytes]) -> bytes:
+    """`mac_keys` has the key for each active share index of the verifiers' shard."""
+    tags = np.zeros((SHARE_COUNT, _TAG_WORD_COUNT), np.uint32)
+    tags[list(mac_keys)] = _compute_tags(subject, [share_index] * len(mac_keys), mac_keys.values())
+    return encode_vector(tags)
 
 
 def extract_tag(receipt: bytes, verifier_index: int) -> bytes:
@@ -36,9 +40,21 @@ def extract_tag(receipt: bytes, verifier_index: int) -> bytes:
     return receipt[verifier_index * TAG_SIZE : (verifier_index + 1) * TAG_SIZE]
 
 
-def verify_tag(subject: bytes, share_index: int, mac_key: bytes, tag: bytes) -> bool:
-    return hmac.compare_digest(tag, _compute_tag(subject, share_index, mac_key))
+def find_confirmed_indexes(
+    subject: bytes, tags: Mapping[int, bytes], mac_keys: Mapping[int, bytes]
+) -> set[int]:
+    """Return the share indexes in `mac_keys` that have a valid tag in `tags`."""
+    expected = encode_vector(_compute_tags(subject, list(mac_keys), mac_keys.values()))
+    return {
+        index
+        for rank, index in enumerate(mac_keys)
+        if hmac.compare_digest(tags.get(index, b""), expected[rank * TAG_SIZE : (rank + 1) * TAG_SIZE])
+    }
 
 
-def _compute_tag(subject: bytes, share_index: int, mac_key: bytes) -> bytes:
-    return blake3(subject + share_index.to_bytes(), key=mac_key).digest(TAG_SIZE)
+def _compute_tags(subject: bytes, share_indexes: list[int], mac_keys: Iterable[bytes]) -> WordMatrix:
+    """A tag is the truncated BLAKE3 digest of the key, the subject and the holder's share index."""
+    keys = np.frombuffer(b"".join(mac_keys), "<u4").reshape(len(share_indexes), KEY_WORD_COUNT)
+    messages = np.empty((len(keys), KEY_WORD_COUNT + 1), np.uint32)
+    messages[:, :-1], messages[:, -1] = decode_key(subject), share_indexes
+    return hash_rows(keys, messages, _TAG_DOMAIN)[:, :_TAG_WORD_COUNT]

@@ -50,11 +50,6 @@ def interpolate_rows(sources: Sequence[int], values: FieldMatrix, targets: Seque
     return _multiply_dense(matrix, np.ascontiguousarray(values))
 
 
-def compute_barycentric_weights(points: Sequence[int]) -> FieldVector:
-    """Return, for each of `points`, the inverse of the product of its differences from the others."""
-    return _compute_weights(_convert_points(points))
-
-
 def _convert_points(points: Sequence[int]) -> NDArray[np.intp]:
     if len(set(points)) < len(points) or min(points) < -ROW_COUNT or max(points) >= SHARE_COUNT:
         raise ValueError(f"points must be distinct and from {-ROW_COUNT} to {SHARE_COUNT - 1}: {points}")
@@ -62,7 +57,8 @@ def _convert_points(points: Sequence[int]) -> NDArray[np.intp]:
 
 
 @compile_kernel(INPUT_INDEXES)
-def _compute_weights(points: NDArray[np.intp]) -> FieldVector:
+def compute_barycentric_weights(points: NDArray[np.intp]) -> FieldVector:
+    """Return, for each of `points`, the inverse of the product of its differences from the others."""
     weights = np.ones(len(points), np.uint32)
     for other in points:
         for index, point in enumerate(points):
@@ -72,7 +68,7 @@ def _compute_weights(points: NDArray[np.intp]) -> FieldVector:
 
 @compile_kernel(INPUT_INDEXES, INPUT_INDEXES)
 def _build_lagrange_matrix(sources: NDArray[np.intp], targets: NDArray[np.intp]) -> FieldMatrix:
-    weights = _compute_weights(sources)
+    weights = compute_barycentric_weights(sources)
     matrix = np.empty((len(targets), len(sources)), np.uint32)
     for row, target in enumerate(targets):
         product = np.uint32(1)

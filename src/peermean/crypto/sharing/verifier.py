@@ -11,7 +11,7 @@ from peermean.crypto.sharing.fingerprints import Sharing, Statement
 from peermean.crypto.sharing.key_exchange import verify_possession_proof
 from peermean.crypto.sharing.offsets import Offset, decode_offset
 from peermean.crypto.sharing.parameters import READ_QUORUM
-from peermean.crypto.sharing.receipts import compute_receipt_subject, verify_tag
+from peermean.crypto.sharing.receipts import compute_receipt_subject, find_confirmed_indexes
 from peermean.decoding import ProtocolViolationError
 
 
@@ -51,11 +51,8 @@ def verify_sharing(
     for index, offset in evidence.offsets.items():
         decode_offset(context, commitment, index, offset, sharing.session_indexes)
     subject = compute_receipt_subject(sharing, statement, evidence.joint_fingerprints)
-    confirmed = {
-        index
-        for index in context.active_keys.keys() & evidence.tags
-        if verify_tag(subject, index, mac_keys[index], evidence.tags[index])
-    }
+    active_keys = {index: mac_keys[index] for index in context.active_keys}
+    confirmed = find_confirmed_indexes(subject, evidence.tags, active_keys)
     missing = context.active_keys.keys() - {*confirmed, *evidence.offsets, *commitment.stream_indexes}
     if missing or len(confirmed) < READ_QUORUM:
         raise IncompleteEvidenceError(max(READ_QUORUM - len(confirmed), 0), sorted(missing))
