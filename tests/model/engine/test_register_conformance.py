@@ -63,13 +63,19 @@ def test_holder_equals_the_model_on_every_reachable_disk(withdrawal_flags):
     assert len(set(registers.values())) == 20, "every entry <= promise among 4 values, open and frozen"
 
 
-def test_writers_and_snapshots_equal_the_model_on_random_paths():
-    generator, phase_counts = random.Random(0), Counter()
+def iterate_frozen_runs(step_limit):
+    generator = random.Random(0)
     for _ in range(500):
         run = LockstepRun(generator)
-        for _ in range(generator.randrange(50)):
+        for _ in range(generator.randrange(step_limit)):
             run.run_random_step()
         run.freeze_holders()
+        yield run
+
+
+def test_writers_and_snapshots_equal_the_model_on_random_paths():
+    phase_counts = Counter()
+    for run in iterate_frozen_runs(step_limit=50):
         assert run.list_countable_calls() == run.model.list_countable_calls(run.state)
         assert run.model.find_violation(run.state) is None
         phase_counts.update(attempt.phase for attempt in run.state.attempts)
@@ -77,12 +83,8 @@ def test_writers_and_snapshots_equal_the_model_on_random_paths():
 
 
 def test_refusals_give_a_retry_only_to_a_live_call_and_closed_only_if_it_cannot_count():
-    generator, result_counts = random.Random(0), Counter()
-    for _ in range(500):
-        run = LockstepRun(generator)
-        for _ in range(generator.randrange(25)):
-            run.run_random_step()
-        run.freeze_holders()
+    result_counts = Counter()
+    for run in iterate_frozen_runs(step_limit=25):
         for call_index, (writer, attempt) in enumerate(run.writes.values()):
             writer.send_request(
                 attempt.entry if attempt.can_count else attempt.signed, run.nodes[:CHEATER_INDEX]
