@@ -1,6 +1,6 @@
 """The history summary that an outcome of format 2, 3 or 4 leaves for the later sessions of its topic."""
 
-import msgspec
+import numpy as np
 
 from peermean.frozen.results import compute_result
 from peermean.frozen.sessions import read_slot_session, read_version2_session
@@ -41,5 +41,5 @@ def convert_version2_summary(
 
     `bounds` has the lanes' minimums and maximums as two rows, in units of 10^-`decimals`.
     """
-    catalog = Catalog(msgspec.msgpack.encode(lane_names), bounds, 10**decimals)
-    return convert_history(SessionSpec("", "", catalog, decimals), summary)
+    catalog = Catalog(lane_names, bounds / 10**decimals, np.full(len(lane_names), np.nan))
+    return convert_history(SessionSpec("", "", decimals, catalog=catalog), summary)

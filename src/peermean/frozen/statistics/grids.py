@@ -1,7 +1,5 @@
 """The public prices at which a lane's range is divided into buckets or its curves are tabulated."""
 
-import math
-
 import numpy as np
 
 from peermean.frozen.statistics.spec import FloatArray, SessionSpec
@@ -30,11 +28,6 @@ def compute_grid(spec: SessionSpec, point_count: int) -> FloatArray:
     grid: FloatArray = spec.minimums + widths * np.where(spec.minimums < 0, fractions, graded)
     grid[0], grid[-1] = spec.minimums, spec.maximums
     return grid
-
-
-def compute_relative_grid_size(min_magnitude: float) -> int:
-    """Return the size at which the grid around a minimizer of one unit still spans `min_magnitude`."""
-    return MIN_RELATIVE_GRID_SIZE + 2 * math.ceil(math.log(min_magnitude / 2, _OUTER_RATIO))
 
 
 def compute_relative_grid(minimizers: FloatArray, size: int) -> FloatArray:

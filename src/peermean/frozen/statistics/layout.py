@@ -10,7 +10,7 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
-from peermean.crypto.circuit import Circuit, CircuitBuilder, Witness
+from peermean.crypto.circuit import Circuit, CircuitBuilder
 from peermean.crypto.field import FieldVector
 from peermean.frozen.statistics.contribution import Contribution, Limit
 from peermean.frozen.statistics.exact.means import Average, MeanSums
@@ -24,7 +24,6 @@ from peermean.frozen.statistics.results import LaneResult
 from peermean.frozen.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.frozen.statistics.submission import (
     Submission,
-    create_extreme_submission,
     limit_submission,
     list_limits,
 )
@@ -69,44 +68,17 @@ class Layout(ABC):
         self.length = circuit.output_length
         self.position_groups = position_groups
         self.group_count = group_count
-        self._prepared_witness: tuple[tuple[bytes, bytes, bytes], Witness] | None = None
 
     @property
     def needs_price_agreement(self) -> bool:
         """Whether the session ends with prices from a solver, on which the nodes must agree."""
         return self.spec.objective is not None and self.constraints.row_count > 0
 
-    def build_witness(
-        self, submission: Submission | None, random_seed: bytes, member_secret: bytes = b""
-    ) -> Witness:
-        """Encode a valid `submission` for `circuit`, or None for `circuit.empty_circuit`.
-
-        `random_seed` is secret and fresh for each session. `member_secret` is the member's
-        long-term secret.
-        """
-        if submission is None:
-            return self.circuit.empty_circuit.create_witness()
-        prepared = self._prepared_witness
-        if prepared is not None and prepared[0] == (submission.to_bytes(), random_seed, member_secret):
-            return prepared[1]
-        return self._encode_submission(submission, random_seed, member_secret)
-
-    def prepare_witness(self, submission: Submission, random_seed: bytes, member_secret: bytes) -> None:
-        """Do the work of every later `build_witness` with these arguments. Its callers share the result."""
-        witness = self.build_witness(submission, random_seed, member_secret)
-        witness.narrow_blocks()
-        self._prepared_witness = ((submission.to_bytes(), random_seed, member_secret), witness)
-        self.spec.catalog.release_names()
-
     @abstractmethod
     def compute_contribution(
         self, submission: Submission, random_seed: bytes, member_secret: bytes
     ) -> Contribution:
-        """Return what `build_witness` encodes for the same arguments."""
-
-    @abstractmethod
-    def create_extreme_witness(self) -> Witness:
-        """Return the provable witness that raises every statistic of every lane the most."""
+        """Return what the member encoded, given the session's `random_seed` and its long-term secret."""
 
     @abstractmethod
     def read_counts(self, partial_sum: FieldVector) -> IntegerArray:
@@ -126,16 +98,6 @@ class Layout(ABC):
         """
 
     @abstractmethod
-    def decode_statistics(
-        self, total: FieldVector, opened_groups: BooleanArray, prices: bytes = b""
-    ) -> LaneColumns:
-        """Return the counts, statistics, margins and withheld reasons of `decode_lanes`."""
-
-    @abstractmethod
-    def create_extreme_contribution(self) -> Contribution:
-        """Return what `create_extreme_witness` encodes."""
-
-    @abstractmethod
     def list_limits(self, submission: Submission) -> list[Limit]:
         """Return the values of `submission` that this session limits, leaving noise aside."""
 
@@ -145,11 +107,6 @@ class Layout(ABC):
         """Return the constraints under which the agreed `prices` are optimal."""
         multipliers = decode_solution(self.constraints, prices).farkas_multipliers if prices else None
         return self.read_cost(total, opened_groups).get_problem(multipliers).constraints
-
-    @abstractmethod
-    def _encode_submission(
-        self, submission: Submission, random_seed: bytes, member_secret: bytes
-    ) -> Witness: ...
 
     @abstractmethod
     def read_cost(self, total: FieldVector, opened_groups: BooleanArray) -> SummedCost: ...
@@ -213,12 +170,6 @@ class ExactLayout(Layout):
         prices = None if inputs.slopes is None else compute_grid(self.spec, inputs.slopes.shape[1]).T
         return Contribution(inputs.present, ones, costs, volumes, inputs.slopes, prices)
 
-    def create_extreme_witness(self) -> Witness:
-        return self._encode_submission(create_extreme_submission(self.spec), b"", b"")
-
-    def create_extreme_contribution(self) -> Contribution:
-        return self.compute_contribution(create_extreme_submission(self.spec), b"", b"")
-
     def list_limits(self, submission: Submission) -> list[Limit]:
         return list_limits(self.spec, submission)
 
@@ -233,11 +184,11 @@ class ExactLayout(Layout):
     def decode_lanes(
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
     ) -> list[LaneResult]:
-        columns = self.decode_statistics(total, opened_groups, prices, byzantine_bound)
+        columns = self._decode_columns(total, opened_groups, prices, byzantine_bound)
         return build_lane_results(self.spec.lane_names, *columns, self._is_legacy)
 
-    def decode_statistics(
-        self, total: FieldVector, opened_groups: BooleanArray, prices: bytes = b"", byzantine_bound: int = 0
+    def _decode_columns(
+        self, total: FieldVector, opened_groups: BooleanArray, prices: bytes, byzantine_bound: int
     ) -> LaneColumns:
         totals, counts = self._read_totals(total, opened_groups), self.read_counts(total)
         columns = self._compute_columns(totals, byzantine_bound, prices)
@@ -313,15 +264,6 @@ class ExactLayout(Layout):
         # One division instead of two, so that a mean is the correctly rounded quotient.
         columns |= {name: average.compute_values(self.spec.scale) for name, average in averages.items()}
         return columns
-
-    def _encode_submission(self, submission: Submission, random_seed: bytes, member_secret: bytes) -> Witness:
-        inputs = self._limit_inputs(submission, LaneRandomness(random_seed, self.spec))
-        witness = self.circuit.create_witness()
-        for block in self._blocks:
-            witness[block.presence] = inputs.present[block.lanes]
-        for component in self._components:
-            component.assign_witness(witness, inputs)
-        return witness
 
     def _limit_inputs(self, submission: Submission, randomness: LaneRandomness) -> Inputs:
         limited = limit_submission(self.spec, submission)

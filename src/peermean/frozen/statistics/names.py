@@ -1,4 +1,4 @@
-"""The one normalizer of names. Whatever the file reader takes for the same lane, the locks must too."""
+"""The normal form of the names from which a member's persistent noise derives."""
 
 import re
 import unicodedata
@@ -12,8 +12,3 @@ def normalize_name(name: str) -> str:
     """Remove differences in case, Unicode form, separators, a leading apostrophe and leading zeros."""
     text = _INVISIBLE.sub("", unicodedata.normalize("NFKC", name).casefold())
     return _LEADING_ZEROS.sub("", _SEPARATORS.sub(" ", text).lstrip("' ").rstrip())
-
-
-def normalize_session_name(topic: str, period: str) -> str:
-    """A normalized name has no slash, so different pairs give different strings."""
-    return f"{normalize_name(topic)}/{normalize_name(period)}"

@@ -1,21 +1,17 @@
 """Which vector a session adds up, given its topic's history, and what follows from the sum."""
 
-from collections.abc import Callable
 from dataclasses import replace
 from functools import cached_property
 
 import msgspec
 import numpy as np
 
-from peermean.frozen.statistics.contribution import Limit
 from peermean.frozen.statistics.layout import ExactLayout
 from peermean.frozen.statistics.protected.bands import Bands, list_weight_ranges
 from peermean.frozen.statistics.protected.history import History
 from peermean.frozen.statistics.protected.layout import ProtectedLayout
 from peermean.frozen.statistics.results import LaneResult, Protections
 from peermean.frozen.statistics.spec import BooleanArray, SessionSpec
-from peermean.frozen.statistics.submission import Submission
-from peermean.frozen.statistics.vector.columns import LaneColumns
 from peermean.frozen.statistics.vector.component import PassTotals as PassTotals
 from peermean.frozen.statistics.versions import FORMAT_VERSION
 
@@ -79,33 +75,14 @@ class Plan:
         totals: PassTotals,
         input_count: int,
         prices: bytes = b"",
-        on_statistics: Callable[[LaneColumns], None] | None = None,
     ) -> bytes:
-        """Return the `history` for the topic's next session. `input_count` members were counted.
-
-        `on_statistics` gets the value of `Layout.decode_statistics`, which shares half of its work with this.
-        """
+        """Return the `history` for the topic's next session. `input_count` members were counted."""
         layout, turnout = self.layout, max(input_count, 1) / self._member_count
         total, opened_groups = totals.total, totals.opened_groups
         if isinstance(layout, ProtectedLayout):
             arguments = layout.open_classes(total, opened_groups), total, opened_groups, prices
-            if on_statistics:
-                on_statistics(layout.compute_statistics(*arguments))
             return self._history.encode_update(layout.read_next_bands(*arguments, turnout), opened_groups)
-        if on_statistics:
-            on_statistics(layout.decode_statistics(total, opened_groups, prices))
         return self._history.encode_update(*self._read_exact_bands(layout, totals, prices, turnout))
-
-    def preview_limits(self, submission: Submission) -> list[Limit]:
-        return self.layout.list_limits(submission)
-
-    def count_lanes_without_band(self, submission: Submission) -> int:
-        """Return on how many submitted lanes only the result shows which values are limited."""
-        if not isinstance(layout := self.layout, ProtectedLayout):
-            return 0
-        # A provisional band has no caps of weights.
-        has_limits = layout.bands.has_core if list_weight_ranges(self.spec) else layout.bands.has_band
-        return int((submission.present & ~has_limits).sum())
 
     @cached_property
     def _history(self) -> History:

@@ -1,11 +1,8 @@
 """The public description of a session: its catalog of lanes and the statistics to publish.
 
-Users write the JSON form (`decode_spec`). Peers exchange and hash a compact canonical form
-(`encode_spec`), in which the catalog is stored by column. Costs are fixed-point integers in units of
-10^-decimals everywhere except in the JSON form.
+Costs are fixed-point integers in units of 10^-decimals everywhere except in the catalog.
 """
 
-from collections.abc import Sequence
 from functools import cached_property
 from typing import Literal
 
@@ -14,16 +11,12 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from peermean.frozen.statistics.catalog import Catalog, LaneSpec
+from peermean.frozen.statistics.catalog import Catalog
 
 ENCODING_VERSION = 2
 # Has no `mode`, so its sessions are exact. Stored announcements keep it, because session IDs cover it.
 LEGACY_ENCODING_VERSION = 1
 DEFAULT_MODE: "Mode" = "protected"
-DEFAULT_GRACE_SECONDS = 0.0
-UNENCODED_GRACE_SECONDS = 1.2
-"""The value that the canonical encoding omits. Stored announcements and approvals rely on it."""
-STATISTIC_NAMES = ("mean", "weighted_mean", "trimmed_mean", "median", "quartiles")
 RANK_STATISTIC_NAMES = frozenset({"trimmed_mean", "median", "quartiles"})
 
 Mode = Literal["protected", "exact"]
@@ -32,7 +25,7 @@ FloatArray = NDArray[np.float64]
 BooleanArray = NDArray[np.bool_]
 
 
-class Constraint(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+class Constraint(Struct, frozen=True):
     """`min <= sum of coefficient * price <= max` over the lanes in `terms`; None is unbounded."""
 
     terms: dict[str, float]
@@ -40,7 +33,7 @@ class Constraint(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=
     max: float | None = None
 
 
-class Coupling(Struct, frozen=True, forbid_unknown_fields=True):
+class Coupling(Struct, frozen=True):
     """Defines the price of the catalog lane `lane` as a linear combination of other prices.
 
     Members state a private cost for `lane` as for any other, which couples the lanes in `terms`.
@@ -50,7 +43,7 @@ class Coupling(Struct, frozen=True, forbid_unknown_fields=True):
     terms: dict[str, float]
 
 
-class Objective(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+class Objective(Struct, frozen=True):
     """The family of private costs whose sum the announced prices minimize."""
 
     type: Literal["quadratic", "curve"]
@@ -66,45 +59,32 @@ class Objective(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=T
         return self.type == "curve" or self.below_cost_penalty != 1
 
 
-class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, dict=True):
-    """A session's parameters. `closes_at` is in Unix seconds; `noise` is a fraction of a lane's width."""
+class _Parameters(Struct, frozen=True, dict=True):
+    """The encoded parameters that affect a result. `noise` is a fraction of a lane's width."""
 
     topic: str
     period: str
-    lanes: Sequence[LaneSpec]
     decimals: int = 2
     statistics: tuple[str, ...] = ("mean",)
-    closes_at: float | None = None
     max_volume: int | None = None
     objective: Objective | None = None
     noise: float = 0.0
-    """Fresh uniform noise hides a cost from a subtraction of two exact results. Off, because a protected
-    session has its own noise and an exact one is meant to have no error. Set it for an exact session whose
-    members vary between periods (journal/protected-sessions.md)."""
     trim_count: int = 3
     bucket_count: int = 13
-    mode: Mode = DEFAULT_MODE
-    grace_seconds: float = DEFAULT_GRACE_SECONDS
-    """A member that is absent at the close for at most this long is counted."""
+    mode: Mode = "protected"
 
-    def __post_init__(self) -> None:
-        if isinstance(self.lanes, list):
-            msgspec.structs.force_setattr(self, "lanes", tuple(self.lanes))
 
-    @cached_property
-    def catalog(self) -> Catalog:
-        """`lanes` by column. A specification from `decode_encoded_spec` has them only in this form."""
-        return self.lanes if isinstance(self.lanes, Catalog) else Catalog.from_lanes(self.lanes)
+class SessionSpec(_Parameters, frozen=True, kw_only=True):
+    catalog: Catalog
 
     @property
     def encoding_version(self) -> int:
         """The version that the specification was decoded from, which also selects its layout."""
-        is_legacy = isinstance(self.lanes, Catalog) and self.lanes.is_legacy and self.mode == "exact"
-        return LEGACY_ENCODING_VERSION if is_legacy else ENCODING_VERSION
+        return LEGACY_ENCODING_VERSION if self.catalog.is_legacy else ENCODING_VERSION
 
     @property
     def lane_count(self) -> int:
-        return len(self.lanes)
+        return len(self.catalog.names)
 
     @property
     def scale(self) -> int:
@@ -129,9 +109,9 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     def lane_names(self) -> list[str]:
         return self.catalog.names
 
-    @property
+    @cached_property
     def lane_indexes(self) -> dict[str, int]:
-        return self.catalog.shared_names.indexes
+        return {name: index for index, name in enumerate(self.lane_names)}
 
     @cached_property
     def bounds(self) -> IntegerArray:
@@ -154,15 +134,9 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
         return np.ceil((self.maximums - self.minimums) * self.noise).astype(np.int64)
 
 
-class _EncodedParameters(SessionSpec, frozen=True):
-    grace_seconds: float = UNENCODED_GRACE_SECONDS
-
-
-class _EncodedSpec(Struct, array_like=True, forbid_unknown_fields=True):
-    """The columns are decoded as views, so a running session shares them with its announcement."""
-
+class _EncodedSpec(Struct, array_like=True):
     version: int
-    parameters: _EncodedParameters
+    parameters: _Parameters
     encoded_names: memoryview
     bound_type: Literal["<i4", "<i8"]
     bounds: memoryview
@@ -174,16 +148,18 @@ _decoder = msgspec.msgpack.Decoder(_EncodedSpec)
 
 
 def decode_encoded_spec(data: bytes) -> SessionSpec:
-    """Invert `encode_spec`, with no work per lane. Use `validation.verify_encoded_spec` on a peer's data."""
+    """Decode a specification that a quorum has accepted."""
     encoded = _decoder.decode(data)
-    if not 0 <= encoded.parameters.decimals <= 18:
-        raise ValueError(f"decimals {encoded.parameters.decimals} is out of range")
-    bounds = np.frombuffer(encoded.bounds, encoded.bound_type).reshape(2, -1)
-    is_legacy = encoded.version == LEGACY_ENCODING_VERSION
-    prices = None if encoded.default_prices is None else np.frombuffer(encoded.default_prices, "<f8")
-    catalog = Catalog(
-        encoded.encoded_names, bounds, encoded.parameters.scale, is_legacy, encoded.attributes or b"", prices
+    names = msgspec.msgpack.decode(encoded.encoded_names, type=list[str])
+    bounds = np.frombuffer(encoded.bounds, encoded.bound_type).reshape(2, -1).astype(np.float64)
+    prices = (
+        np.frombuffer(encoded.default_prices, "<f8")
+        if encoded.default_prices
+        else np.full(len(names), np.nan)
     )
-    mode = "exact" if is_legacy else encoded.parameters.mode
-    parameters = msgspec.structs.replace(encoded.parameters, lanes=catalog, mode=mode)
-    return SessionSpec(**msgspec.structs.asdict(parameters))
+    is_legacy = encoded.version == LEGACY_ENCODING_VERSION
+    catalog = Catalog(names, bounds / 10**encoded.parameters.decimals, prices, is_legacy)
+    parameters = (
+        msgspec.structs.replace(encoded.parameters, mode="exact") if is_legacy else encoded.parameters
+    )
+    return SessionSpec(**msgspec.structs.asdict(parameters), catalog=catalog)

@@ -9,7 +9,6 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from peermean.crypto.circuit import Witness
 from peermean.frozen.statistics.spec import (
     LEGACY_ENCODING_VERSION,
     BooleanArray,
@@ -19,13 +18,12 @@ from peermean.frozen.statistics.spec import (
 )
 from peermean.frozen.statistics.vector.channels import (
     Channel,
-    assign_dither,
     compute_capacity,
     split_digits,
     split_integer,
 )
 from peermean.frozen.statistics.vector.columns import Interval
-from peermean.frozen.statistics.vector.component import Inputs, LayoutDraft, Totals
+from peermean.frozen.statistics.vector.component import LayoutDraft, Totals
 from peermean.frozen.statistics.vector.gadgets import BoundedInteger, LaneBlock, Product
 
 
@@ -89,15 +87,6 @@ class MeanSums:
             if self._max_volume > 1:
                 self._add_product(block, cost)
         self.channels = self._cost_channels + self._volume_channels + self._product_channels
-
-    def assign_witness(self, witness: Witness, inputs: Inputs) -> None:
-        offsets = np.where(inputs.present, inputs.costs - self._minimums, 0)
-        for block, cost in self._costs:
-            cost.assign_value(witness, offsets[block.lanes])
-        for block, extra_volume, product in self._products:
-            extra_volume.assign_value(witness, (inputs.volumes - inputs.present)[block.lanes])
-            product.assign_value(witness, inputs.volumes[block.lanes])
-        assign_dither(witness, self.channels, inputs.present, inputs.randomness)
 
     def select_groups(self, totals: Totals) -> BooleanArray:
         return totals.is_published[np.newaxis]

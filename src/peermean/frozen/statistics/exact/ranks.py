@@ -15,14 +15,13 @@ from functools import partial
 
 import numpy as np
 
-from peermean.crypto.circuit import Witness
 from peermean.crypto.expression import Variable
 from peermean.frozen.statistics.exact.means import MeanSums
 from peermean.frozen.statistics.grids import compute_grid
 from peermean.frozen.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.frozen.statistics.vector.channels import Channel, compute_counter_multipliers
 from peermean.frozen.statistics.vector.columns import Columns, Interval, describe_statistic
-from peermean.frozen.statistics.vector.component import Inputs, LayoutDraft, Totals
+from peermean.frozen.statistics.vector.component import LayoutDraft, Totals
 from peermean.frozen.statistics.vector.gadgets import LaneBlock
 
 # A small alliance could pack more, but would then open the counts far beyond the trim points.
@@ -102,12 +101,6 @@ class BucketCounts:
             for index in range(self._element_count)
         ]
         self.channels = [channel for element in self._elements for channel in element]
-
-    def assign_witness(self, witness: Witness, inputs: Inputs) -> None:
-        is_above = inputs.present & (inputs.costs >= self._compute_edges()[1:-1])
-        for block, indicators in self._indicators:
-            for indicator, row in zip(indicators, is_above[:, block.lanes], strict=True):
-                witness[indicator] = row
 
     def select_groups(self, totals: Totals) -> BooleanArray:
         is_opened = totals.is_opened[self.slots]

@@ -17,14 +17,13 @@ from itertools import pairwise
 
 import numpy as np
 
-from peermean.crypto.circuit import Witness
 from peermean.crypto.expression import Variable
 from peermean.frozen.statistics.grids import compute_grid
 from peermean.frozen.statistics.pricing.slope_table import SlopeTable
 from peermean.frozen.statistics.spec import LEGACY_ENCODING_VERSION, BooleanArray, FloatArray, Objective
 from peermean.frozen.statistics.vector.channels import Channel, compute_capacity
-from peermean.frozen.statistics.vector.component import Inputs, LayoutDraft, Totals
-from peermean.frozen.statistics.vector.gadgets import LaneBlock, assign_digits
+from peermean.frozen.statistics.vector.component import LayoutDraft, Totals
+from peermean.frozen.statistics.vector.gadgets import LaneBlock
 
 MAX_LEVEL_BIT_COUNT = 20
 # The largest such distance, as a fraction of the lane's width.
@@ -66,16 +65,6 @@ class SlopeSums:
         ]
         self.channels = [channel for point in self._points for channel in point]
 
-    def assign_witness(self, witness: Witness, inputs: Inputs) -> None:
-        slopes = np.where(inputs.present, self._compute_slopes(inputs), 0)
-        levels = (np.rint(slopes / self._level_sizes).astype(np.int64) + self._zero_level) * inputs.present
-        steps = np.diff(levels, axis=0, prepend=0, append=[self._max_level * inputs.present])
-        for table in self._tables:
-            for variable, row in zip(table.levels, levels[:, table.block.lanes], strict=True):
-                witness[variable] = row
-            for digits, row in zip(table.step_digits, steps[:, table.block.lanes], strict=True):
-                assign_digits(witness, digits, row)
-
     def select_groups(self, totals: Totals) -> BooleanArray:
         below, above = self.read_table(totals).find_bracket()
         indexes = np.arange(self._objective.grid_size)[:, np.newaxis]
@@ -109,23 +98,6 @@ class SlopeSums:
             return np.full(spec.lane_count, float(self._objective.max_slope))
         distances = np.maximum(spec.maximums - spec.minimums + spec.noise_amplitudes, 1)
         return distances.astype(np.float64) * (spec.max_volume or 1)
-
-    def _compute_slopes(self, inputs: Inputs) -> FloatArray:
-        """Return a row per grid price. The quadratic's slopes are halved, which keeps its minimizer."""
-        if self._spec.needs_curves and inputs.slopes is not None:
-            return inputs.slopes.T
-        prices = self._grid
-        if self._jitters.any():
-            offsets = np.stack(
-                [inputs.randomness.draw_offsets(f"jitter {row}") for row in range(len(prices))]
-            )
-            jittered = np.maximum.accumulate(prices + offsets * self._jitters * (prices[-1] - prices[0]))
-            prices = np.where(self._jitters > 0, np.clip(jittered, prices[0], prices[-1]), prices)
-        margins = prices - inputs.costs
-        slopes: FloatArray = (
-            inputs.volumes * margins * np.where(margins < 0, self._objective.below_cost_penalty, 1)
-        )
-        return slopes
 
     def _add_levels(self, block: LaneBlock) -> _Levels:
         levels = block.block.add_variables(self._objective.grid_size)

@@ -11,7 +11,6 @@ from peermean.frozen.statistics.protected.packing import SLOPE_STEPS, Levels
 from peermean.frozen.statistics.protected.shapes import (
     SHAPE_OFFSETS,
     SHAPE_SLOPES,
-    SHAPE_STEPS,
     locate_shapes,
     sum_slopes,
 )
@@ -141,24 +140,6 @@ class ClassEncoding:
             tails = lane_class.count_exceeded_tails((costs + shifts) * factors)
         cost_levels = round_values("cost", lane_class.locate_costs(costs + shifts))
         return Levels(is_counted, cost_levels, weight_levels, slopes, tails)
-
-    def create_levels(self, costs: FloatArray, weight_share: float) -> Levels:
-        """Return the levels of a liar that claims `costs` without noise, with the steepest curve."""
-        lane_class, lane_format = self.lane_class, self.lane_class.format
-        weight = round(weight_share * lane_format.weight_steps)
-        slopes = SLOPE_STEPS * (lane_class.prices > costs)
-        if lane_format.has_shapes:  # A curve is flat toward a cost beyond the range.
-            is_steep = np.where(
-                SHAPE_OFFSETS < 0, costs >= lane_class.bounds[0], costs <= lane_class.bounds[1]
-            )
-            slopes = SHAPE_STEPS * is_steep
-        return Levels(
-            np.ones(len(costs), bool),
-            np.rint(lane_class.locate_costs(costs)).astype(np.int64),
-            {name: np.full((count, len(costs)), weight) for name, count in lane_format.cap_counts},
-            slopes if lane_format.has_slopes else slopes[:0],
-            lane_class.count_exceeded_tails(costs),
-        )
 
     def describe_slopes(self, levels: Levels, costs: FloatArray) -> FloatArray:
         """Return the slopes at the knots of the curve with `levels`. Without a band, its steepness is 1."""

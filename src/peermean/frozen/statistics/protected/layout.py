@@ -6,7 +6,7 @@ from operator import attrgetter
 
 import numpy as np
 
-from peermean.crypto.circuit import BLINDING_LENGTH, Circuit, Witness
+from peermean.crypto.circuit import BLINDING_LENGTH, Circuit
 from peermean.crypto.field import FieldVector
 from peermean.frozen.statistics.contribution import Contribution, Limit
 from peermean.frozen.statistics.layout import BLINDING_GROUP, Layout
@@ -22,7 +22,6 @@ from peermean.frozen.statistics.protected.costs import build_cost
 from peermean.frozen.statistics.protected.encoding import ClassEncoding
 from peermean.frozen.statistics.protected.figures import (
     compute_columns,
-    compute_statistic_columns,
     count_limited_members,
 )
 from peermean.frozen.statistics.protected.inputs import MemberInputs
@@ -81,17 +80,6 @@ class ProtectedLayout(Layout):
             self._compute_levels(submission, random_seed, member_secret), submission.present
         )
 
-    def create_levels(self, costs: FloatArray | float, weight_share: float = 1) -> list[Levels]:
-        """Return the levels of a liar that claims `costs`, and `weight_share` of the largest weight."""
-        costs = np.broadcast_to(costs, self.spec.lane_count)
-        return [item.create_levels(costs[item.lane_class.lanes], weight_share) for item in self.encodings]
-
-    def encode_levels(self, levels: Sequence[Levels]) -> Witness:
-        witness = Witness(())
-        for vector, class_levels in zip(self._vectors, levels, strict=True):
-            witness.blocks += vector.build_witness_blocks(class_levels)
-        return witness
-
     def describe_levels(self, levels: Sequence[Levels], is_present: BooleanArray) -> Contribution:
         counts, costs, volumes, cost_levels, steepness = np.ones((5, self.spec.lane_count))
         shapes = np.ones((len(SHAPE_OFFSETS), self.spec.lane_count))
@@ -125,12 +113,6 @@ class ProtectedLayout(Layout):
             shapes,
             steepness,
         )
-
-    def create_extreme_witness(self) -> Witness:
-        return self.encode_levels(self.create_levels(np.inf))
-
-    def create_extreme_contribution(self) -> Contribution:
-        return self.describe_levels(self.create_levels(np.inf), np.ones(self.spec.lane_count, bool))
 
     def get_band_ends(self, classes: Sequence[OpenedClass] = ()) -> FloatArray:
         """Return the ends of each band. A lane without one has its range, or a band around its mean."""
@@ -209,19 +191,6 @@ class ProtectedLayout(Layout):
             self.spec.lane_names, *self._build_columns(classes, columns, outside_count=outside_counts)
         )
 
-    def decode_statistics(
-        self, total: FieldVector, opened_groups: BooleanArray, prices: bytes = b""
-    ) -> LaneColumns:
-        return self.compute_statistics(self.open_classes(total, opened_groups), total, opened_groups, prices)
-
-    def compute_statistics(
-        self, classes: list[OpenedClass], total: FieldVector, opened_groups: BooleanArray, prices: bytes
-    ) -> LaneColumns:
-        figures = self._compute_price_columns(total, opened_groups, 0, prices) | self._merge_figures(
-            classes, lambda item: compute_statistic_columns(item.encoding, item.sums, self.persistent_noise)
-        )
-        return self._build_columns(classes, figures)
-
     def _merge_figures(
         self, classes: list[OpenedClass], compute: Callable[[OpenedClass], Columns]
     ) -> Columns:
@@ -270,9 +239,6 @@ class ProtectedLayout(Layout):
         )
         randomness = LaneRandomness(random_seed, self.spec)
         return [encoding.compute_levels(inputs, randomness) for encoding in self.encodings]
-
-    def _encode_submission(self, submission: Submission, random_seed: bytes, member_secret: bytes) -> Witness:
-        return self.encode_levels(self._compute_levels(submission, random_seed, member_secret))
 
     def read_cost(self, total: FieldVector, opened_groups: BooleanArray) -> SummedCost:
         return self._build_cost(total, opened_groups, self.open_classes(total, opened_groups))

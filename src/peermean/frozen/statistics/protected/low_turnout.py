@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from peermean.frozen.statistics.protected.bands import BASE_HALF_WIDTH, compute_min_magnitudes
-from peermean.frozen.statistics.protected.history import ENTRY_TYPE, EncodedHistory, History
+from peermean.frozen.statistics.protected.history import EncodedHistory, History
 from peermean.frozen.statistics.spec import SessionSpec
 
 MAX_DRIFT = BASE_HALF_WIDTH / 2
@@ -28,11 +28,3 @@ def restrict_summary(spec: SessionSpec, history: bytes, summary: bytes) -> bytes
         for item in (previous.encode_update(bands.remove_lanes(is_removed), is_removed), summary)
     )
     return msgspec.structs.replace(updated, entries=aged.entries, caps=aged.caps).to_bytes()
-
-
-def has_bands(history: bytes) -> bool:
-    """Return False if `history` is empty, or stems only from sessions with a low turnout."""
-    if not history:
-        return False
-    stored = msgspec.msgpack.decode(history, type=EncodedHistory)
-    return stored.version == 1 or bool(np.frombuffer(stored.entries, ENTRY_TYPE)["count"].any())

@@ -186,22 +186,6 @@ class ClassVector:
             blocks.append(replace(definition, lane_count=lanes.stop - lanes.start, outputs=outputs))
         return blocks
 
-    def build_witness_blocks(self, levels: Levels) -> list[FieldMatrix]:
-        digits = self._statement.level_digits.take(levels.costs, 1)
-        tails = _split_unary(levels.tails, self._format.tail_count) * (1 - digits[0] + digits[-1])
-        rows = [np.ones((1, len(self._lanes)), np.uint32), digits, tails]
-        for name, _ in self._format.cap_counts:
-            # The prover computes the products.
-            products = np.zeros((self._format.count_products(name), len(self._lanes)), np.uint32)
-            for weights in levels.weights[name]:
-                rows += [_split_digits(weights, self._format.weight_steps), products]
-        if self._format.has_shapes:
-            rows += [_split_unary(row, SHAPE_STEPS) for row in levels.slopes]
-        else:
-            rows += [_split_digits(slopes, SLOPE_STEPS) for slopes in levels.slopes]
-        witness = np.concatenate(rows) * levels.is_counted.astype(np.uint32)
-        return [witness[:, lanes] for lanes in self._blocks]
-
     def read_public_counts(self, total: FieldVector) -> IntegerArray:
         """Return the counter that decides whether each lane opens."""
         elements = total[self._counters].astype(np.int64)
@@ -226,10 +210,6 @@ class ClassVector:
             for field in fields:
                 is_valid &= sums[field.name] <= counts * field.maximum
         return sums, is_valid
-
-
-def _split_unary(values: IntegerArray, maximum: int) -> FieldMatrix:
-    return (np.arange(maximum)[:, np.newaxis] < values).astype(np.uint32)
 
 
 def _split_digits(values: IntegerArray, maximum: int) -> FieldMatrix:

@@ -14,17 +14,15 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from peermean.crypto.circuit import CircuitBuilder, Witness
+from peermean.crypto.circuit import CircuitBuilder
 from peermean.crypto.expression import Expression, Variable
 from peermean.crypto.field import MODULUS, FieldVector
 from peermean.frozen.statistics.spec import BooleanArray, FloatArray, IntegerArray
 from peermean.frozen.statistics.vector.gadgets import (
     BoundedInteger,
     LaneBlock,
-    assign_digits,
     compute_bit_lengths,
 )
-from peermean.frozen.statistics.vector.randomness import LaneRandomness
 
 _DITHER_BIT_COUNT = 4
 _MAX_DITHER = 2**_DITHER_BIT_COUNT - 1
@@ -110,15 +108,6 @@ def split_digits(
         digits = digits[:shift] + channel.dither_digits
         maximum = (1 << len(digits)) - 1
     return channels
-
-
-def assign_dither(
-    witness: Witness, channels: list[Channel], present: BooleanArray, randomness: LaneRandomness
-) -> None:
-    for index, channel in enumerate(channels):
-        if channel.dither_digits:
-            dithers = (randomness.draw_fractions(f"dither {index}") * (_MAX_DITHER + 1)).astype(np.int64)
-            assign_digits(witness, channel.dither_digits, (dithers * present)[channel.block.lanes])
 
 
 def read_channels(channels: list[Channel], total: FieldVector, counts: IntegerArray) -> FloatArray:

@@ -4,10 +4,8 @@ from dataclasses import dataclass
 from typing import Protocol, Self
 
 import numpy as np
-from numpy.typing import NDArray
 
-from peermean.crypto.circuit import Witness
-from peermean.crypto.field import ELEMENT_SIZE, FieldVector, decode_vector, encode_vector
+from peermean.crypto.field import ELEMENT_SIZE, FieldVector, decode_vector
 from peermean.frozen.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.frozen.statistics.vector.channels import Channel, read_channels
 from peermean.frozen.statistics.vector.gadgets import LaneBlock
@@ -72,19 +70,12 @@ class PassTotals:
         is_opened = np.unpackbits(np.frombuffer(opened_groups, np.uint8), count=group_count)
         return cls(decode_vector(total, len(total) // ELEMENT_SIZE), is_opened.view(np.bool_))
 
-    def encode_total(self, position_groups: NDArray[np.int32]) -> bytes:
-        """Zero the elements of unopened groups, because their masks would not compress in the archive."""
-        is_masked = (position_groups >= 0) & ~self.opened_groups.take(position_groups, mode="clip")
-        return encode_vector(np.where(is_masked, 0, self.total))
-
 
 class Component(Protocol):
     """Encodes the values that one family of statistics needs, in its own slots."""
 
     slots: slice
     channels: list[Channel]
-
-    def assign_witness(self, witness: Witness, inputs: Inputs) -> None: ...
 
     def select_groups(self, totals: Totals) -> BooleanArray:
         """Return, for each of `slots` and each lane, whether that group is needed given `totals`."""

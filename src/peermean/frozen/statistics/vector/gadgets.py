@@ -1,4 +1,4 @@
-"""Circuit fragments over a block of lanes. Each declares its constraints and assigns its own witness.
+"""Circuit fragments over a block of lanes. Each declares its constraints.
 
 Every digit satisfies `digit * (digit - presence) = 0`, so all values are zero on a lane that the member
 does not claim.
@@ -6,7 +6,7 @@ does not claim.
 
 import numpy as np
 
-from peermean.crypto.circuit import CircuitBuilder, Witness
+from peermean.crypto.circuit import CircuitBuilder
 from peermean.crypto.expression import Coefficient, Expression, Monomial, Variable
 from peermean.crypto.field import MODULUS
 from peermean.frozen.statistics.spec import IntegerArray
@@ -58,13 +58,6 @@ class LaneBlock:
         return Expression(self.block.index, self.block.lane_count, terms)
 
 
-def assign_digits(witness: Witness, digits: list[Variable], values: IntegerArray) -> None:
-    """Assign the binary digits of `values` to the consecutive variables `digits`."""
-    if digits:
-        rows = witness.blocks[digits[0].block_index][digits[0].index : digits[-1].index + 1]
-        rows[:] = (values >> np.arange(len(digits))[:, np.newaxis]) & 1
-
-
 def compute_bit_lengths(values: IntegerArray) -> IntegerArray:
     """Return `int.bit_length` of each value below 2^53."""
     return np.frexp(values)[1].astype(np.int64)
@@ -88,12 +81,6 @@ class BoundedInteger:
         weights: IntegerArray = binary_sums & (1 << np.arange(len(self.digits)))[:, np.newaxis]
         weights[-1] = self.maximums - binary_sums
         return weights
-
-    def assign_value(self, witness: Witness, values: IntegerArray) -> None:
-        binary_sums = self._compute_binary_sums()
-        last_digit = values > binary_sums
-        assign_digits(witness, self.digits[:-1], values - last_digit * (self.maximums - binary_sums))
-        witness[self.digits[-1]] = last_digit
 
     def _compute_binary_sums(self) -> IntegerArray:
         """Return the total weight of all digits but the last, on each lane."""
@@ -128,16 +115,6 @@ class Product:
             carry_digits = partial_digits[self._limb_bit_count :]
             max_carry = max_partial >> self._limb_bit_count
         self.digits += carry_digits
-
-    def assign_value(self, witness: Witness, factors: IntegerArray) -> None:
-        """Assign the product's digits. The integer's digits must be assigned already."""
-        integer_digits = np.stack([witness[digit] for digit in self._integer.digits])
-        carries = np.zeros_like(factors)
-        for weights, (limb, partial_digits) in zip(self._split_weights(), self._steps, strict=True):
-            witness[limb] = limbs = (weights * integer_digits).sum(axis=0)
-            partials = factors * limbs + carries
-            assign_digits(witness, partial_digits, partials)
-            carries = partials >> self._limb_bit_count
 
     def _split_weights(self) -> list[IntegerArray]:
         weights = self._integer.compute_weights()
