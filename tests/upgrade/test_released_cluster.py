@@ -1,19 +1,16 @@
 """A cluster that a40baf7 or 74fd1be wrote opens whole, keeps its results and finishes its sessions."""
 
 import csv
-import fcntl
 import hashlib
 import json
 import subprocess
 import sys
-import tempfile
 from contextlib import closing
 from decimal import Decimal
 from pathlib import Path
 
 import pytest
 
-from peermean.cluster.processes import Cluster
 from peermean.errors import ConflictError
 from peermean.storage.database import DATABASE_FILE_NAME
 from peermean.storage.migrations import open_database
@@ -26,23 +23,6 @@ DONE_TOPICS = ("mean", "rank", "prices", "evidence")
 
 def run_command(*arguments):
     subprocess.run([sys.executable, "-m", "peermean", *map(str, arguments)], check=True)
-
-
-@pytest.fixture
-def cluster(release):
-    """The roster fixes the ports, so a lock keeps concurrent test runs apart."""
-    directory = release / "cluster"
-    document = json.loads((directory / "cluster.json").read_text())
-    for node in document["nodes"]:
-        node["state_directory"] = str(directory / "nodes" / node["name"] / "state")
-        node["config_file"] = str(directory / "nodes" / node["name"] / "peermean.toml")
-    (directory / "cluster.json").write_text(json.dumps(document))
-    with Path(tempfile.gettempdir(), "peermean-released-cluster.lock").open("a") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        try:
-            yield Cluster(directory)
-        finally:
-            Cluster(directory).stop()
 
 
 def hash_records(directory):
