@@ -88,7 +88,7 @@ class Replay:
         latencies_ms = 1000 * np.array(self._receive_replies(self._topology.submitters))
         results = {"ack median_ms": np.median(latencies_ms), "ack max_ms": latencies_ms.max()}
         growth = self._measure_growth()
-        for name in ("cpu_ms", "sent_kb", "writes", "commits", "written_kb"):
+        for name in ("cpu_ms", "sent_kb", "writes", "commits"):
             results[f"entry {name}"] = growth[name].sum() / self._settings.entry_count
         for name in ("cpu_ms", "sent_kb", "received_kb"):
             results[f"busiest {name}"] = growth[name].max()

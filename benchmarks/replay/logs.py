@@ -10,6 +10,7 @@ import statistics
 import tempfile
 import time
 from collections import defaultdict
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -26,9 +27,49 @@ def open_store(directory):
     return Store(Database(directory), print)
 
 
+class SplitLog:
+    """Shares in a segment log. The register stays in the store, which the rollback check covers."""
+
+    def __init__(self, directory):
+        self._store, self._segment = open_store(directory), SegmentLog(directory)
+        self._changed_logs = set()
+
+    @property
+    def commit_count(self):
+        return self._store.commit_count + self._segment.commit_count
+
+    def write(self, key, value):
+        self._changed_logs.add(self._select_log(key))
+        self._select_log(key).write(key, value)
+
+    def read(self, key):
+        return self._select_log(key).read(key)
+
+    def list_keys(self, prefix):
+        return self._select_log(prefix).list_keys(prefix)
+
+    def call_when_durable(self, callback):
+        awaited_logs, self._changed_logs = self._changed_logs or {self._store}, set()
+
+        def finish_commit(log):
+            awaited_logs.remove(log)
+            if not awaited_logs:
+                callback()
+
+        for log in list(awaited_logs):
+            log.call_when_durable(partial(finish_commit, log))
+
+    async def close(self):
+        await asyncio.gather(self._store.close(), self._segment.close())
+
+    def _select_log(self, key):
+        return self._segment if "share/" in key else self._store
+
+
 LOG_OPENERS = {
     "store": open_store,
     "store-one-copy": open_store,
+    "split": SplitLog,
     "segment": SegmentLog,
     "segment-blocking": lambda directory: SegmentLog(directory, is_blocking=True),
 }
@@ -48,7 +89,7 @@ def measure_process():
     return {
         "cpu_ms": time.process_time() * 1000,
         "memory_mb": (memory.rss - memory.shared) / 1e6,
-        "written_kb": process.io_counters().write_bytes / 1000,
+        "written_kb": process.io_counters().write_chars / 1000,
     }
 
 

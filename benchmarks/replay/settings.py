@@ -2,8 +2,8 @@
 
 from dataclasses import dataclass
 
-SHARE_BYTES = 2_924
-"""One session's share or offset: a quarter of 2,876 elements, and 12 blinding columns."""
+SHARE_BYTES = 2_744
+"""One session's share or offset: a quarter of 2,688 elements, the blinding columns and the encoding."""
 FINGERPRINT_BYTES = 20 * 16
 """The fingerprints of 20 shares at one point."""
 MERKLE_PATH_BYTES = 6 * 32
@@ -12,12 +12,14 @@ HEADER_BYTES_PER_SESSION = 32
 EXCHANGE_KEYS_BYTES = 64 * 32
 MAC_BYTES = 16
 
-# Each pair is the value for 1 session and for 40 sessions together. Times are in milliseconds.
+# Each pair is the value for 1 session and for 40 sessions together. Times are in milliseconds,
+# without the key exchanges and MACs, which the replay computes.
 PROOF_BYTES = (59_000, 201_000)
-PROVE_MS = (2.6, 44.0)
-VERIFY_PROOF_MS = (0.4, 1.4)
-DEAL_MS = (0.91, 36.0)
-CHECK_SHARE_MS = (0.085, 1.0)
+PROVE_MS = (4.2, 40.0)
+VERIFY_PROOF_MS = (1.15, 3.5)
+"""With the checks of both sharings."""
+DEAL_MS = (1.9, 32.0)
+CHECK_SHARE_MS = (0.2, 2.35)
 
 
 @dataclass(frozen=True)
@@ -35,8 +37,8 @@ class Settings:
 
     header: str = "digest"
     """`full`: each Share and Register has the header with its exchange keys."""
-    fingerprints: str = "joint"
-    """`joint`: two points cover all sessions, and only the proof's point is per session. Or `separate`."""
+    fingerprints_per_session: int = 2
+    """How many of the three points need fingerprints of each session. The others cover all together."""
     proofs: str = "joint"
     receipts: str = "mac"
     """Or `signature`."""
@@ -70,5 +72,5 @@ class Settings:
 
     @property
     def fingerprint_bytes(self):
-        count = 2 + self.session_count if self.fingerprints == "joint" else 3 * self.session_count
+        count = 3 + self.fingerprints_per_session * (self.session_count - 1)
         return count * FINGERPRINT_BYTES

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.decoding import ProtocolViolationError
-from peermean.protocol.register.resolver import TableResolver
+from peermean.protocol.register.resolver import MAX_GUESSED_ROW_COUNT, TableResolver
 from peermean.protocol.register.snapshots import SessionProposal, SnapshotMerger, verify_proposal
 from peermean.protocol.register.tables import Table, TableDelta, TableSummary
 from peermean.protocol.register.versions import NO_VERSION, Entry, Rank, Version
@@ -18,6 +18,7 @@ from tests.protocol.register.support import (
     SESSION_IDS,
     create_entry,
     create_shard,
+    fetch_table,
     merge_reports,
 )
 
@@ -182,3 +183,14 @@ def test_proposer_can_prove_a_withdrawal_that_was_superseded_after_the_merge(is_
     proposer.adopt_entry(create_entry(2, is_withdrawal=True))
     assert proposer.core.find_entry(withdrawal.signed.version) is None
     assert merger.resolvers[FIRST].find_entry(withdrawal.signed.version) == withdrawal
+
+
+def test_summary_of_a_very_different_table_is_resolved_only_by_a_fetch():
+    shard, [holder] = create_shard(range(1), member_count=MAX_GUESSED_ROW_COUNT + 1)
+    for member in shard.members:
+        holder.adopt_entry(create_entry(1, member=member))
+    resolver, table = TableResolver(shard, holder.core, FIRST), Table.create_empty(len(shard.members))
+    resolver.add_summary(table.summary)
+    assert resolver.find_table(table.digest) is None
+    fetch_table(resolver, table, holder.core)
+    assert resolver.find_certified_table(table.digest).data == table.data

@@ -19,6 +19,9 @@ from peermean.protocol.register.shard import RegisterShard
 from peermean.protocol.register.tables import Table, TableSummary, compute_tag
 from peermean.protocol.register.versions import NO_VERSION, Entry, Version, verify_entry
 
+MAX_GUESSED_ROW_COUNT = 32
+"""A table that differs in more rows is fetched, if it is needed. So a cheater's summary costs little."""
+
 
 class TableResolver:
     """The peers' tables of one session, by digest. The caller bounds the number of digests per peer."""
@@ -41,8 +44,11 @@ class TableResolver:
         """Try to reconstruct the table of `summary`. `find_table` tells whether that succeeded."""
         if summary.digest in self._tables:
             return
+        different_tags = self.base.find_different_tags(summary)
+        if len(different_tags) > MAX_GUESSED_ROW_COUNT:
+            return
         versions = {}
-        for row_index, tag in self.base.find_different_tags(summary).items():
+        for row_index, tag in different_tags.items():
             certified = self._registers.list_certified(self._shard.members[row_index]) if tag else []
             candidates = [version for version in certified if compute_tag(version) == tag]
             if tag and not candidates:
