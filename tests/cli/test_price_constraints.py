@@ -74,6 +74,14 @@ def test_tables_show_the_margin_the_withheld_reason_and_the_constraints(cluster,
         assert "CHI-DAL at 1800" in output
 
 
+def test_the_result_table_shows_the_bounds_for_two_liars(cluster, results):
+    output = run_command("session", "result", results[0].id, "--config", cluster.nodes[0].config_file)
+    header, published, *_ = (line.split() for line in output.splitlines())
+    for name in ("honest_lower", "honest_upper"):
+        value = float(published[header.index(name)].replace(",", ""))
+        assert value == pytest.approx(getattr(results[0].lanes[0], name), abs=0.01)
+
+
 def test_exports_have_the_same_figures(cluster, results):
     result = results[0]
     with cluster.nodes[0].create_client() as client:
@@ -82,7 +90,7 @@ def test_exports_have_the_same_figures(cluster, results):
         header, first_row, _, withheld_row, _ = client.export_result(result.id, "csv").decode().splitlines()
     cells = {name: value for name, value, *_ in zip(*workbook["Lanes"].values, strict=True)}
     texts = dict(zip(header.split(","), first_row.split(","), strict=True))
-    for name in ("margin", "liar_bound", "outside_count"):
+    for name in ("margin", "liar_bound", "outside_count", "honest_lower", "honest_upper"):
         values = [frame[name][0], cells[name], float(texts[name])]
         assert values == pytest.approx([getattr(result.lanes[0], name)] * 3)
     assert frame["withheld_reason"][2] == "too_few_contributors"

@@ -77,7 +77,9 @@ def test_margin_and_bounds_appear_in_the_table_and_the_chart(result_id, phone_pa
             if lane["lane"] == THIN_LANE:
                 lane["withheld_reason"] = "outside_band"
             else:
-                lane.update(margin=12.5, liar_bound=34.5, outside_count=7)
+                lane.update(
+                    margin=12.5, liar_bound=34.5, outside_count=7, honest_lower=820, honest_upper=1650
+                )
         route.fulfill(json=document)
 
     phone_page.route(re.compile(r"/(result|history)\?"), add_lane_fields)
@@ -89,7 +91,8 @@ def test_margin_and_bounds_appear_in_the_table_and_the_chart(result_id, phone_pa
     expect(phone_page.locator(".legend")).to_contain_text("Mean 1,104.50 ± 12.50")
     assert phone_page.locator("svg .margin").get_attribute("d").count("V") == len(COSTS_BY_PERIOD)
     phone_page.get_by_label("Show bounds").tap()
-    expect(rows.first).to_contain_text("34.50")
+    for text in ("34.50", "820.00", "1,650.00"):
+        expect(rows.first).to_contain_text(text)
     expect(rows.first.locator("td").last).to_have_text("7")
     phone_page.unroute_all(behavior="wait")
 

@@ -331,8 +331,8 @@ def test_the_owner_sees_which_values_are_limited():
 @pytest.mark.parametrize(
     ("lane_count", "fields", "expected"),
     [
-        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "104d67bec67376bf"),
-        (600, {"objective": Objective("quadratic")}, "6aaab3086faeb766"),
+        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "c0e73ad7dd17c879"),
+        (600, {"objective": Objective("quadratic")}, "412340fa7effba8c"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(lane_count, fields, expected):

@@ -40,9 +40,20 @@ if TYPE_CHECKING:
     from peermean.protocol.sessions.outcome import VerifiedOutcome
 
 _BOUND_SUFFIXES = ("_influence", "_lower", "_upper", "_tolerance")
-_LEADING_COLUMNS = ("lane", "count", "mean", "margin", "liar_bound", "outside_count")
+_LEADING_COLUMNS = (
+    "lane",
+    "count",
+    "mean",
+    "margin",
+    "honest_lower",
+    "honest_upper",
+    "liar_bound",
+    "outside_count",
+)
 _COLUMN_DESCRIPTIONS = {
     "margin": "margin: without liars, the plain mean of the true costs is this close in about 95% of cases.",
+    "honest_lower": "honest_lower, honest_upper: with up to two liars on the lane, the mean of the honest "
+    "contributors' true costs is certainly between them.",
     "liar_bound": "liar_bound: the most that two lying members can have moved the mean.",
     "outside_count": "outside_count: the members whose costs were limited.",
     "influence": "influence: the most that one member can have moved the mean.",
@@ -206,7 +217,8 @@ def _print_lanes(lanes: Sequence[Mapping[str, Any]]) -> None:
     fields = [
         field
         for field in dict.fromkeys([*_LEADING_COLUMNS, *lanes[0]])
-        if not field.endswith(_BOUND_SUFFIXES) and any(lane.get(field) is not None for lane in lanes)
+        if (field in _LEADING_COLUMNS or not field.endswith(_BOUND_SUFFIXES))
+        and any(lane.get(field) is not None for lane in lanes)
     ]
 
     def get_cell(lane: Mapping[str, Any], field: str) -> object:

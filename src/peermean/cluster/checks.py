@@ -11,6 +11,7 @@ from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.statistics.results import SessionResult
 from peermean.statistics.submission import Submission
 from peermean.testing.contribution_checks import check_bias, check_figures, check_submission
+from peermean.testing.honest_bound_checks import check_honest_bounds
 from peermean.testing.lane_checks import Failure
 
 
@@ -40,4 +41,6 @@ def find_session_failures(
         honest_inputs.append((identity, submission, contributions[-1]))
         yield from check_submission(opened, submission, contributions[-1])
     yield from check_bias(opened, honest_inputs)
-    yield from check_figures(roster, opened, msgspec.to_builtins(result.lanes), contributions)
+    lanes = msgspec.to_builtins(result.lanes)
+    yield from check_figures(roster, opened, lanes, contributions)
+    yield from check_honest_bounds(opened.spec, lanes, [item[1:] for item in honest_inputs])

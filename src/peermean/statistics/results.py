@@ -88,6 +88,12 @@ class LaneResult(msgspec.Struct, frozen=True, gc=False):
     """The number of contributors whose costs were limited. An exact session does not have it."""
     withheld_reason: WithheldReason | UnsetType | None = UNSET
     """None on a published lane. `conflicting_curves` withholds only the fields of `price`."""
+    honest_lower: Figure = UNSET
+    honest_upper: Figure = UNSET
+    """With up to 2 liars on the lane, these two enclose the mean of the honest contributors' true costs.
+
+    Only protected sessions have them, from outcome format 5.
+    """
 
 
 class Protections(msgspec.Struct, frozen=True):

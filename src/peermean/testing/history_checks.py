@@ -41,6 +41,7 @@ from peermean.statistics.contribution import Contribution
 from peermean.statistics.submission import Submission, create_extreme_submission
 from peermean.testing.contribution_checks import check_bias, check_figures, check_submission
 from peermean.testing.history import History, SessionHistory, Violation, compute_report_digest
+from peermean.testing.honest_bound_checks import check_honest_bounds
 from peermean.testing.lane_checks import Failure, PublishedLanes, is_exact_session
 from peermean.testing.previous_prices import find_previous_prices
 from peermean.testing.protection_checks import (
@@ -254,13 +255,14 @@ def _check_contributions(
     candidates: dict[int, list[bytes]],
 ) -> Iterator[Failure]:
     contributions: dict[tuple[int, bytes], Contribution] = {}
+    submissions: dict[tuple[int, bytes], Submission] = {}
     honest_inputs = {}
     for member, inputs in candidates.items():
         for encoded in inputs:
             if lie := _create_liar_contribution(opened, history.strategies.get(member)):
                 contributions[member, encoded] = lie
                 continue
-            submission = Submission.from_bytes(encoded)
+            submission = submissions[member, encoded] = Submission.from_bytes(encoded)
             contribution = opened.compute_contribution(history.identities[member], submission)
             contributions[member, encoded] = contribution
             honest_inputs[member] = history.identities[member], submission, contribution
@@ -269,7 +271,9 @@ def _check_contributions(
 
     def check_inputs(inputs: dict[int, bytes]) -> Iterator[Failure]:
         selected = [contributions[item] for item in inputs.items()]
-        return check_figures(history.roster, opened, lanes, selected)
+        yield from check_figures(history.roster, opened, lanes, selected)
+        pairs = [(submissions[item], contributions[item]) for item in inputs.items() if item in submissions]
+        yield from check_honest_bounds(opened.spec, lanes, pairs)
 
     yield from _search_inputs(history, published_lanes, candidates, check_inputs)
 

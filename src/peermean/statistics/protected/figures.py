@@ -13,6 +13,7 @@ import numpy as np
 
 from peermean.statistics.exact.ranks import describe_ranks, select_windows
 from peermean.statistics.protected.encoding import ClassEncoding
+from peermean.statistics.protected.honest_bounds import bound_honest_means
 from peermean.statistics.protected.inputs import MAX_PERSISTENT_DEVIATIONS
 from peermean.statistics.protected.knots import add_rows
 from peermean.statistics.protected.sums import MAX_OUTERMOST_SHARE, ClassSums
@@ -66,6 +67,9 @@ def compute_columns(
         "influence": compute_distances(sums.means, _list_means_without_one(*without_one)),
         "liar_bound": compute_distances(sums.means, [item.plain_means for item in without_liars]),
     }
+    columns["honest_lower"], columns["honest_upper"] = bound_honest_means(
+        encoding, sums, persistent_noise, LIAR_BOUND_COUNT
+    )
     # The fraction by which the noise can have changed a cost.
     amplitudes = (1 + MAX_PERSISTENT_DEVIATIONS * persistent_noise) * (1 + encoding.max_noise_amplitudes) - 1
     columns["lower"], columns["upper"] = _bound_true_means(

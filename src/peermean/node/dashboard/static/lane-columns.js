@@ -15,6 +15,8 @@ const BOUND_DESCRIPTIONS = {
   tolerance: "The largest numerical error.",
   influence: "The most that one member can have moved the figure.",
   liar_bound: "The most that two lying members can have moved the figure.",
+  honest_lower: "With up to two liars on the lane, the honest contributors' true mean is at least this.",
+  honest_upper: "With up to two liars on the lane, the honest contributors' true mean is at most this.",
   lower: "The honest members' figure is at least this: a worst case, with the most liars tolerated.",
   upper: "The honest members' figure is at most this: a worst case, with the most liars tolerated.",
 };
