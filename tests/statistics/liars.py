@@ -7,6 +7,7 @@ import numpy as np
 
 from peermean.testing.topic import Topic
 from tests.statistics.markets import SESSIONS, compute_errors, generate_table
+from tests.statistics.unbounded_topic import UnboundedTopic
 
 
 def claim_maximum(layout):
@@ -40,7 +41,7 @@ def list_strategies(has_weights=False):
 
 def run_periods(table, kind, strategy=None, liar_count=0, period_count=12, mode="protected", **fields):
     """Return the statistic in the first and the last period, each prepared and attacked by the liars."""
-    spec, topic, results = table.create_spec(kind, mode), Topic(**fields), []
+    spec, topic, results = table.create_spec(kind, mode), UnboundedTopic(**fields), []
     submissions = table.create_submissions(spec)
     preparation, attack = (
         replace(liar, references=100 * table.compute_statistic()) if isinstance(liar, Liar) else liar

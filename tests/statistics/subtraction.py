@@ -4,7 +4,7 @@ It sees every opened sum, not only the published figures, and knows that nobody 
 its estimator on half of the lanes, for which it is told the answer, and is scored on the other half.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import astuple, dataclass, replace
 
 import numpy as np
 
@@ -12,8 +12,9 @@ from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.protected.opening import merge_columns
 from peermean.testing.topic import Topic
 from tests.statistics.liars import Liar
-from tests.statistics.markets import compute_errors
+from tests.statistics.markets import compute_errors, generate_table
 from tests.statistics.support import create_spec, create_submissions
+from tests.statistics.unbounded_topic import UnboundedTopic
 
 
 @dataclass(frozen=True)
@@ -63,7 +64,7 @@ def attack_member(table, participation, kind="mean", mode="protected", skipped_c
     present = table.present.copy()
     is_served = present[0] = np.random.default_rng(seed).random(present.shape[1]) < 0.5
     table = replace(table, present=present)
-    spec, topic = table.create_spec(kind, mode), Topic(seed=seed)
+    spec, topic = table.create_spec(kind, mode), UnboundedTopic(seed=seed)
     victim, *others = table.create_submissions(spec)
     references = np.mean(table.costs[1:], axis=0, where=present[1:])
     sessions = [
@@ -72,6 +73,15 @@ def attack_member(table, participation, kind="mean", mode="protected", skipped_c
     observations = np.stack([read_observations(item, references) for item in sessions[skipped_count:]])
     participates = np.array(participation[skipped_count:], bool)
     return score_attack(observations, participates, is_served, table.costs[0] / references - 1)
+
+
+def compute_mean_score(seeds, *arguments, **options):
+    """Average `attack_member` over `seeds`. Each has its own market, whose outliers dominate `rms_error`."""
+    scores = [
+        attack_member(generate_table(lane_count=4000, seed=seed), *arguments, **options, seed=seed)
+        for seed in seeds
+    ]
+    return AttackScore(*np.mean(list(map(astuple, scores)), axis=0))
 
 
 def score_attack(observations, participates, is_served, deviations):

@@ -1,4 +1,9 @@
-"""What protected sessions promise against liars and subtraction. Exact sessions are the positive controls."""
+"""What protected sessions promise against liars and subtraction. Exact sessions are the positive controls.
+
+A seed fixes the persistent factors of a table's 30 rows, which move all lanes together. So every figure is
+pooled over seeds, and its limit is 3 or more standard errors from its mean.
+journal/bugs/single-seed-accuracy-tests.md has the means.
+"""
 
 from dataclasses import replace
 
@@ -16,14 +21,41 @@ from tests.statistics.liars import (
     compute_worst_shifts,
     find_max_withheld_share,
     run_periods,
+    run_seeds,
 )
 from tests.statistics.markets import compute_errors, generate_table, split_modes
-from tests.statistics.subtraction import attack_member
+from tests.statistics.subtraction import attack_member, compute_mean_score
+
+ACCURACY_SEED_COUNT = 32
+# A shift compares two runs with the same noise, so it varies far less between seeds.
+SHIFT_SEED_COUNT = 4
+# The median and the 95th percentile of the error of release 0.3.0 without persistent noise, over 40 seeds: in
+# a topic's first two periods, and by factor in the two periods after a move.
+FORMAT_3_ERRORS = [(1.56, 5.36), (0.85, 3.59)]
+FORMAT_3_ERRORS_AFTER_MOVE = {
+    0.5: [(2.24, 7.86), (1.02, 4.43)],
+    0.75: [(1.16, 4.35), (0.85, 3.42)],
+    1.3: [(1.55, 5.02), (0.86, 3.55)],
+    1.6: [(2.28, 7.91), (0.87, 3.4)],
+}
+
+
+def create_topics(seed_count, **fields):
+    return [Topic(seed=seed, **fields) for seed in range(seed_count)]
+
+
+def run_sessions(topics, table):
+    spec = table.create_spec()
+    return [topic.run_session(spec, table.create_submissions(spec)) for topic in topics]
+
+
+def get_columns(sessions, name):
+    return np.array([session.get_column(name) for session in sessions])
 
 
 @pytest.mark.parametrize(("liar_count", "max_shift"), [(1, 2.4), (2, 4.8), (3, 7.5), (5, 13), (10, 30)])
 def test_liars_barely_move_the_mean_in_the_first_and_the_twelfth_period(liar_count, max_shift):
-    for shifts in compute_worst_shifts("mean", liar_count):
+    for shifts in compute_worst_shifts("mean", liar_count, SHIFT_SEED_COUNT, lane_count=800):
         assert 1 < np.median(shifts) <= max_shift
         assert liar_count > 1 or np.quantile(shifts, 0.95) <= 5
 
@@ -32,14 +64,14 @@ def test_liars_barely_move_the_mean_in_the_first_and_the_twelfth_period(liar_cou
 @pytest.mark.parametrize(("liar_count", "max_shift"), [(1, 6.8), (2, 14.7)])
 def test_liars_have_a_bounded_effect_on_thin_lanes(lane_count, liar_count, max_shift):
     options = {"min_count": 6, "max_count": 9, "lane_count": lane_count, "member_count": 32}
-    for shifts in compute_worst_shifts("mean", liar_count, **options):
+    for shifts in compute_worst_shifts("mean", liar_count, SHIFT_SEED_COUNT, **options):
         assert 1 < np.median(shifts) <= max_shift
 
 
 @pytest.mark.parametrize("lane_count", [600, 800])  # About 400 and 540 of them have 10 to 30 carriers.
 def test_a_liar_barely_moves_a_weighted_price(lane_count):
     assert (len(generate_table(lane_count=lane_count).ranges) > 500) == (lane_count == 800)
-    for shifts in compute_worst_shifts("weighted price", 1, lane_count=lane_count):
+    for shifts in compute_worst_shifts("weighted price", 1, SHIFT_SEED_COUNT, lane_count=lane_count):
         assert 1 < np.median(shifts) <= 3.5
 
 
@@ -78,55 +110,37 @@ def test_a_liar_steers_an_exact_session(kind, min_error):
 
 
 @pytest.mark.parametrize(
-    ("kind", "max_error"),
+    ("kind", "max_errors"),
     [
-        ("trimmed mean", 1.6),
-        ("median", 2.2),
-        ("weighted mean", 5.5),
+        ("mean", (1.8, 1.3)),
+        ("unweighted price", (1.8, 1.3)),
+        ("trimmed mean", (1.75, 1.4)),
+        ("median", (2.3, 2.1)),
+        ("weighted mean", (5.5, 5.35)),
     ],
 )
-def test_without_liars_a_figure_is_near_the_plain_one(kind, max_error):
-    table = generate_table()
-    for values in run_periods(table, kind, period_count=3):
+def test_without_liars_a_figure_is_near_the_plain_one_in_the_first_and_the_third_period(kind, max_errors):
+    table = generate_table(lane_count=1000)
+    runs = run_seeds(ACCURACY_SEED_COUNT, table, kind, period_count=3)
+    for values, max_error in zip(runs, max_errors, strict=True):
         assert np.median(compute_errors(values, table.compute_statistic(kind))) <= max_error
 
 
-@pytest.mark.parametrize("kind", ["mean", "unweighted price"])
-def test_without_liars_a_mean_is_near_the_plain_one(kind):
-    """The persistent factors of one seed move all lanes together, by up to 0.3 points of these errors."""
-    table = generate_table()
-    runs = np.array([run_periods(table, kind, period_count=3, seed=seed) for seed in range(4)])
-    for values, max_error in zip(runs.swapaxes(0, 1), (1.7, 1.1), strict=True):
-        assert np.median(compute_errors(values, table.compute_statistic(kind))) <= max_error
+@pytest.mark.parametrize("factor", FORMAT_3_ERRORS_AFTER_MOVE)
+def test_means_are_as_accurate_as_in_format_3(factor):
+    """The persistent factors are the same in both formats, and would hide a small loss."""
+    table, topics = generate_table(), create_topics(16, persistent_noise=0)
+    periods = [table] * 2 + [table.scale_costs(factor)] * 2
+    for period, expected in zip(periods, FORMAT_3_ERRORS + FORMAT_3_ERRORS_AFTER_MOVE[factor], strict=True):
+        errors = compute_errors(get_columns(run_sessions(topics, period), "mean"), period.compute_statistic())
+        np.testing.assert_array_less(np.quantile(errors, (0.5, 0.95)), 1.04 * np.array(expected))
 
 
 @pytest.mark.parametrize("kind", ["mean", "unweighted price"])
 def test_a_first_period_is_as_accurate_as_in_format_3(kind):
-    """Release 0.3.0 allowed 1.6 on one seed, where its error was 1.57. This is that ratio over 24 others."""
-    table, errors = generate_table(), {}
-    for version in (3, 4):
-        runs = [
-            run_periods(table, kind, period_count=1, seed=seed, format_version=version)
-            for seed in range(1, 25)
-        ]
-        errors[version] = np.median(compute_errors(np.array(runs), table.compute_statistic(kind)))
-    assert errors[4] <= 1.6 / 1.57 * errors[3] < 2
-
-
-@pytest.mark.parametrize("factor", [0.5, 0.75, 1.3, 1.6])
-def test_means_are_as_accurate_as_in_format_3(factor):
-    """Both formats get the same persistent factors, which cause most of the variation between seeds."""
-    table, quantiles = generate_table(lane_count=2000), {}
-    spec, periods = table.create_spec(), [table] * 2 + [table.scale_costs(factor)] * 2
-    for format_version in (3, 4):
-        topics = [Topic(seed=seed, format_version=format_version) for seed in range(4)]
-        quantiles[format_version] = []
-        for period in periods:
-            submissions = period.create_submissions(spec)
-            means = np.array([topic.run_session(spec, submissions).get_column("mean") for topic in topics])
-            errors = compute_errors(means, period.compute_statistic())
-            quantiles[format_version].append(np.quantile(errors, (0.5, 0.95)))
-    np.testing.assert_array_less(quantiles[4], 1.04 * np.array(quantiles[3]))
+    table = generate_table()
+    values = run_seeds(64, table, kind, period_count=1, persistent_noise=0)
+    assert np.median(compute_errors(values, table.compute_statistic(kind))) <= 1.02 * FORMAT_3_ERRORS[0][0]
 
 
 @pytest.mark.parametrize("kind", ["weighted mean", "weighted price"])
@@ -141,8 +155,7 @@ def test_weights_within_the_cap_count_in_full(kind):
         )
         > 4
     )
-    max_errors = 2 if kind == "penalty price" else 1.3, 1
-    for values, max_error in zip(run_periods(table, kind, period_count=3), max_errors, strict=True):
+    for values, max_error in zip(run_seeds(6, table, kind, period_count=3), (1.3, 1), strict=True):
         assert np.median(compute_errors(values, expected)) < max_error
 
 
@@ -157,44 +170,38 @@ def test_published_changes_follow_the_true_ones():
 
 
 def check_accuracy(sessions, table, max_errors, min_coverage):
-    means, margins = (np.array([item.get_column(name) for item in sessions]) for name in ("mean", "margin"))
+    means, margins = get_columns(sessions, "mean"), get_columns(sessions, "margin")
     expected = table.compute_statistic()
     assert np.isnan(means).mean() <= 0.01
     assert np.all(np.quantile(compute_errors(means, expected), (0.5, 0.95)) <= max_errors)
     assert np.mean(np.abs(means - expected) <= margins) >= min_coverage
 
 
-@pytest.mark.parametrize(("lane_count", "seed_count"), [(600, 1), (600, 4), (2000, 4)])
-def test_the_mean_and_its_margin_follow_a_new_topic_and_market_moves(lane_count, seed_count):
-    table, topics = generate_table(lane_count=lane_count), [Topic(seed=seed) for seed in range(seed_count)]
-
-    def run_sessions(topics, table):
-        spec = table.create_spec()
-        return [topic.run_session(spec, table.create_submissions(spec)) for topic in topics]
-
+@pytest.mark.parametrize("lane_count", [600, 1000])
+def test_the_mean_and_its_margin_follow_a_new_topic_and_market_moves(lane_count):
+    table, topics = generate_table(lane_count=lane_count), create_topics(2 * ACCURACY_SEED_COUNT)
     check_accuracy(run_sessions(topics, table), table, (2, 6.5), 0.9)
     calm = run_sessions(topics, table)
     check_accuracy(calm, table, (1.3, 4.7), 0.95)
     assert np.nanmedian([item.get_column("margin") / item.get_column("mean") for item in calm]) <= 0.038
-    for factor, max_errors in (
-        (0.75, (2.8, 7.5)),
-        (1.3, (2.8, 7.5)),
-        (1.6, (4, 9.2)),
-        (0.5, (4, 9.2)),
+    for factor, max_errors, max_next_errors in (
+        (0.75, (2.8, 7.5), (1.3, 4.7)),
+        (1.3, (2.8, 7.5), (1.3, 4.7)),
+        (1.6, (4, 9.2), (1.3, 4.7)),
+        (0.5, (4, 9.2), (1.4, 5)),
     ):
-        moved, moved_topics = table.scale_costs(factor), list(map(replace, topics))
-        for limits in (max_errors, (1.3, 4.7)):
+        moved, moved_topics = table.scale_costs(factor), list(map(replace, topics[:ACCURACY_SEED_COUNT]))
+        for limits in (max_errors, max_next_errors):
             check_accuracy(run_sessions(moved_topics, moved), moved, limits, 0.9)
 
 
 @pytest.mark.parametrize("lane_count", [400, 1600])
 def test_a_busy_lane_counts_a_minority_with_twice_the_costs(lane_count):
-    table, topic = split_modes(generate_table(100, 200, lane_count, member_count=6000)), Topic()
-    spec = table.create_spec()
-    sessions = [topic.run_session(spec, table.create_submissions(spec)) for _ in range(3)]
-    for session in sessions:
-        assert session.plan.layout.encodings[0].lane_class.format.is_folded == (lane_count > 400)
-        check_accuracy([session], table, (3.2, 6), 0.9)
+    table, topics = split_modes(generate_table(100, 200, lane_count, member_count=6000)), create_topics(6)
+    for _ in range(3):
+        sessions = run_sessions(topics, table)
+        assert sessions[0].plan.layout.encodings[0].lane_class.format.is_folded == (lane_count > 400)
+        check_accuracy(sessions, table, (3.2, 6), 0.9)
 
 
 @pytest.mark.parametrize("minimum_factor", [0.45, -0.2])
@@ -202,9 +209,8 @@ def test_two_modes_do_not_cancel_each_other_on_the_grid_of_a_narrow_range(minimu
     table = split_modes(generate_table(100, 200, 1600, member_count=6000))
     ranges = np.outer(table.compute_statistic(), (minimum_factor, 2.2)).astype(int)
     table = replace(table, ranges=ranges).scale_costs(1)
-    spec = table.create_spec()
-    assert spec.lane_count > 500
-    check_accuracy([Topic().run_session(spec, table.create_submissions(spec))], table, (3.2, 6), 0.9)
+    assert len(table.ranges) > 500
+    check_accuracy(run_sessions(create_topics(ACCURACY_SEED_COUNT), table), table, (3.3, 6), 0.9)
 
 
 @pytest.mark.parametrize("liar_count", [2, 3, 5])
@@ -222,11 +228,8 @@ def test_liars_cannot_hide_that_all_costs_left_the_knots(factor, liar_count):
 
 @pytest.mark.parametrize(("participation", "skipped_count"), [([1, 0], 0), ([0, 1], 0), ([1, 1, 1, 0], 2)])
 def test_subtraction_reveals_little_about_an_absent_or_new_member(participation, skipped_count):
-    table = generate_table(lane_count=8000)
-    exact, protected = (
-        attack_member(table, participation, mode=mode, skipped_count=skipped_count)
-        for mode in ("exact", "protected")
-    )
+    exact = attack_member(generate_table(), participation, mode="exact", skipped_count=skipped_count)
+    protected = compute_mean_score(range(4), participation, skipped_count=skipped_count)
     assert (exact.median_error < 1e-6, exact.lane_accuracy) == (True, 1)
     assert protected.rms_error >= 0.7
     assert protected.lane_accuracy <= 0.7
@@ -234,7 +237,7 @@ def test_subtraction_reveals_little_about_an_absent_or_new_member(participation,
 
 @pytest.mark.parametrize("kind", ["mean", "median"])
 def test_subtraction_gains_no_more_from_any_statistic_than_is_promised(kind):
-    score = attack_member(generate_table(lane_count=8000), [1, 1, 1, 0], kind, skipped_count=2)
+    score = compute_mean_score(range(40), [1, 1, 1, 0], kind, skipped_count=2)
     assert score.rms_error >= 0.85
     assert score.lane_accuracy <= 0.63
 
