@@ -6,28 +6,28 @@ from peermean.crypto.hashing import compute_digest
 from peermean.decoding import decode_peer_data
 
 
-class _Frame(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    pass
+class BaseFrame(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """Each subclass declares a unique integer `tag`. Those from 180 on are in the components' packages."""
 
 
-class Probe(_Frame, tag=0, frozen=True):
+class Probe(BaseFrame, tag=0, frozen=True):
     """Asks for a `ProbeReply` at once. A changed `incarnation` reveals a restart of the sender."""
 
     incarnation: bytes
 
 
-class ProbeReply(_Frame, tag=1, frozen=True):
+class ProbeReply(BaseFrame, tag=1, frozen=True):
     incarnation: bytes
 
 
-class Direct(_Frame, tag=2, frozen=True):
+class Direct(BaseFrame, tag=2, frozen=True):
     """A session message from the peer at the other end of the link."""
 
     instance_id: bytes
     body: msgspec.Raw
 
 
-class Gossip(_Frame, tag=3, frozen=True):
+class Gossip(BaseFrame, tag=3, frozen=True):
     """A session message for every member, spreading from member `origin`."""
 
     instance_id: bytes
@@ -37,18 +37,18 @@ class Gossip(_Frame, tag=3, frozen=True):
     body: msgspec.Raw
 
 
-class GossipOffer(_Frame, tag=4, frozen=True):
+class GossipOffer(BaseFrame, tag=4, frozen=True):
     instance_id: bytes
     origin: int
     digest: bytes
 
 
-class GossipRequest(_Frame, tag=5, frozen=True):
+class GossipRequest(BaseFrame, tag=5, frozen=True):
     instance_id: bytes
     digest: bytes
 
 
-class Relayed(_Frame, tag=6, frozen=True):
+class Relayed(BaseFrame, tag=6, frozen=True):
     """A session message on its way from `source` to `destination` over neighbor links."""
 
     instance_id: bytes
@@ -59,25 +59,25 @@ class Relayed(_Frame, tag=6, frozen=True):
     body: msgspec.Raw
 
 
-class RouteUpdate(_Frame, tag=25, frozen=True):
+class RouteUpdate(BaseFrame, tag=25, frozen=True):
     """The sender's neighbors that would not forward a `Relayed` frame."""
 
     unusable_members: tuple[int, ...]
 
 
-class Poll(_Frame, tag=7, frozen=True):
+class Poll(BaseFrame, tag=7, frozen=True):
     """A collector asks for the receiver's messages over a direct link."""
 
     instance_id: bytes
 
 
-class Resend(_Frame, tag=8, frozen=True):
+class Resend(BaseFrame, tag=8, frozen=True):
     """The sender dropped frames of this session and can now accept them."""
 
     instance_id: bytes
 
 
-class Close(_Frame, tag=9, frozen=True):
+class Close(BaseFrame, tag=9, frozen=True):
     """The organizer's signed end of the submission window."""
 
     session_id: bytes
@@ -91,22 +91,22 @@ class Close(_Frame, tag=9, frozen=True):
         return compute_digest("close", self.session_id, self.is_cancellation, self.denial)
 
 
-class Finished(_Frame, tag=10, frozen=True):
+class Finished(BaseFrame, tag=10, frozen=True):
     """The sender serves the outcome of this session ID, or a decision from this consensus ID on."""
 
     result_id: bytes
 
 
-class OutcomeRequest(_Frame, tag=11, frozen=True):
+class OutcomeRequest(BaseFrame, tag=11, frozen=True):
     result_id: bytes
 
 
-class OutcomeReply(_Frame, tag=12, frozen=True):
+class OutcomeReply(BaseFrame, tag=12, frozen=True):
     result_id: bytes
     outcome: bytes
 
 
-class HistoryRequest(_Frame, tag=23, frozen=True):
+class HistoryRequest(BaseFrame, tag=23, frozen=True):
     """An empty `session_id` asks for the topic's newest history, and an empty digest for any summary."""
 
     topic_digest: bytes
@@ -114,7 +114,7 @@ class HistoryRequest(_Frame, tag=23, frozen=True):
     summary_digest: bytes = b""
 
 
-class HistoryOffer(_Frame, tag=42, frozen=True):
+class HistoryOffer(BaseFrame, tag=42, frozen=True):
     """Answers a `HistoryRequest` with the session and the digest of the record."""
 
     request: HistoryRequest
@@ -122,18 +122,18 @@ class HistoryOffer(_Frame, tag=42, frozen=True):
     record_digest: bytes
 
 
-class HistoryRecordRequest(_Frame, tag=43, frozen=True):
+class HistoryRecordRequest(BaseFrame, tag=43, frozen=True):
     topic_digest: bytes
     session_id: bytes
     summary_digest: bytes = b""
 
 
-class HistoryReply(_Frame, tag=24, frozen=True):
+class HistoryReply(BaseFrame, tag=24, frozen=True):
     request: HistoryRecordRequest
     record: bytes
 
 
-class Inventory(_Frame, tag=13, frozen=True):
+class Inventory(BaseFrame, tag=13, frozen=True):
     """The number of announcements that the sender has per organizer, and what it is waiting for."""
 
     announcement_counts: dict[int, int]
@@ -152,13 +152,13 @@ class Inventory(_Frame, tag=13, frozen=True):
     """Those that would be in `due_ids`, had the sender's clock not been set back since their announcement."""
 
 
-class AnnouncementRequest(_Frame, tag=14, frozen=True):
+class AnnouncementRequest(BaseFrame, tag=14, frozen=True):
     organizer: int
     first_sequence: int
     max_count: int | None = None
 
 
-class PeriodRequest(_Frame, tag=30, frozen=True):
+class PeriodRequest(BaseFrame, tag=30, frozen=True):
     """Asks a neighbor with all of `announcement_counts` for the sessions of one topic and period."""
 
     topic_digest: bytes
@@ -166,27 +166,27 @@ class PeriodRequest(_Frame, tag=30, frozen=True):
     announcement_counts: dict[int, int]
 
 
-class PeriodReply(_Frame, tag=31, frozen=True):
+class PeriodReply(BaseFrame, tag=31, frozen=True):
     request: PeriodRequest
     session_ids: tuple[bytes, ...]
     result_count: int
     """Of the whole topic."""
 
 
-class ForkRequest(_Frame, tag=21, frozen=True):
+class ForkRequest(BaseFrame, tag=21, frozen=True):
     """Asks for the announcement of a session whose sequence number the sender knows under another ID."""
 
     session_id: bytes
 
 
-class AnnouncementReply(_Frame, tag=15, frozen=True):
+class AnnouncementReply(BaseFrame, tag=15, frozen=True):
     announcements: tuple[bytes, ...]
 
 
 BulkRequest = AnnouncementRequest | ForkRequest | OutcomeRequest | HistoryRequest | HistoryRecordRequest
 
 
-class ReplyChunk(_Frame, tag=40, frozen=True):
+class ReplyChunk(BaseFrame, tag=40, frozen=True):
     """A part of the encoded reply to `request`. Without `data`, it only ends the answer."""
 
     request: BulkRequest
@@ -195,17 +195,17 @@ class ReplyChunk(_Frame, tag=40, frozen=True):
     data: bytes
 
 
-class ChunkAcknowledgement(_Frame, tag=41, frozen=True):
+class ChunkAcknowledgement(BaseFrame, tag=41, frozen=True):
     request: BulkRequest
     received_size: int | None
     """None declines the rest of the reply."""
 
 
-class HeadQuery(_Frame, tag=32, frozen=True):
+class HeadQuery(BaseFrame, tag=32, frozen=True):
     nonce: bytes
 
 
-class HeadAnswer(_Frame, tag=33, frozen=True):
+class HeadAnswer(BaseFrame, tag=33, frozen=True):
     """The sender's undecided slot, and the sessions for which it may hold dealings there."""
 
     nonce: bytes
@@ -213,7 +213,7 @@ class HeadAnswer(_Frame, tag=33, frozen=True):
     session_ids: tuple[bytes, ...]
 
 
-class ReplicationQuery(_Frame, tag=50, frozen=True):
+class ReplicationQuery(BaseFrame, tag=50, frozen=True):
     """An organizer asks a neighbor to answer once it has stored the announcement and the flagged closes."""
 
     session_id: bytes
@@ -221,11 +221,11 @@ class ReplicationQuery(_Frame, tag=50, frozen=True):
     has_cancellation: bool
 
 
-class ReplicationAnswer(_Frame, tag=51, frozen=True):
+class ReplicationAnswer(BaseFrame, tag=51, frozen=True):
     query: ReplicationQuery
 
 
-class OutcomeQuery(_Frame, tag=34, frozen=True):
+class OutcomeQuery(BaseFrame, tag=34, frozen=True):
     """The organizer of a half-opened session asks whether a member has its outcome."""
 
     session_id: bytes
@@ -234,13 +234,13 @@ class OutcomeQuery(_Frame, tag=34, frozen=True):
     """The one that is asked. Its neighbors forward the query if the organizer cannot connect to it."""
 
 
-class MissingOutcome(_Frame, tag=35, frozen=True):
+class MissingOutcome(BaseFrame, tag=35, frozen=True):
     session_id: bytes
     denial: bytes
     member: int
 
 
-class WitnessStore(_Frame, tag=16, frozen=True):
+class WitnessStore(BaseFrame, tag=16, frozen=True):
     """Asks a witness to store the sender's signed progress record."""
 
     counter: int
@@ -251,13 +251,13 @@ class WitnessStore(_Frame, tag=16, frozen=True):
     epoch: bytes = b""
 
 
-class WitnessAcknowledgement(_Frame, tag=17, frozen=True):
+class WitnessAcknowledgement(BaseFrame, tag=17, frozen=True):
     counter: int
     group_index: int = 0
     epoch: bytes = b""
 
 
-class WitnessConflict(_Frame, tag=26, frozen=True):
+class WitnessConflict(BaseFrame, tag=26, frozen=True):
     """Refuses a `WitnessQuery` or `WitnessStore`, because the witness has a later `epoch` or `record`."""
 
     epoch: bytes
@@ -265,14 +265,14 @@ class WitnessConflict(_Frame, tag=26, frozen=True):
     group_index: int = 0
 
 
-class WitnessQuery(_Frame, tag=18, frozen=True):
+class WitnessQuery(BaseFrame, tag=18, frozen=True):
     """Asks a witness for the sender's progress record, and to refuse lower epochs from now on."""
 
     epoch: bytes
     group_index: int = 0
 
 
-class WitnessAnswer(_Frame, tag=19, frozen=True):
+class WitnessAnswer(BaseFrame, tag=19, frozen=True):
     """The stored progress record, `b""` if there never was one, or None if it may have been lost."""
 
     epoch: bytes
@@ -286,14 +286,14 @@ class WitnessAnswer(_Frame, tag=19, frozen=True):
     """Whether the witness knows that it has seen no other epoch of the member."""
 
 
-class RecordQuery(_Frame, tag=36, frozen=True):
+class RecordQuery(BaseFrame, tag=36, frozen=True):
     """Asks for the progress record of `member`, a neighbor of both ends."""
 
     nonce: bytes
     member: int
 
 
-class RecordReply(_Frame, tag=37, frozen=True):
+class RecordReply(BaseFrame, tag=37, frozen=True):
     """`record` and `is_copy` are as in a `WitnessAnswer`."""
 
     nonce: bytes

@@ -68,6 +68,7 @@ class Engine:
             rollback_detectors[0],
             vote_witnesses,
             self.counters,
+            lambda frame: None,
         )
         lifecycle = self.lifecycle = self.lifecycle_class(self.services, self.slot_class, self.instance_class)
         self.owner = self.owner_class(self.services, lifecycle)

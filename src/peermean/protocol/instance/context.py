@@ -9,7 +9,7 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.dealers import get_member, is_guest
-from peermean.protocol.core.frames import LazyFrame, Poll, encode, encode_direct_prefix
+from peermean.protocol.core.frames import BaseFrame, LazyFrame, Poll, encode, encode_direct_prefix
 from peermean.protocol.core.host import DeferrableFrame, Host
 from peermean.protocol.core.job_guard import SLOT_KIND, Scope
 from peermean.protocol.core.job_queue import JobQueue
@@ -47,6 +47,7 @@ class Services:
     rollback_detector: RollbackDetector
     vote_witnesses: VoteWitnesses
     counters: Counter[str]
+    queue_own_frame: Callable[[BaseFrame], None]
     uplink_estimator: UplinkEstimator = field(default_factory=UplinkEstimator)
 
     @cached_property
@@ -56,6 +57,25 @@ class Services:
     @property
     def neighbors(self) -> tuple[int, ...]:
         return self.roster.neighbors[self.own_index]
+
+    def can_reach(self, peer: int) -> bool:
+        """Return False if `peer` and this member are two outbound-only members, which can have no link."""
+        members = self.roster.members
+        return peer == self.own_index or bool(members[peer].address or members[self.own_index].address)
+
+    def send_frame(self, peer: int, frame: BaseFrame) -> None:
+        self.multicast_frame((peer,), frame)
+
+    def multicast_frame(self, peers: Iterable[int], frame: BaseFrame) -> None:
+        """Send a component's `frame` once to each reachable peer. This member gets it in a later job."""
+        data = b""
+        for peer in filter(self.can_reach, peers):
+            if peer == self.own_index:
+                self.queue_own_frame(frame)
+            else:
+                data = data or encode(frame)
+                self.counters[f"bytes_{type(frame).__name__}"] += len(data)
+                self.host.send_frame(peer, data)
 
 
 def get_scratch_prefix(instance_id: bytes) -> str:

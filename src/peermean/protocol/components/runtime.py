@@ -1,0 +1,244 @@
+"""One member without sessions: its liveness services, and the routing of frames, events and jobs."""
+
+import operator
+from collections import Counter
+from collections.abc import Iterable
+from functools import cache, partial, reduce
+from typing import Any
+
+import msgspec
+
+from peermean.decoding import ProtocolViolationError, decode_peer_data
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Roster
+from peermean.protocol.components.component import Component, FrameHandler, FrameHandlers
+from peermean.protocol.core import frames
+from peermean.protocol.core.host import Host
+from peermean.protocol.core.job_queue import JobQueue
+from peermean.protocol.delivery.relay import Relay
+from peermean.protocol.instance.context import Services
+from peermean.protocol.liveness.clock import Clock
+from peermean.protocol.liveness.epoch import Epoch
+from peermean.protocol.liveness.failure_detector import FailureDetector
+from peermean.protocol.liveness.record_recovery import RecordRecovery
+from peermean.protocol.liveness.rollback_detector import RollbackDetector
+from peermean.protocol.liveness.vote_witnesses import VoteWitnesses
+from peermean.protocol.liveness.witness import Witness, list_witness_groups
+
+MAX_REQUESTS_PER_ROUND = 512
+"""Per peer, of the frames that cause a long reply or much work."""
+OWN_FRAME_PRIORITY = -1
+
+
+class Runtime:
+    """The host's entry point. An engine subclasses it, and adds its handlers and components."""
+
+    def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
+        self.counters: Counter[str] = Counter()
+        self.components: list[Component] = []
+        own_index = roster.get_index(identity.name)
+        self._neighbors = roster.neighbors[own_index]
+        self._unsynchronized_neighbors = set(self._neighbors)
+        job_queue = self._job_queue = JobQueue()
+        clock = self._clock = Clock(host, self._neighbors, self._handle_round)
+        detector = self._failure_detector = FailureDetector(
+            host, clock, self._neighbors, self._handle_peer_change
+        )
+        relay = self._relay = Relay(roster, identity, host, clock, detector)
+        witness, epoch = Witness(roster, own_index, host), Epoch(roster, identity, host)
+        rollback_detectors = [
+            RollbackDetector(
+                roster, identity, host, job_queue, witness, epoch, index, self._handle_storage_checked
+            )
+            for index in range(len(list_witness_groups(roster, own_index)))
+        ]
+        rollback_detectors[0].check_listeners.append(self._notify_disk_check)  # It includes late verdicts.
+        recovery = self._record_recovery = RecordRecovery(roster, own_index, host, witness, epoch.value)
+        vote_witnesses = self._vote_witnesses = VoteWitnesses(host, detector, epoch, rollback_detectors)
+        self.services = Services(
+            roster,
+            identity,
+            host,
+            clock,
+            detector,
+            job_queue,
+            relay,
+            rollback_detectors[0],
+            vote_witnesses,
+            self.counters,
+            self._queue_own_frame,
+        )
+        self._request_counts: Counter[int] = Counter()
+        self._request_types: set[type] = set()
+        self._control_handlers: dict[type, FrameHandler] = {}
+        self.add_request_handlers(
+            {frames.RecordQuery: recovery.handle_query, frames.RecordReply: recovery.handle_reply}
+        )
+        self.add_frame_handlers(
+            {
+                frames.Probe: self._handle_probe,
+                frames.ProbeReply: self._handle_probe,
+                frames.RouteUpdate: relay.handle_route_update,
+                frames.WitnessStore: witness.handle_store,
+                frames.WitnessAcknowledgement: vote_witnesses.handle_frame,
+                frames.WitnessConflict: vote_witnesses.handle_frame,
+                frames.WitnessQuery: witness.handle_query,
+                frames.WitnessAnswer: vote_witnesses.handle_frame,
+            }
+        )
+
+    @property
+    def is_active(self) -> bool:
+        """Whether the clock must run short rounds."""
+        return any(component.is_active for component in self.components)
+
+    def add_components(self, *components: Component) -> None:
+        """Route the frames of `components`. They get each event in the order in which they were added."""
+        self.components += components
+        for component in components:
+            self.add_frame_handlers(component.get_frame_handlers())
+
+    def add_frame_handlers(self, handlers: FrameHandlers) -> None:
+        for frame_type, handler in handlers.items():
+            if frame_type in self._control_handlers:
+                raise ValueError(f"frame type {frame_type.__name__} already has a handler")
+            self._control_handlers[frame_type] = handler
+        self._frame_decoder = _create_frame_decoder(tuple(self._control_handlers))
+
+    def add_request_handlers(self, handlers: FrameHandlers) -> None:
+        """Like `add_frame_handlers`, for frames that senders repeat. `MAX_REQUESTS_PER_ROUND` limits them."""
+        self._request_types.update(handlers)
+        self.add_frame_handlers({key: partial(self._handle_request, item) for key, item in handlers.items()})
+
+    def decode_frame(self, data: bytes) -> frames.BaseFrame:
+        """Decode a frame of `core.frames` or of a component."""
+        return decode_peer_data(data, self._frame_decoder, "frame")
+
+    def start(self) -> None:
+        for component in self.components:
+            component.start()
+        self._clock.start()
+
+    def receive_frames(self, peer: int, encoded_frames: Iterable[bytes]) -> None:
+        """Handle every frame, even if an earlier one raises an exception: none would be resent."""
+        self._failure_detector.record_frame(peer)
+        if self._vote_witnesses.is_superseded:
+            return  # Another copy of this member has acted, so this one must not until the node restarts it.
+        failure = None
+        guard, name = self.services.host.job_guard, self.services.roster.members[peer].name
+        for data in encoded_frames:
+            try:
+                guard.run_job(partial(self._receive_frame, peer, name, data), ("frames", name))
+            except ProtocolViolationError:
+                self.counters["protocol_violations"] += 1
+            except Exception as error:
+                failure = error
+        if failure is not None:
+            raise failure
+
+    def handle_link_loss(self, peer: int) -> None:
+        self._failure_detector.record_link_loss(peer)
+        for component in self.components:
+            component.handle_link_loss(peer)
+        self._vote_witnesses.handle_link_loss(peer)
+        if peer in self._neighbors:
+            self._unsynchronized_neighbors.add(peer)
+
+    def has_jobs(self) -> bool:
+        return self._job_queue.has_jobs()
+
+    def run_job(self) -> bool:
+        """Run the next job, and return whether there was one."""
+        job = self._job_queue.pop_job()
+        if job is None:
+            return False
+        try:
+            job()
+        except ProtocolViolationError:
+            self.counters["protocol_violations"] += 1
+        return True
+
+    def _route_instance_frame(
+        self, sender: int, frame: frames.InstanceFrame | frames.Relayed, size: int
+    ) -> None:
+        """Deliver a frame of a slot or an instance. Without a chain, it is dropped."""
+
+    def _synchronize_neighbor(self, neighbor: int) -> None:
+        """Send what `neighbor` may have missed while it was down or disconnected."""
+        self.services.rollback_detector.handle_link_restored(neighbor)
+        self._relay.send_route_update(neighbor)
+
+    def _abandon_check(self, detector: RollbackDetector) -> None:
+        """Bound an inconclusive disk check by the chain. Without a chain, the check keeps waiting."""
+
+    def _queue_own_frame(self, frame: frames.BaseFrame) -> None:
+        handle_frame = partial(self._control_handlers[type(frame)], self.services.own_index, frame)
+        scope = type(frame).__name__, self.services.identity.name
+        self._job_queue.add_job(
+            OWN_FRAME_PRIORITY, partial(self.services.host.job_guard.run_job, handle_frame, scope)
+        )
+
+    def _receive_frame(self, peer: int, name: str, data: bytes) -> None:
+        frame: Any = self.decode_frame(data)
+        handler = self._control_handlers.get(type(frame))
+        if handler is not None:
+            scope, is_request = (type(frame).__name__, name), type(frame) in self._request_types
+            self.services.host.job_guard.run_job(partial(handler, peer, frame), scope, is_repeated=is_request)
+        elif type(frame) is not frames.Relayed:
+            self._route_instance_frame(peer, frame, len(data))
+        elif self._relay.handle_frame(peer, frame):
+            self._route_instance_frame(frame.source, frame, len(data))
+
+    def _handle_request(self, handler: FrameHandler, peer: int, frame: object) -> None:
+        self._request_counts[peer] += 1
+        if self._request_counts[peer] > MAX_REQUESTS_PER_ROUND:
+            raise ProtocolViolationError(f"more than {MAX_REQUESTS_PER_ROUND} catch-up frames in one round")
+        handler(peer, frame)
+
+    def _handle_probe(self, peer: int, frame: frames.ProbeFrame) -> None:
+        if self._failure_detector.handle_probe(peer, frame):
+            self.handle_link_loss(peer)
+            self._failure_detector.record_frame(peer)
+
+    def _handle_peer_change(self, peer: int) -> None:
+        state = self._failure_detector.peers[peer]
+        if state.is_suspected:
+            self.counters["peers_marked_down" if state.is_down else "peers_suspected"] += 1
+            self._relay.reroute_frames({peer})
+            if state.is_down and peer in self._neighbors:
+                self._unsynchronized_neighbors.add(peer)  # It gets no inventories until it returns.
+        elif peer in self._unsynchronized_neighbors:
+            self._unsynchronized_neighbors.remove(peer)
+            self._synchronize_neighbor(peer)
+        for component in self.components:
+            component.handle_peer_change(peer)
+
+    def _handle_storage_checked(self) -> None:
+        self._vote_witnesses.update_votes()
+        self._notify_disk_check()
+
+    def _notify_disk_check(self) -> None:
+        for component in self.components:
+            component.handle_disk_check()
+
+    def _handle_round(self) -> None:
+        has_settled = self.services.rollback_detector.has_settled
+        for detector in self._vote_witnesses.detectors:
+            if not detector.is_checked and has_settled:
+                self._abandon_check(detector)
+        self._record_recovery.handle_round()
+        self._vote_witnesses.handle_round()
+        self._relay.handle_round()
+        if not self.is_active and has_settled:
+            self._relay.derive_keys()
+        self._request_counts.clear()
+        for component in self.components:
+            component.handle_round()
+        self._failure_detector.handle_round()
+        self._clock.set_active(self.is_active)
+
+
+@cache
+def _create_frame_decoder(frame_types: tuple[type, ...]) -> msgspec.msgpack.Decoder[frames.BaseFrame]:
+    """Raise TypeError if two frame types have the same tag."""
+    return msgspec.msgpack.Decoder(reduce(operator.or_, frame_types, frames.Frame))
