@@ -18,4 +18,4 @@
 
 **Cost.** A weight within the lane's range, after a lane behind a blank column, still needs `lane_column`. The 176 sample files and both public data sets are read as before.
 
-**Tests.** `tests/files/test_partial_reads.py`, and `tests/open_bugs/test_ambiguous_files.py` for the open case.
+**Tests.** `tests/files/test_partial_reads.py`, and `tests/files/test_value_meanings.py` for the case that was [fixed later](../value-meanings.md).

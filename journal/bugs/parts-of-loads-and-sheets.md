@@ -25,4 +25,4 @@ Rejecting the second was tried, and refused a report with one subtotal that `tes
 **Cost.** A lookup table of rates beside the loads needs `lane_column`. An export whose lines have their own posting dates needs a date of the load, as does
 one that reuses a load number on a lane. A second table with names in the header is sought in the first 200 rows.
 
-**Tests.** `tests/files/test_partial_reads.py`. The merged cost and the second table are in `tests/open_bugs/test_ambiguous_files.py`.
+**Tests.** `tests/files/test_partial_reads.py`. The merged cost and the second table were [fixed later](../value-meanings.md), in `tests/files/test_value_meanings.py`.

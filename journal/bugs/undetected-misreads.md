@@ -18,7 +18,7 @@ recalculated. Symmetry has a tolerance of 2%.
 | `SEA-PDX,1873,25` under `lane,cost,volume` | 25 loads |
 | `Haulage,1500` and `Floater,520` without a shared number | Two loads |
 
-Refusing them would refuse documented forms. `test_untitled_one_way_distances_are_no_costs` and two tests in `tests/open_bugs/test_ambiguous_files.py` are expected to fail.
+Refusing them would refuse documented forms. `test_untitled_one_way_distances_are_no_costs` and the test in `tests/open_bugs/test_ambiguous_files.py` are expected to fail.
 
 **Failed attempt.** A stale result of another function or sheet still counts, in a workbook that a program edited without recalculating. Two spreadsheet engines were tried on a loaded machine:
 

@@ -47,8 +47,8 @@ def test_one_cost_column_is_never_added_twice():
     ("header", "rows", "message"),
     [
         ("ref,item", "7,Freight,1200 7,Fuel Surcharge,200", "200 is marked as a partial charge"),
-        ("load no,item", "7,LH,1200 7,X1,200", "200 and 1200 are charges of load '7'"),
-        ("ref,item", "7,A,1500 7,B,(100)", "-100.0 is negative, as in a credit note"),
+        ("load no,note", "7,A,1200 7,A,200", "200 and 1200 are charges of load '7'"),
+        ("ref,note", "7,A,1500 7,B,(100)", "-100.0 is negative, as in a credit note"),
     ],
 )
 def test_rows_of_one_load_are_an_error_until_load_column_is_set(header, rows, message):
@@ -65,7 +65,7 @@ def test_load_that_was_credited_in_full_does_not_count():
 
 @pytest.mark.parametrize("load_column", [None, "ref"])
 def test_positive_credit_note_is_an_error(load_column):
-    with pytest.raises(InvalidInputError, match="1400 is marked as a credit note, but is positive"):
+    with pytest.raises(InvalidInputError, match="'Credit Memo' in column 'type'"):
         read_loads(
             "lane,ref,type,cost\nSEA-PDX,7,Invoice,1500\nSEA-PDX,7,Credit Memo,1400\n",
             load_column=load_column,
@@ -114,7 +114,7 @@ def test_rate_type_selects_the_rows_to_multiply(distance_column):
     ],
 )
 def test_unit_rate_without_one_matching_distance_is_an_error(columns, row):
-    with pytest.raises(InvalidInputError, match=r"row 2, .* 4\.5 is marked as a rate per"):
+    with pytest.raises(InvalidInputError, match=r"row 2(, .* 4\.5 is marked as a rate per|: 'Per cwt' in)"):
         read_costs(f"lane,{columns},cost\nSEA-PDX,{row},4.5\n", create_range_spec(300, 5000))
 
 
@@ -197,7 +197,8 @@ def test_whole_costs_before_small_numbers_are_read(column, value):
 
 def test_surcharge_with_an_unknown_label_is_an_error():
     text = "lane,charge code,cost\nSEA-PDX,FRT,1200\nSEA-PDX,BAF,500\nDEN-SLC,FRT,900\nDEN-SLC,BAF,400\n"
-    with pytest.raises(InvalidInputError, match=r"row 3, .* 500 may be a surcharge, since rows with 'BAF'"):
+    with pytest.raises(InvalidInputError, match="row 3: 'BAF' in column 'charge code'"):
         read_loads(text)
-    assert read_loads(text, outliers="keep") == [(850, 2), (650, 2)]
-    assert read_loads(text.replace("400", "800")) == [(850, 2), (850, 2)]
+    assert read_loads(text, value_meaning="BAF=count") == [(850, 2), (650, 2)]
+    with pytest.raises(InvalidInputError, match="'BAF' in column 'charge code'"):
+        read_loads(text.replace("400", "800"))

@@ -85,7 +85,16 @@ CASES = {
     },
     **{
         f"unit_flat {unit}": create_unit_case((1800, 45), {"C2": f'0"{unit}"'}, {}, 1845)
-        for unit in ("/truck load", " per truckload", " USD / load", "/load USD", "/load (net)", " flat fee")
+        for unit in (
+            "/truck load",
+            " per truckload",
+            " USD / load",
+            "/load USD",
+            "/load (net)",
+            " flat fee",
+            "/40HC",
+            "/load net",
+        )
     },
     **{
         f"unit_remark {remark}": create_unit_case((1800, 45), {"C2": f'0"/load {remark}"'}, {}, 1845)
@@ -101,7 +110,7 @@ CASES = {
         "101,CHI-ATL,400,Total", 1900, BY_BOOKING, "Total", total_rows="keep"
     ),
     "split_equal_amounts": create_split_case(
-        "101,CHI-ATL,1500,Total", 3000, BY_BOOKING, "Total", total_rows="keep"
+        "101,CHI-ATL,1500,Total", 3000, BY_BOOKING, "Total", total_rows="keep", load_amounts="add"
     ),
     "split_empty_lane": create_split_case("101,,400,Fuel", 1500, ONLY_LINEHAUL),
     "split_empty_lane_label": create_split_case("101,,400,Fuel lump sum", 1500, ONLY_LINEHAUL),
@@ -118,14 +127,13 @@ CASES = {
         "MANUAL,CHI-ATL,1200,Linehaul",
         LOADS,
         {"CHI-ATL": 2700},
-        KEEP_OUTLIERS,
+        KEEP_OUTLIERS | {"load_amounts": "add"},
     ),
     "random_codes": Case(
         "Load,lane,cost,Type|XKQZB7,DAL-LAX,2500,Linehaul|QWHZKT,CHI-ATL,1500,Linehaul|"
         "QWHZKT,CHI-ATL,300,Fuel",
         LOADS,
         BOTH,
-        KEEP_OUTLIERS,
     ),
     "side_cost_first": create_side_case(",cost 2,lane 2", ",2500,DAL-LAX", BY_LANE),
     "side_two_columns": create_side_case(",Origin 2,Destination 2,Cost 2", ",DAL,LAX,2500", BY_LANE),

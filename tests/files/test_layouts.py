@@ -249,7 +249,7 @@ def test_stale_formula_result_is_an_error(formula, calculation):
 
 
 @pytest.mark.parametrize(
-    "formula", ["B2*C1", "Fuel!B2", "B2*10%", "ABS(B2)", "A2+B2", "B2/0", "B2*rate", "SUM(B:C)", "B2^2"]
+    "formula", ["B2*C1", "Fuel!B2", "B2*10%", "SQRT(B2)", "A2+B2", "B2/0", "B2*rate", "SUM(B:C)", "B2^2"]
 )
 def test_result_of_another_formula_is_read_as_stored(formula):
     assert read_costs(create_formula_workbook(formula, 1410, b'fullCalcOnLoad="1"')) == {"SEA-PDX": 1410}

@@ -116,7 +116,7 @@ def test_marks_after_both_axes_apply_in_order(corner):
 
 
 def test_load_code_without_a_digit_joins_its_rows():
-    text = "load,lane,cost\nAB3XQZ,SEA-PDX,700\nKQWMRT,DEN-SLC,2600\nKQWMRT,DEN-SLC,300\n"
+    text = "load,lane,cost,type\nAB3XQZ,SEA-PDX,700,Base\nKQWMRT,DEN-SLC,2600,Base\nKQWMRT,DEN-SLC,300,Fuel\n"
     assert read_costs(text, load_column="load")["DEN-SLC"] == 2900
 
 
@@ -124,7 +124,7 @@ def test_load_code_without_a_digit_joins_similar_amounts_on_request():
     text = "load,lane,cost\nAB3XQZ,SEA-PDX,700\nKQWMRT,DEN-SLC,1700\nKQWMRT,DEN-SLC,1200\n"
     with pytest.raises(InvalidInputError, match="set outliers to keep to add them up"):
         read_costs(text, load_column="load")
-    assert read_costs(text, load_column="load", outliers="keep")["DEN-SLC"] == 2900
+    assert read_costs(text, load_column="load", outliers="keep", load_amounts="add")["DEN-SLC"] == 2900
 
 
 @pytest.mark.parametrize(("number", "word"), [("AB3XQZ", "TBD"), ("100234", "MANUAL"), ("AB3XQZ", "000000")])

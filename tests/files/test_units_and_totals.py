@@ -63,7 +63,7 @@ def test_charge_word_does_not_hide_the_unit(rows, distance_column, expected):
     ],
 )
 def test_amount_in_another_unit_is_not_multiplied(rows):
-    with pytest.raises(InvalidInputError, match=r"rate per another unit|distance for rate"):
+    with pytest.raises(InvalidInputError, match=r"rate per another unit|distance for rate|in column 'basis'"):
         read_costs(CHARGES + rows, load_column="load", distance_column="miles")
 
 
@@ -110,12 +110,12 @@ def test_remark_on_the_only_load_of_a_short_lane_changes_nothing():
 
 def test_rows_of_one_invoice_are_no_loads():
     with pytest.raises(InvalidInputError, match="520 and 1500 are charges of load '41'"):
-        read_loads("invoice,lane,service,cost\n41,SEA-PDX,Haulage,1500\n41,SEA-PDX,Floater,520\n")
+        read_loads("invoice,lane,note,cost\n41,SEA-PDX,Haulage,1500\n41,SEA-PDX,Floater,520\n")
 
 
 @pytest.mark.parametrize("cells", ["Base,Credit", "Detention,Credit Memo"])
 def test_positive_credit_is_an_error(cells):
-    with pytest.raises(InvalidInputError, match="1400 is marked as a credit note"):
+    with pytest.raises(InvalidInputError, match=r"row 3: 'Credit( Memo)?' in column 'type'"):
         read_loads(f"lane,charge,type,cost\nSEA-PDX,Base,Invoice,1500\nSEA-PDX,{cells},1400\n")
 
 

@@ -89,6 +89,25 @@ def test_sheets_and_cost_columns_may_be_repeated(cluster, client, tmp_path):
     assert get_costs(client, session_id) == [875]
 
 
+def test_value_meanings_are_declared_once_through_any_interface(cluster, client, tmp_path):
+    file, node = tmp_path / "charges.csv", cluster.nodes[0]
+    text = "Load,Lane,Charge,Cost\n71,SEA-PDX,Fracht,900\n71,SEA-PDX,Rabatt,100\n"
+    file.write_text(text)
+    session_id = create_session(client, "meanings")
+    with pytest.raises(InvalidInputError, match="'Fracht', 'Rabatt' in column 'charge'"):
+        client.submit_file(session_id, file, ReadOptions(load_column="Load"))
+    flags = ["--load-column=Load", "--value-meaning=Fracht=add", "--value-meaning=Rabatt=subtract"]
+    command = ["session", "submit", session_id, str(file), "-c", node.config_file, *flags]
+    CliRunner().invoke(create_application("session"), command, catch_exceptions=False)
+    assert get_costs(client, session_id) == [800]
+
+    session_id = create_session(client, "meanings", "2027-04")
+    client.submit_file(
+        session_id, f"{text}71,SEA-PDX,Maut,50\n".encode(), ReadOptions(value_meaning="Maut=add")
+    )
+    assert get_costs(client, session_id) == [850]
+
+
 def test_rejected_uploads_leave_the_submission_in_place(client):
     session_id = create_session(client, "rejections")
     workbook = create_workbook([["lane", "cost"], ["SEA-PDX", 711], ["Total", 711]])

@@ -17,14 +17,3 @@ def test_fee_outside_the_date_range_is_ignored(load_id):
 def test_cost_merged_over_two_lanes_applies_to_both(kind):
     data = create_workbook([["Load", "lane", "cost"], [kind, "SEA-PDX", 1800], [kind, "DEN-SLC"]], ["C2:C3"])
     assert read_accepted_costs(data) == {"SEA-PDX": 1800, "DEN-SLC": 1800}
-
-
-@parametrize_trigger("unit", "container", "40HC", "an unknown unit may be a part of a load")
-def test_cost_per_container_is_added_to_a_fee(unit):
-    data = create_workbook([["lane", "Base", "Extra"], ["SEA-PDX", 1800, 75]], B2=f'0"/{unit}"')
-    assert read_accepted_costs(data, cost_column=("Base", "Extra")) == {"SEA-PDX": 1875}
-
-
-@parametrize_trigger("unit", "load", "load net", "an unknown word after a flat unit may change it")
-def test_cost_per_load_is_added_to_a_fee(unit):
-    test_cost_per_container_is_added_to_a_fee(unit)

@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Meta
 
 from peermean.errors import InvalidInputError
+from peermean.files.meanings import ValueMeanings
 
 DuplicateRule = Literal["error", "mean", "weighted-mean", "min", "max", "first", "last"]
 DecimalSeparator = Literal[".", ","]
@@ -26,6 +27,7 @@ REPEATABLE_OPTIONS = (
     "filter_column",
     "filter_value",
     "sheet",
+    "value_meaning",
 )
 _DEFAULT_LANE_COLUMNS = (
     (("origin city", "origin state"), ("destination city", "destination state")),
@@ -82,6 +84,20 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     ] = _mark_default("convert")
     load_column: Annotated[
         str | None, Meta(description="Column with the load number. The rows of one load are added up.")
+    ] = None
+    load_amounts: Annotated[
+        Literal["add", "repeated", "separate"] | None,
+        Meta(
+            description="Whether rows with one load number have charges to add, repeat the load's total, or "
+            "are separate loads. By default the file must show it."
+        ),
+    ] = None
+    value_meaning: Annotated[
+        Repeatable,
+        Meta(
+            description="What a type, status or unit means, as in Status:Void=skip. Meanings: count, add, "
+            "subtract, skip, flat, or a rate such as per Miles or per 100 Weight. May be repeated."
+        ),
     ] = None
     volume_column: Annotated[str, Meta(description="Column with the volume.")] = _mark_default("volume")
     volume_source: Annotated[
@@ -158,6 +174,7 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
             raise InvalidInputError("origin_column and destination_column must be set together")
         if len(_to_tuple(self.filter_column)) != len(_to_tuple(self.filter_value)):
             raise InvalidInputError("filter_column and filter_value must be set together, and equally often")
+        ValueMeanings(self.value_meanings)
         first_date, last_date = self.date_range
         if first_date > last_date:
             raise InvalidInputError(f"date_from {self.date_from} is after date_to {self.date_to}")
@@ -195,6 +212,10 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     @property
     def sheets(self) -> list[str]:
         return list(dict.fromkeys(_to_tuple(self.sheet)))
+
+    @property
+    def value_meanings(self) -> tuple[str, ...]:
+        return _to_tuple(self.value_meaning)
 
     @property
     def filters(self) -> list[tuple[str, str]]:

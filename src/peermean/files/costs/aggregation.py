@@ -6,8 +6,8 @@ from fractions import Fraction
 
 import numpy as np
 
-from peermean.files.costs.charges import PARTIAL_COST_HINT
 from peermean.files.costs.findings import Findings
+from peermean.files.costs.loads import PARTIAL_COST_HINT
 from peermean.files.costs.outliers import OUTLIER_RATIO, find_outliers
 from peermean.files.options import ReadOptions
 from peermean.files.previews import Outlier
@@ -144,6 +144,11 @@ class LaneAggregator:
         if self._options.outliers == "keep" or self._rule in _SELECTORS:
             return
         lowest, highest = _SELECTORS["min"](records), _SELECTORS["max"](records)
+        if lowest.cost == 0 < highest.cost and lowest.quantity and self._spec.lanes[index].min >= 0:
+            problem = (
+                f"may be a cancelled or unbilled load, since {describe_rows([highest])} has {highest.cost:f}"
+            )
+            raise _LaneError([lowest], f"{self._cost_name} 0 {problem}; {PARTIAL_COST_HINT}")
         is_below_range = float(lowest.cost) < self._spec.lanes[index].min
         if (is_below_range or self._has_raised_minimum) and lowest.cost * OUTLIER_RATIO < highest.cost:
             problem = "is below the lane's range" if is_below_range else "may be a part of a cost"

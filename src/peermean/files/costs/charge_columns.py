@@ -3,57 +3,52 @@
 import re
 from collections.abc import Sequence
 from decimal import Decimal
-from functools import lru_cache
+from functools import cache, lru_cache, partial
+from typing import cast
 
 from peermean.errors import InvalidInputError
-from peermean.files.costs.alignment import NOTE_COLUMN
 from peermean.files.costs.cost_tables import CostTable
+from peermean.files.costs.vocabulary import FLAT_UNIT, UNIT_PATTERNS, classify_column, classify_value
+from peermean.files.meanings import Meaning, ValueMeanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import (
     Cell,
     ChargeMarks,
+    Label,
     get_format_suffix,
     normalize_column_name,
     quote_cells,
 )
-from peermean.files.readers.numbers import NumberFormatError, NumberParser
+from peermean.files.readers.numbers import NumberFormatError, NumberParser, is_number, parse_possible_values
+from peermean.files.readers.tables import Table
 
-_PER = r"(?:(?:[$€£]|usd|cad|eur|rate|cost|price|fuel|fsc|linehaul)? ?/ ?|(?:[^\n ]{1,20} )?per[ _-]?)"
-_FLAT_UNIT = "(?:load|trip|shipment|truck|container)"
-_RATE_PER = rf"{_PER}(?:{_FLAT_UNIT}[ _-])?"
-UNIT_PATTERNS = {
-    "rate_per_mile": rf"{_RATE_PER}(?:loaded )?mi(?:les?)?|[rc]pm|mileage",
-    "rate_per_kilometer": rf"{_RATE_PER}(?:km|kilomet(?:er|re))s?",
-    "rate_per_unit": rf"{_RATE_PER}(?:100 ?)?(?:cwt|lb|kg|ton|tonne|pallet|hour|hr)s?|cwt|hourly",
-    "flat_rate": rf"flat(?: rate)?|{_PER}{_FLAT_UNIT}",
-    "unknown": r"(?:(?:[^\n ]{1,20} )?per[ _-]|(?:[$€£]|usd|cad|eur|rate)? ?/)[^\n]{1,30}|%|percent(?:age)?",
-}
-_CHARGE_PATTERNS = {
-    "credit_note": r"credit[ _-]?(?:note|memo)|refund|reversal|gutschrift",
-    "surcharge": r"(?:fuel|fsc|detention|lumper|tolls?|accessorials?|layover|stop[ -]?off|tarp)"
-    r"(?:[ _](?:surcharge|charge|fee))?|surcharge|credit|rebate|discount|adjustment|tax|vat",
-}
-_ANY_MARK = "|".join(f"(?P<{name}>{pattern})" for name, pattern in (UNIT_PATTERNS | _CHARGE_PATTERNS).items())
-_MARK_CELL = re.compile(rf"\n(?![0-9\n])(?:{_ANY_MARK})(?=\n)")
 _DISTANCE_WORDS = {
     "rate_per_mile": re.compile(r"\b(?:miles?|mileage|mi)\b"),
     "rate_per_kilometer": re.compile(r"\b(?:kms?|kilomet(?:er|re)s?)\b"),
 }
 _LANE_DISTANCE_COLUMN = re.compile(r"(?:loaded |distance )?\(?\w+\)?")
-_NUMBER_SUFFIX = r" ?(?:id|no\.?|nbr|num|number|#)?"
-_LOAD_COLUMN = re.compile(rf"(?:load|shipment|order|trip|pro|bol){_NUMBER_SUFFIX}")
+_NUMBER_SUFFIX = r"[ -]?(?:id|n[or]\.?|nbr|num|number|nummer|ref|#)?"
+_LOAD_COLUMN = re.compile(
+    rf"(?:load|shipment|order|trip|pro|bol|waybill|consignment|(?:ladung|sendung|auftrag)s?){_NUMBER_SUFFIX}"
+)
 _INVOICE_COLUMN = re.compile(rf"invoice{_NUMBER_SUFFIX}")
-_LABEL_COLUMN = re.compile(
-    r"(?:charge|cost|fee|line|item|accessorial)[ _]?(?:type|code|name|category|item|desc|description)"
-    r"|charge|fee|item|accessorial|description|type|kostenart"
-)
-_CREDIT_REMARK_COLUMN = re.compile(rf"{NOTE_COLUMN.pattern}|.*(?:pay|terms).*")
-_DENOMINATOR_START = re.compile(r"/|\bper(?=[ _-])")
+_REFERENCE_COLUMN = re.compile(r"(?:.*\W)?(?:id|n[or]\.?|number|ref|reference|job|ticket|booking)|.*#")
+_GROUPED_INTEGER = re.compile(r"[1-9][0-9]?[.,][0-9]{3}")
+_CODE = re.compile(r"[^\W\d]\S*\d{3}\S*|\d{4,}")
+_NUMBER_OR_CODE = re.compile(r"[-+($€£ ]*\d|\S*\d{3}\S*$")
+_DENOMINATOR_START = re.compile(r"(?<!\bw)/|\bper(?=[ _-])")
 _FLAT_DENOMINATOR = re.compile(
-    rf"[ _-]?(?:{_FLAT_UNIT}|[fl]?tl|[fl]cl|trailer|move)(?:[ -]?load)?s?"
-    r"(?: (?:usd|cad|eur|gbp|flat|\w+[.-] ?\w.*))?\W*(?:[(,].*)?"
+    rf"[ _-]?(?:{FLAT_UNIT}|[fl]?tl|[fl]cl|trailer|move|[24][05] ?(?:hc|hq|gp|dv|ft))(?:[ -]?load)?s?"
+    r"(?: (?:(?:in )?(?:usd|cad|eur|gbp)|flat|net|gross|20\d\d|\w+[.-] ?\w.*))?\W*(?:[(,].*)?"
 )
+_UNIT_WORD = rf"(?:{FLAT_UNIT}|mile|km|day|night|week|hour|stop|pallet|skid|piece|unit|ton|cwt|lb|kg)"
+_WORD_BOUNDARY = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=Per[A-Z])")
+_PER_SYNONYM = re.compile(rf"(?<=\w) (?:pro|je|par|por|za) |(?<!ship)(?<!lum)per(?={_UNIT_WORD})")
+_STATED_UNIT = re.compile(rf"\bper[ -]|(?:[$€£]|usd|cad|eur|gbp) ?/|/ ?{_UNIT_WORD}s?\b")
+"""Any other slash in a column name may mean `or`, as in `Tolls/Fees`."""
 _PERCENTAGE_COLUMN = re.compile(r"%|\b(?:pct|percent|percentage)\b")
+_CACHE_SIZE = 4096
+_MAX_LABEL_LENGTH = 80
 
 
 def is_unit_rate(unit: str | None) -> bool:
@@ -65,23 +60,42 @@ class ChargeColumns:
         self._table = table = source.table
         used_indexes = {*source.value_indexes, *source.lane_indexes}
         self._indexes = [index for index in range(len(table.names)) if index not in used_indexes]
-        load_indexes = self._find_columns(_LOAD_COLUMN) or self._find_columns(_INVOICE_COLUMN)
+        load_indexes = self._find_columns(_LOAD_COLUMN)
+        load_indexes.sort(key=lambda index: not table.names[index].startswith("load"))
+        self.has_load_numbers = bool(load_indexes) or "invoice" in options.cost_name.lower()
+        """False if `load_index` is that of an invoice, which may have several loads."""
+        load_indexes = load_indexes or self._find_columns(_INVOICE_COLUMN)
         self.load_index = (
             table.get_index(options.load_column) if options.load_column else next(iter(load_indexes), None)
         )
-        self._label_indexes = self._find_columns(_LABEL_COLUMN)
-        remark_indexes = self._find_columns(_CREDIT_REMARK_COLUMN)
-        self._credit_indexes = [index for index in self._indexes if index not in remark_indexes]
-        names = [table.names[index] for index in source.cost_indexes]
-        units = list(map(_find_unit, names))
-        has_two_units = len({unit if is_unit_rate(unit) else None for unit in units}) > 1
-        if has_two_units or (len(names) > 1 and any(map(_PERCENTAGE_COLUMN.search, names))):
-            raise InvalidInputError(
-                f"columns {quote_cells(names)} have different units, so they cannot be added up"
+        reference_indexes = (
+            index
+            for index in (*self._find_columns(_REFERENCE_COLUMN), 0)
+            if index in self._indexes and classify_column(table.names[index]) == "other"
+        )
+        self._reference_index = next(reference_indexes, None) if self.load_index is None else None
+        self._meanings = ValueMeanings(options.value_meanings)
+        self._filter_indexes = {table.get_index(column) for column, _ in options.filters}
+        self._label_readers = [
+            (
+                index,
+                lru_cache(_CACHE_SIZE)(
+                    partial(self._create_label, index, classify_column(table.names[index]))
+                ),
             )
-        if options.distance_column and any(map(may_have_compound_unit, names)):
+            for index in self._indexes
+            if index != self.load_index
+        ]
+        self._has_integers = cache(self._scan_for_integers)
+        self._get_marks = lru_cache(_CACHE_SIZE)(self._create_marks)
+        self._get_summary = lru_cache(_CACHE_SIZE)(self._summarize_labels)
+        names = [_split_column_name(table, index) for index in source.cost_indexes]
+        units = list(map(_find_unit, names))
+        if len(names) > 1:
+            _check_added_columns(names, options)
+        if options.distance_column and any(map(_find_stated_unit, names)):
             units.append("unknown")
-        self._column_marks = ChargeMarks(next(filter(None, units), None))
+        self._column_unit = next(filter(None, units), None)
         self._cost_indexes = source.cost_indexes
         self._has_several_costs = len(names) > 1
         self._distance_indexes: dict[str | None, int | None] = {}
@@ -93,19 +107,44 @@ class ChargeColumns:
 
     def find_marks(self, texts: Sequence[str], cost_cell: Cell) -> ChargeMarks:
         """A rate's unit in the format of `cost_cell` counts like one in a cell of its own."""
-        text = "\n".join([texts[index] for index in self._indexes]).lower()
-        if (suffix := get_format_suffix(cost_cell)) and is_unit_rate(_find_unit(suffix)):
-            text += f"\n{suffix}"
-        matches = list(_MARK_CELL.finditer(f"\n{text}\n"))
-        if not matches:
-            return self._column_marks
-        kinds = {str(match.lastgroup) for match in matches}
-        words = frozenset(match["surcharge"] for match in matches if match["surcharge"])
-        units = kinds.intersection(UNIT_PATTERNS)
-        is_credit = "credit_note" in kinds or (
-            "credit" in words and any(texts[index].lower() == "credit" for index in self._credit_indexes)
+        labels = [label for index, read_label in self._label_readers if (label := read_label(texts[index]))]
+        return self._get_marks(tuple(labels), get_format_suffix(cost_cell))
+
+    def _create_label(self, index: int, role: str, text: str) -> Label | None:
+        """Numbers, codes and empty cells are labels only in a column that is named as a classification."""
+        if role not in ("status", "type", "unit") and (not text or _NUMBER_OR_CODE.match(text[:40])):
+            return None
+        may_be_code = text.isdigit() and self._table.names[index] != "charge"
+        if not may_be_code and not text[:1].isalpha() and is_number(text):
+            return None
+        column, text = self._table.names[index] or f"column {index + 1}", text[:_MAX_LABEL_LENGTH]
+        kind = classify_value(normalize_column_name(text), role) if text else "neutral"
+        meaning = self._meanings.find_meaning(column, text)
+        if kind in (None, "unknown"):
+            meaning = meaning or self._meanings.find_meaning(column, "*")
+            if index in self._filter_indexes and role not in ("type", "unit", "possible_unit"):
+                kind = "neutral"  # The member has selected this value.
+        return Label(column, role, text, meaning.action if meaning else kind)
+
+    def _create_marks(self, labels: tuple[Label, ...], suffix: str) -> ChargeMarks:
+        return ChargeMarks(labels, *self._get_summary(tuple([item for item in labels if item.kind]), suffix))
+
+    def _summarize_labels(
+        self, labels: tuple[Label, ...], suffix: str
+    ) -> tuple[str | None, bool, frozenset[str], frozenset[str]]:
+        """Return the other fields of ChargeMarks. A declared unit overrides all others."""
+        kinds = frozenset(str(label.kind) for label in labels)
+        words = frozenset(
+            label.text.lower()
+            for label in labels
+            if label.kind in ("surcharge", "deduction", "remark", "add")
         )
-        return ChargeMarks(self._select_unit(units), bool(units), is_credit, words)
+        if kinds & {"flat", "per"}:
+            return "flat_rate", True, words, kinds
+        units = UNIT_PATTERNS.keys() & kinds
+        if is_unit_rate(displayed_unit := _find_unit(suffix)):
+            units.add(str(displayed_unit))
+        return self._select_unit(units), bool(units), words, kinds
 
     def find_part_units(self, cells: Sequence[Cell]) -> tuple[str | None, ...]:
         """Return `Record.part_units`."""
@@ -113,13 +152,34 @@ class ChargeColumns:
         units = [_find_displayed_unit(get_format_suffix(cells[index])) for index in indexes]
         if not any(units):
             return ()
-        column_unit = self._column_marks.unit if is_unit_rate(self._column_marks.unit) else None
+        column_unit = self._column_unit if is_unit_rate(self._column_unit) else None
         return tuple(unit or column_unit for unit in units)
 
-    def get_charge_label(self, texts: Sequence[str]) -> str:
-        return texts[self._label_indexes[0]] if self._label_indexes else ""
+    def get_reference(self, texts: Sequence[str]) -> str:
+        text = "" if self._reference_index is None else texts[self._reference_index]
+        return text if text and _CODE.fullmatch(text[:40]) else ""
 
-    def parse_distance(self, cells: Sequence[Cell], unit: str | None, parser: NumberParser) -> Decimal | None:
+    def parse_multiplier(
+        self, cells: Sequence[Cell], marks: ChargeMarks, parser: NumberParser
+    ) -> Decimal | None:
+        """Return `Record.distance`."""
+        if "per" not in marks.kinds:
+            return self._parse_distance(cells, marks.unit, parser)
+        label, *other_labels = (label for label in marks.labels if label.kind == "per")
+        meaning = cast(
+            Meaning,
+            self._meanings.find_meaning(label.column, label.text)
+            or self._meanings.find_meaning(label.column, "*"),
+        )
+        indexes = self._table.header.find_column(meaning.quantity_column)
+        if len(indexes) != 1:
+            raise InvalidInputError(f"value_meaning needs exactly one column {meaning.quantity_column!r}")
+        quantity = None if other_labels else _parse_quantity(cells[indexes[0]], parser)
+        return quantity and quantity / meaning.divisor
+
+    def _parse_distance(
+        self, cells: Sequence[Cell], unit: str | None, parser: NumberParser
+    ) -> Decimal | None:
         """Return None unless the row has a positive distance that may be in the unit of the rate."""
         index = self._distance_indexes.get(unit)
         if index is None:
@@ -133,14 +193,22 @@ class ChargeColumns:
                 has_unit_cell = any(pattern.fullmatch(text) for text in texts)
                 if has_unit_cell or pattern.search(self._table.names[index]):
                     return None
-        try:
-            return max(parser.parse_cell(cells[index]), Decimal(0)) or None
-        except NumberFormatError:
-            return None
+        quantity = _parse_quantity(cells[index], parser)
+        if quantity or not _GROUPED_INTEGER.fullmatch(text := str(cells[index])):
+            return quantity
+        # The locales that use miles have no decimal comma.
+        is_grouped = "," in text and _DISTANCE_WORDS["rate_per_mile"].search(self._table.names[index])
+        return max(parse_possible_values(text)) if is_grouped or self._has_integers(index) else None
+
+    def _scan_for_integers(self, index: int) -> bool:
+        """Whether the column's other numbers are whole, so that `1,435` beside `716` has no decimals."""
+        cells = (row[index] for _, row in self._table.read_rows() if index < len(row))
+        values = [min(readings) for readings in map(parse_possible_values, cells) if len(readings) == 1]
+        return bool(values) and all(value == int(value) for value in values)
 
     def _select_unit(self, row_units: set[str]) -> str | None:
         """Beside a rate's unit in the same row, `Flat` is equipment and `Per contract` a remark."""
-        column_unit = self._column_marks.unit
+        column_unit = self._column_unit
         rate_units = set(filter(is_unit_rate, row_units))
         if len(rate_units) > 1 or (rate_units and "flat_rate" in row_units and self._has_several_costs):
             return "conflicting"
@@ -165,12 +233,43 @@ class ChargeColumns:
         return None if self._table.has_group_name(indexes[0]) else indexes[0]
 
 
-@lru_cache(maxsize=1024)
-def may_have_compound_unit(column_name: str) -> bool:
-    """Return whether `column_name` has a flat unit and a word that may be another, as in `per truck day`."""
-    name = normalize_column_name(column_name[:200])
-    has_flat_unit = re.search(rf"{_PER}{_FLAT_UNIT}\b", name) is not None and _find_unit(name) is None
-    return has_flat_unit and not all(map(_FLAT_DENOMINATOR.fullmatch, _list_denominators(name)))
+def _parse_quantity(cell: Cell, parser: NumberParser) -> Decimal | None:
+    try:
+        return max(parser.parse_cell(cell), Decimal(0)) or None
+    except NumberFormatError:
+        return None
+
+
+def _split_column_name(table: Table, index: int) -> str:
+    """Return the name with spaces between its words, as `rate per truck day` for `RatePerTruckDay`."""
+    name = table.names[index]
+    for text in (str(cells[index]) for cells in table.header.rows):
+        name = name.replace(normalize_column_name(text), normalize_column_name(_WORD_BOUNDARY.sub(" ", text)))
+    return normalize_column_name(_PER_SYNONYM.sub(" per ", name[:200]))
+
+
+def _check_added_columns(names: list[str], options: ReadOptions) -> None:
+    """Raise InvalidInputError unless the cost columns `names` all state the same unit, or none."""
+    problem = f"columns {quote_cells(names)} have different units, so they cannot be added up"
+    rate_units = {unit if is_unit_rate(unit) else None for unit in map(_find_unit, names)}
+    if len(rate_units) > 1 or any(map(_PERCENTAGE_COLUMN.search, names)):
+        raise InvalidInputError(problem)
+    if options.unit_rates != "keep" and len(set(map(_find_stated_unit, names))) > 1:
+        raise InvalidInputError(
+            f"{problem}; give amounts in all of them, or set unit_rates to keep if they are"
+        )
+
+
+def _find_stated_unit(name: str) -> str | None:
+    """Return the unit in a column's `name`, known or not, unless it is a whole load."""
+    unit = _find_displayed_unit(name)
+    if is_unit_rate(unit):
+        return unit
+    return (
+        "/".join(_list_denominators(name)).strip()
+        if unit != "flat_rate" and _STATED_UNIT.search(name)
+        else None
+    )
 
 
 def _list_denominators(text: str) -> list[str]:

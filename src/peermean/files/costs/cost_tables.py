@@ -56,8 +56,10 @@ def open_cost_file(data: bytes, spec: SessionSpec, options: ReadOptions) -> Cost
     """Raise TableNotFoundError if the file has neither the columns that `options` name nor a matrix."""
     value_columns = [*options.cost_columns, *_list_quantity_columns(spec, options)]
     charge_columns = [column for column in (options.distance_column, options.load_column) if column]
-    if charge_columns and spec.needs_curves:
-        raise InvalidInputError("distance_column and load_column do not apply to a session with curves")
+    if (charge_columns or options.value_meaning) and spec.needs_curves:
+        raise InvalidInputError(
+            "value_meaning, distance_column and load_column do not apply to a session with curves"
+        )
     other_columns = [*charge_columns, *list_filter_columns(options)]
     layouts = {
         (*value_columns, *(column for end in layout for column in end), *other_columns): layout

@@ -12,10 +12,6 @@ from peermean.files.readers.dates import DateParser, parse_period
 from peermean.files.readers.tables import Table
 
 
-class PeriodPassedError(InvalidInputError):
-    """No row is selected, and some have a date after the date range."""
-
-
 def list_filter_columns(options: ReadOptions) -> list[str]:
     return [column for column, _ in options.filters] + ([options.date_column] if options.date_column else [])
 
@@ -33,7 +29,6 @@ class RowFilter:
         self._unmatched = set(self._filters)
         self.seen_values: set[str] = set()
         self.date_counts: Counter[date] = Counter()
-        self._has_later_row = False
         self.date_index = date_index = indexes[options.date_column] if options.date_column else None
         self._date_range = _select_date_range(options, period)
         date_cells = (
@@ -65,7 +60,6 @@ class RowFilter:
             return True
         row_date = self._date_parser.parse_cell(cells[self.date_index])
         self.date_counts[row_date] += 1
-        self._has_later_row |= row_date > self._date_range[1]
         return self._date_range[0] <= row_date <= self._date_range[1]
 
     def create_no_match_error(self) -> InvalidInputError:
@@ -80,8 +74,7 @@ class RowFilter:
             conditions.append(
                 f"a date from {first_date} to {last_date} in column {self._options.date_column!r}"
             )
-        error_type = PeriodPassedError if self._has_later_row else InvalidInputError
-        return error_type(f"no row has {' and '.join(conditions)}")
+        return InvalidInputError(f"no row has {' and '.join(conditions)}")
 
 
 class FilterGapChecker:

@@ -21,6 +21,7 @@ class Findings:
         self.counts: Counter[str] = Counter()
         self.date_counts: Counter[date] = Counter()
         self.sheet: str | None = None
+        self.has_load_numbers = False
         self.rows_outside_dates: dict[tuple[int | None, str], dict[Decimal | None, str]] = {}
         """By catalog index (None if empty) and load number: the first row outside the dates for each amount
         with a total's label, and under None the first with any other amount."""

@@ -13,6 +13,8 @@ from peermean.statistics.spec import SessionSpec
 
 _PART_SEPARATOR = ", "  # Between a city and its state.
 _ANY_DELIMITER = re.compile(f"[{DELIMITERS}]")
+_DIGITS = re.compile("[0-9]+")
+_ZERO_FRACTION = re.compile(r"(?<=[0-9])\.0+(?![\w.])")  # A code from a floating-point column.
 _WORD = re.compile(r"[^\W_]+")
 
 
@@ -42,7 +44,19 @@ class LaneMatcher:
         index = self._spec.lane_indexes.get(name)
         if index is None:
             index = self._spec.lane_indexes.get(name.removeprefix(TEXT_PREFIX))
-        return self._normalized_indexes.get(normalize_name(name)) if index is None else index
+        if index is not None:
+            return index
+        index = self._normalized_indexes.get(normalize_name(name))
+        if index is None and ".0" in name:
+            index = self._normalized_indexes.get(normalize_name(_ZERO_FRACTION.sub("", name)))
+        if index is not None and "00" in name:
+            # The ZIP code 00606 is not in the area with the three-digit prefix 606.
+            numbers = (
+                _DIGITS.findall(text) for text in (_ZERO_FRACTION.sub("", name), self._spec.lane_names[index])
+            )
+            if any((len(own), len(other)) == (5, 3) for own, other in zip(*numbers, strict=False)):
+                return None
+        return index
 
     def has_misplaced_lane(self, cells: Sequence[Cell]) -> bool:
         """Whether a catalog lane is in any adjacent columns, or in one cell with an amount."""

@@ -72,6 +72,7 @@ class RecordReader:
             table, findings, source.cost_indexes, options.decimal_separator == "."
         )
         self._charges = ChargeColumns(source, options)
+        findings.has_load_numbers |= self._charges.has_load_numbers
         self._hidden = HiddenCells() if options.hidden_cells == "keep" else table.grid.find_hidden_cells()
         self._label_indexes = [
             index
@@ -187,6 +188,8 @@ class RecordReader:
             return
         amounts = [cells[index] for index in self._cost_indexes if _NONZERO_DIGIT.search(texts[index])]
         if not amounts or (row_number in self._hidden.row_numbers and self._options.hidden_cells == "skip"):
+            return
+        if self._options.value_meaning and "skip" in self._charges.find_marks(texts, "").kinds:
             return
         total = None
         if totals.find_total_label(texts, allows_any_suffix=not has_lane):
@@ -346,9 +349,9 @@ class RecordReader:
             self._findings.sheet,
             marks,
             "" if self._charges.load_index is None else texts[self._charges.load_index],
-            self._charges.parse_distance(cells, marks.unit, self._parser),
+            self._charges.parse_multiplier(cells, marks, self._parser),
             row_number in self._hidden.row_numbers,
-            self._charges.get_charge_label(texts),
+            self._charges.get_reference(texts),
             tuple(values) if len(values) > 1 else (),
             self._charges.find_part_units(cells),
             is_merged_copy(cells[self._cost_indexes[0]]),

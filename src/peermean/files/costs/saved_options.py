@@ -16,6 +16,7 @@ import numpy as np
 
 from peermean.errors import InvalidInputError
 from peermean.files.costs.cost_tables import CostFile
+from peermean.files.meanings import merge_entries
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions, parse_read_options
 from peermean.files.readers.cells import normalize_column_name
 from peermean.files.readers.dates import parse_period
@@ -69,7 +70,11 @@ class SavedOptions(msgspec.Struct, frozen=True):
         replaced = {*explicit, *(_DATE_OPTIONS if requested.date_from or requested.date_to else ())}
         if requested.distance_column or requested.unit_rates == "keep":
             replaced |= {"distance_column", "unit_rates"}
-        return {name: value for name, value in self.options.items() if name not in replaced}
+        selected = {name: value for name, value in self.options.items() if name not in replaced}
+        if requested.value_meaning and "value_meaning" in self.options:
+            saved_entries = parse_read_options(self.options).value_meanings
+            selected["value_meaning"] = merge_entries(saved_entries, requested.value_meanings)
+        return selected
 
     def matches_header(self, header: list[str]) -> bool:
         """Whether a file that has all the saved columns is the same kind of export. A template is not."""

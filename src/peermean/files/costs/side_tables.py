@@ -1,8 +1,8 @@
 """Detects a second table beside the one that is read. Its lanes would be lost as unrequested columns.
 
 A further lane in a row may also describe that row, as `Previous lane` does. It starts a table only if it is
-set apart by a column without a name, or if the header assigns it an amount, as `Return cost` does. Such a
-table is an error if it may have a further cost, and is reported as skipped otherwise.
+set apart by a column without a name, or if the header assigns it an amount, as `Return cost` does, or if
+a load's cost follows it. Such a table is an error if it may have a further cost, and is otherwise skipped.
 """
 
 import re
@@ -117,10 +117,14 @@ class SideTableChecker:
         has_same_layout = index == last and len(window) in (1, len(self._source.lane_indexes))
         is_cost = has_cost_name and _is_assigned(name, lane_words, has_same_layout)
         is_adjacent = all(_has_name(self._table, other) for other in gap)
-        if is_adjacent and (has_other_locations or not is_cost):
-            return
         amounts, lane = parse_possible_values(cells[index]), self._spec.lanes[lane_index]
-        if has_same_layout and not has_other_locations and not is_other:
+        if is_adjacent and (has_other_locations or not is_cost):
+            # Under unrelated headers, the amount must follow its lane and have the size of a load's cost.
+            own_cost = max(parse_possible_values(cells[self._source.cost_indexes[0]]), default=0)
+            is_cost = any(max(lane.min, float(own_cost) / 2) <= item <= lane.max for item in amounts)
+            if not is_cost or is_other or window != [index - 1]:
+                return
+        elif has_same_layout and not has_other_locations and not is_other:
             is_cost = has_cost_name or not amounts or any(lane.min <= item <= lane.max for item in amounts)
         elif is_adjacent:  # `Deadhead from, Deadhead to, Deadhead cost` describes the row's own load.
             is_cost = any(map(_SECOND_TABLE_WORD.fullmatch, _split_words(name)))

@@ -11,10 +11,12 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from peermean.errors import InvalidInputError
 from peermean.files.costs.aggregation import LaneAggregator
 from peermean.files.costs.charges import combine_charges
 from peermean.files.costs.cost_tables import CostFile, open_cost_file
 from peermean.files.costs.findings import Findings
+from peermean.files.costs.labels import apply_labels
 from peermean.files.costs.plain import read_plain_submission
 from peermean.files.costs.records import RecordReader
 from peermean.files.costs.saved_options import SavedOptions, create_saved_options, describe_selection
@@ -80,6 +82,8 @@ def parse_file(
         rate_spec = replace_ranges(spec, select_rate_ranges(ranges, spec.catalog.bounds))
         spec, limits = replace_ranges(spec, ranges), remove_limits(spec)
     file, options, applied_options = _open_file(data, spec, options, saved)
+    if options.load_amounts in ("add", "repeated") and not options.load_column:
+        raise InvalidInputError(f"load_amounts {options.load_amounts} needs load_column")
     findings = Findings()
     separator = _select_decimal_separator(data, spec, options)
     records, filter_values = _read_records(file, spec, options, separator, findings)
@@ -90,6 +94,7 @@ def parse_file(
         findings.raise_errors()
         submission = _build_curve_submission(limits, records)
     else:
+        apply_labels(records, spec, options, findings)
         convert_unit_rates(records, rate_spec, options, findings)
         combine_charges(records, spec, options, findings)
         submission = LaneAggregator(spec, options, findings, limits, has_raised_minimum).build_submission(
@@ -143,7 +148,7 @@ def _open_file(
     selected = saved.select_options(options) if saved else {}
     hint = ""
     if saved and selected:
-        combined = parse_read_options(selected | options.explicit_values)
+        combined = parse_read_options(options.explicit_values | selected)
         try:
             file = open_cost_file(data, spec, combined)
             if saved.matches_header(file.column_names):

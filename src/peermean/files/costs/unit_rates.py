@@ -11,8 +11,9 @@ from statistics import median_low
 
 import numpy as np
 
-from peermean.files.costs.charge_columns import is_unit_rate, may_have_compound_unit
+from peermean.files.costs.charge_columns import is_unit_rate
 from peermean.files.costs.findings import Findings
+from peermean.files.costs.labels import request_meanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import Record
 from peermean.statistics.spec import FloatArray, SessionSpec
@@ -54,6 +55,15 @@ def convert_unit_rates(
         typical_cost = median_low(record.cost for _, record in rates)
         rates = [(index, record) for index, record in small_rates if _is_small(record, float(typical_cost))]
         rates = [(index, record) for index, record in rates if record.cost]
+    questions = [
+        (label, record)
+        for _, record in rates
+        if not (record.marks.has_unit_cell and is_unit_rate(record.marks.unit))
+        for label in record.marks.labels
+        if label.kind is None and label.role != "attribute"
+        if label.role == "possible_unit" or not is_unit_rate(record.marks.unit)
+    ]
+    request_meanings(questions, "may mark a flat amount or a rate per another unit", findings)
     has_unit_cells = any(record.marks.has_unit_cell and is_unit_rate(record.marks.unit) for _, record in rows)
     max_rate = max((record.cost for _, record in rates if not record.marks.surcharge_words), default=None)
     for index, record in rates:
@@ -73,8 +83,9 @@ def convert_unit_rates(
         else:
             problem = (
                 f"{record.cost:f} is marked as a {str(record.marks.unit).replace('_', ' ')}; give the cost "
-                "of the load, set distance_column to multiply a rate by a distance, or set unit_rates to "
-                "keep if the session asks for such rates"
+                "of the load, set distance_column to multiply a rate by a distance, set value_meaning as in "
+                "'CWT=per 100 Weight' for another unit, or set unit_rates to keep "
+                "if the session asks for such rates"
             )
         findings.reject_records([record], spec.lane_names[index], problem)
     if rates:
@@ -135,9 +146,7 @@ def _reject_mixed_units(
             is_small = 0 < part * _MIN_FLAT_TO_RATE_RATIO < max(parts)
             if has_unit and is_small:
                 evidence = "the row states a unit"
-            elif (0 < part < limit and max(parts) >= _MAX_PERCENTAGE) or (
-                is_small and may_have_compound_unit(name)
-            ):
+            elif 0 < part < limit and max(parts) >= _MAX_PERCENTAGE:
                 evidence = f"its column is {name!r}"
             else:
                 continue

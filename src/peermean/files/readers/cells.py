@@ -77,17 +77,30 @@ class Grid:
     delimiter: str | None = None
 
 
-class ChargeMarks(msgspec.Struct, frozen=True, gc=False):
-    """What a row's other cells, and the names of the cost columns, state about its amount.
+class Label(msgspec.Struct, eq=False, gc=False):
+    """A value in a column other than the lane and the amounts. The rows of a table share one instance.
 
-    `unit` is a key of `UNIT_PATTERNS`, or `conflicting`. `has_unit_cell` is set if the row itself
-    states it. `surcharge_words` has the cells such as `fuel`.
+    `role` and `kind` come from `vocabulary`, but a meaning that the member has declared replaces `kind`.
     """
 
-    unit: str | None = None
-    has_unit_cell: bool = False
-    is_credit: bool = False
-    surcharge_words: frozenset[str] = frozenset()
+    column: str
+    role: str
+    text: str
+    kind: str | None
+
+
+class ChargeMarks(msgspec.Struct, eq=False, gc=False):
+    """What a row's `labels`, and the names of the cost columns, state about its amount.
+
+    `unit` is a key of `UNIT_PATTERNS`, or `conflicting`. `has_unit_cell` is set if the row itself
+    states it. `surcharge_words` has the cells such as `fuel`, and `kinds` the kinds of all labels.
+    """
+
+    labels: tuple[Label, ...]
+    unit: str | None
+    has_unit_cell: bool
+    surcharge_words: frozenset[str]
+    kinds: frozenset[str]
 
 
 class Record(msgspec.Struct, gc=False):
@@ -109,9 +122,10 @@ class Record(msgspec.Struct, gc=False):
     marks: ChargeMarks
     load_id: str
     distance: Decimal | None
+    """The distance, or the quantity of a declared rate."""
     is_hidden: bool
-    charge_label: str
-    """The text in a column such as `Charge code`, or empty."""
+    reference: str
+    """Without a load column, a code in another column that may be a load number."""
     cost_parts: tuple[Decimal, ...]
     part_units: tuple[str | None, ...]
     """For each of `cost_parts`, its unit or None. Empty unless a format displays a unit."""

@@ -1,8 +1,10 @@
 """Recalculates arithmetic over a sheet's cells, to detect a stale result after a program edits them."""
 
 import ast
+import math
 import operator
 from collections.abc import Callable, Mapping, Sequence
+from statistics import fmean
 
 from openpyxl.utils.cell import coordinate_to_tuple
 
@@ -15,7 +17,15 @@ _OPERATORS: dict[type[ast.operator], Callable[[float, float], float]] = {
     ast.Mult: operator.mul,
     ast.Div: operator.truediv,
 }
-_FUNCTIONS: dict[str, Callable[[list[float]], float]] = {"SUM": sum, "MIN": min, "MAX": max}
+_FUNCTIONS: dict[str, Callable[[list[float]], float]] = {
+    "SUM": sum,
+    "MIN": min,
+    "MAX": max,
+    "PRODUCT": math.prod,
+    "AVERAGE": fmean,
+    "ABS": lambda values: abs(sum(values)),
+}
+_COMPARISONS = {ast.Lt: operator.lt, ast.LtE: operator.le, ast.Gt: operator.gt, ast.GtE: operator.ge}
 
 
 def is_result_stale(formula: str, result: Number, rows: Mapping[int, Sequence[Cell]]) -> bool:
@@ -47,6 +57,15 @@ def is_result_stale(formula: str, result: Number, rows: Mapping[int, Sequence[Ce
                 return sum(evaluate_argument(node))
             case ast.BinOp(left, operation, right) if type(operation) in _OPERATORS:
                 return _OPERATORS[type(operation)](evaluate_node(left), evaluate_node(right))
+            case ast.UnaryOp(ast.USub() | ast.UAdd() as sign, operand):
+                return evaluate_node(operand) * (-1 if isinstance(sign, ast.USub) else 1)
+            case ast.Call(ast.Name("IFERROR"), [argument, _]):
+                return evaluate_node(argument)
+            case ast.Call(ast.Name("IF"), [ast.Compare(left, [comparison], [right]), if_true, if_false]) if (
+                type(comparison) in _COMPARISONS
+            ):
+                is_true = _COMPARISONS[type(comparison)](evaluate_node(left), evaluate_node(right))
+                return evaluate_node(if_true if is_true else if_false)
             case ast.Call(ast.Name(name), arguments) if name in _FUNCTIONS:
                 return _FUNCTIONS[name]([value for item in arguments for value in evaluate_argument(item)])
         raise ValueError("unsupported expression")
@@ -56,7 +75,10 @@ def is_result_stale(formula: str, result: Number, rows: Mapping[int, Sequence[Ce
     tolerance = 0.0
     try:
         match root := ast.parse(formula.replace("$", "").replace(":", "|"), mode="eval").body:
-            case ast.Call(ast.Name("ROUND"), [argument, ast.Constant(int() as decimals)]):
+            case ast.Call(
+                ast.Name("ROUND" | "ROUNDUP" | "ROUNDDOWN" | "TRUNC"),
+                [argument, ast.Constant(int() as decimals)],
+            ):
                 root, tolerance = argument, 10.0**-decimals
         difference = abs(evaluate_node(root) - float(result.value))
     except (SyntaxError, ValueError, ArithmeticError):

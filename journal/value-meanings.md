@@ -1,0 +1,38 @@
+# The meaning of a row's type, status and unit
+
+**Problem.** 0.4.0 added or multiplied whatever it did not recognize. Of nine model-made load exports it stored seven with wrong costs, and refused two valid ones:
+a total repeated on three item rows gave 3,600 for 1,200, a void invoice 3,675 for 1,875, an unsigned discount 5,212.50 for 1,312.50, a rate per hundredweight 1,902.40 for 861, and a cancelled load 937.50 for 1,875.
+
+**Decision.** Word lists now say what may be read without asking. Everything else is an error that names the values, and the member answers once with `value_meaning` or `load_amounts`.
+Three of the nine files now read correctly as they are, and six are refused. 185 other sample files and controls keep their outcome. [Input files](../docs/input-files.md#charges-and-rates) has the rules.
+
+## Which columns need meanings
+
+| Option | Result |
+|---|---|
+| Columns that are named as a status, type or unit, or have a known word of that kind | Kept, but not enough: a cancelled load at its full amount passes under an unknown header |
+| Also every column with few values, if under a third of the header is English | Dropped. `Result: Lost`, `Type: Avoir`, `Art: Maut`, and Greek and Hungarian statuses were all averaged in files with `Lane` and `Cost` |
+| Also every column with up to 8 values that differ within a lane, unless its name is known to describe a load | Chosen. An unusual descriptive column costs one `COLUMN:*=count` |
+| Every text column | Not built. Each export with a customer or driver would need options |
+
+## Other choices
+
+- **A void row with an amount is not skipped by default.** A ledger may keep it together with a negative reversal, and a cancelled load may have a fee. The first version stored 75 for 1,875 with `Void=skip` and a counted reversal; that is now an error.
+- **A positive discount is not negated by default.** The amounts beside it may already be net of it.
+- **Rows without any label are still added** if all but one are under half of the highest, because exports with several cost columns continue a load that way. A replaced invoice of under half of the amount, without a status, is therefore added.
+- **A new entry extends the saved ones.** If it replaced them, as a filter does, each new status would need the whole list again.
+- **Headers are split into words** at capitals and before a unit, so `RatePerTruckDay` has one. Added columns with different stated units are an error at any size of the amounts.
+- **Two open cases became errors:** a cost merged over rows of one lane without load numbers, and an adjacent lane followed by an amount of a load's size.
+
+## Cost
+
+The tests for random load codes, the count of main charges and the separate check for compound units are gone, but the reader grew by about 670 lines. The expectation that it would shrink was wrong:
+the checks by size remain necessary for files without a type column, and the vocabulary is what lets ordinary exports pass without options.
+
+Labels are cached by column and text. CPU seconds of `parse_file` for 60,000 CSV rows, in three alternating runs on a busy host, at equal peak memory:
+
+| File | 0.4.0 | Now |
+|---|---|---|
+| `lane,cost` | 1.45, 1.59, 2.02 | 1.18, 1.83, 1.86 |
+| 10 columns with customers and statuses | 2.53, 2.42, 3.27 | 2.21, 2.78, 3.03 |
+| Two charges per load | 1.89, 1.82, 2.82 | 2.12, 2.15, 2.69 |

@@ -1,0 +1,56 @@
+"""Parses the option `value_meaning`, in which a member states what a value in its file means for the row."""
+
+import re
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from peermean.errors import InvalidInputError
+from peermean.files.readers.cells import normalize_column_name
+
+_ENTRY = re.compile(
+    r"(?P<key>.+)= *(?:(?P<action>count|add|subtract|skip|flat)"
+    r"|per +(?:(?P<divisor>[1-9][0-9]{0,8}) +)?(?P<column>.+))",
+    re.I | re.S,
+)
+_MAX_ENTRY_LENGTH = 1000
+
+
+class Meaning(NamedTuple):
+    """With the `action` `per`, the amount is a rate for `divisor` units of the row's `quantity_column`."""
+
+    action: str
+    quantity_column: str = ""
+    divisor: int = 1
+
+
+class ValueMeanings:
+    """Each entry is `COLUMN:VALUE=MEANING`, `VALUE=MEANING` or `COLUMN:*=MEANING`."""
+
+    def __init__(self, entries: Iterable[str]) -> None:
+        self.by_key: dict[str, Meaning] = {}
+        for entry in entries:
+            match = _ENTRY.fullmatch(entry.strip()) if len(entry) <= _MAX_ENTRY_LENGTH else None
+            if match is None:
+                raise InvalidInputError(
+                    f"value_meaning {entry[:80]!r} is not COLUMN:VALUE=MEANING, with the meaning count, add, "
+                    "subtract, skip, flat or 'per COLUMN'"
+                )
+            action = (match["action"] or "per").lower()
+            meaning = Meaning(action, match["column"] or "", int(match["divisor"] or 1))
+            if self.by_key.setdefault(_normalize_key(match["key"]), meaning) != meaning:
+                raise InvalidInputError(f"value_meaning has two meanings for {match['key'][:80]!r}")
+
+    def find_meaning(self, column: str, value: str) -> Meaning | None:
+        if not self.by_key:
+            return None
+        return self.by_key.get(_normalize_key(f"{column}:{value}")) or self.by_key.get(_normalize_key(value))
+
+
+def merge_entries(saved: Iterable[str], requested: tuple[str, ...]) -> tuple[str, ...]:
+    """Return `requested`, after the `saved` entries for other values."""
+    keys = ValueMeanings(requested).by_key.keys()
+    return (*(entry for entry in saved if keys.isdisjoint(ValueMeanings([entry]).by_key)), *requested)
+
+
+def _normalize_key(key: str) -> str:
+    return ":".join(map(normalize_column_name, key.split(":")))
