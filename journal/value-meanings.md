@@ -12,7 +12,7 @@ Three of the nine files now read correctly as they are, and six are refused. 185
 |---|---|
 | Columns that are named as a status, type or unit, or have a known word of that kind | Kept, but not enough: a cancelled load at its full amount passes under an unknown header |
 | Also every column with few values, if under a third of the header is English | Dropped. `Result: Lost`, `Type: Avoir`, `Art: Maut`, and Greek and Hungarian statuses were all averaged in files with `Lane` and `Cost` |
-| Also every column with up to 8 values that differ within a lane, unless its name is known to describe a load | Chosen. An unusual descriptive column costs one `COLUMN:*=count` |
+| Also every column with up to 8 values that differ within a lane, unless its name is known to describe a load | Chosen. An unusual descriptive column costs one `COLUMN:*=count`: `svc_cd` refused 4 of the 9 carriers in the public Brunel freight rates until `svc` was listed |
 | Every text column | Not built. Each export with a customer or driver would need options |
 
 ## Other choices

@@ -184,6 +184,7 @@ EXPORTS = {
     "grouped kilometers": Export(
         "Lane;km;Cost|A-B;716;2|C-D;1.435;2", {"distance_column": "km"}, [(1432, 1), (2870, 1)]
     ),
+    "service codes": Export("Lane,svc_cd,Cost|A-B,DTD,900|A-B,DTP,800", {}, [(850, 2)]),
     "cancelled at zero": Export("Lane,Status,Cost|A-B,Cancelled,0.00|A-B,Delivered,1875", {}, [(1875, 1)]),
     "filtered status": Export(
         "Lane,Status,Cost|A-B,K,900|A-B,L,1000|A-B,X,700",

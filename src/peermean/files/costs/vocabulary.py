@@ -36,6 +36,7 @@ _VALUE_PATTERNS = UNIT_PATTERNS | {
     r"|usd|cad|eur|gbp|mxn",
 }
 _ATTRIBUTE_WORDS = """
+    service svc level direction shift source channel segment area site plant store owner operator size package
     customer cust client account shipper consignee receiver carrier scac hauler vendor broker company name
     driver dispatcher planner rep salesperson agent manager user team by to from equipment equip trailer
     truck tractor vehicle fleet mode commodity product cargo goods class temp temperature hazmat priority
