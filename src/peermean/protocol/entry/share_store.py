@@ -1,0 +1,132 @@
+"""A holder's shares, as the summation and the repair read them.
+
+A share is stored ready for addition. Its offset, which only a fraud proof or a disclosure needs, is
+recomputed from the share, the stream and the offset's blinding columns.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from peermean.crypto.field import FieldVector, encode_vector, expand_seed, subtract_vectors
+from peermean.crypto.sharing.commitment import Commitment
+from peermean.crypto.sharing.fingerprints import Sharing
+from peermean.crypto.sharing.offsets import Offset
+from peermean.membership.roster import Roster
+from peermean.protocol.core.host import Host
+from peermean.protocol.entry.header import Header, SharingId
+from peermean.protocol.entry.store import SharingStore
+
+
+class ShareRecord(msgspec.Struct, array_like=True, frozen=True):
+    header: Header
+    commitment: Commitment
+    offset_digests: dict[int, Offset]
+    """By share index: the path, and the digest of each session's part."""
+
+
+class SharePart(msgspec.Struct, array_like=True, gc=False):
+    """One share index's data for one session."""
+
+    values: bytes
+    """The share without its blinding columns. Empty if the dealer committed to a false one."""
+    stream_seed: bytes
+    offset_suffix: bytes
+    """The offset's columns after those of `values`."""
+    recovered_values: bytes = b""
+
+
+class DerivedShare(NamedTuple):
+    """One share index's data for all sessions of a sharing."""
+
+    seeds: Sequence[bytes]
+    offset: Offset
+    values: Mapping[int, FieldVector]
+    """By session index. It lacks the false parts."""
+
+
+class ShareSource(NamedTuple):
+    """The arguments of `crypto.sharing.fraud` for one session. The dictionaries are by share index."""
+
+    header: Header
+    sharing: Sharing
+    session_index: int
+    seeds: dict[int, bytes]
+    offsets: dict[int, Offset]
+    false_indexes: list[int]
+    """Those whose committed share is false, and is not recovered yet."""
+
+
+class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
+    """`has_part` is also true for a false share, for which `read_shares` returns None until its recovery."""
+
+    def __init__(self, host: Host, roster: Roster) -> None:
+        super().__init__(host, "shares", ShareRecord, dict[int, SharePart])
+        self._roster = roster
+
+    def read_shares(self, session_id: bytes, sharing_id: SharingId) -> dict[int, FieldVector] | None:
+        """Return the read-only share of each own share index without blinding, or None if one is missing."""
+        parts = self.read_part(session_id, sharing_id) or {}
+        values = {index: part.values or part.recovered_values for index, part in parts.items()}
+        if not values or not all(values.values()):
+            return None
+        return {index: np.frombuffer(data, "<u4") for index, data in values.items()}
+
+    def read_source(self, session_id: bytes, sharing_id: SharingId) -> ShareSource | None:
+        record, parts = self.read_record(sharing_id), self.read_part(session_id, sharing_id)
+        if record is None or parts is None:
+            return None
+        sharing = record.header.create_sharing(self._roster, sharing_id.role, record.commitment)
+        session_index = record.header.scope.session_ids.index(session_id)
+        offsets = {
+            index: _restore_offset(sharing, session_index, record.offset_digests[index], part)
+            for index, part in parts.items()
+        }
+        seeds = {index: part.stream_seed for index, part in parts.items()}
+        false_indexes = [index for index, part in parts.items() if not (part.values or part.recovered_values)]
+        return ShareSource(record.header, sharing, session_index, seeds, offsets, false_indexes)
+
+    def write_shares(
+        self,
+        header: Header,
+        sharing: Sharing,
+        shares: Mapping[int, DerivedShare],
+        session_indexes: Sequence[int],
+    ) -> None:
+        """Store the parts for `session_indexes` of `shares`, which are by share index."""
+        digests = {index: share.offset.select_sessions(()) for index, share in shares.items()}
+        parts = {
+            header.scope.session_ids[session_index]: {
+                index: _create_part(share, session_index) for index, share in shares.items()
+            }
+            for session_index in session_indexes
+        }
+        self.write_sharing(
+            header, sharing.context.role, ShareRecord(header, sharing.commitment, digests), parts
+        )
+
+    def write_recovered_share(
+        self, session_id: bytes, sharing_id: SharingId, share_index: int, values: FieldVector
+    ) -> None:
+        """Store the result of `fraud.recover_part` for one of the `false_indexes`."""
+        if parts := self.read_part(session_id, sharing_id):
+            parts[share_index].recovered_values = encode_vector(values)
+            self.write_part(session_id, sharing_id, parts)
+
+
+def _create_part(share: DerivedShare, session_index: int) -> SharePart:
+    values = encode_vector(share.values[session_index]) if session_index in share.values else b""
+    offset = share.offset.parts[session_index] if share.offset.parts else b""
+    return SharePart(values, share.seeds[session_index], offset[len(values) :])
+
+
+def _restore_offset(sharing: Sharing, session_index: int, digests: Offset, part: SharePart) -> Offset:
+    if not digests.parts:
+        return digests
+    values = np.frombuffer(part.values, "<u4")
+    stream = expand_seed(part.stream_seed, sharing.context.column_counts[session_index])
+    parts = list(digests.parts)
+    parts[session_index] = encode_vector(subtract_vectors(values, stream[: len(values)])) + part.offset_suffix
+    return Offset(tuple(parts), digests.path)
