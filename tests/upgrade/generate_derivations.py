@@ -20,7 +20,7 @@ from derivation_cases import (
     write_cases,
 )
 
-from peermean.crypto.field import encode_vector
+from peermean.crypto.field import MODULUS, encode_vector
 from peermean.errors import PeermeanError
 from peermean.protocol.sessions import outcome as outcomes
 from peermean.statistics.curves import tabulate_curves
@@ -33,14 +33,24 @@ from peermean.testing.topic import Topic
 # The minimum, the maximum and a typical cost of each kind of lane.
 LANE_KINDS = [(400, 6000, 1900), (0, 10**6, 1900), (-500, 6000, 300), (1000, 2500, 2300), (0, 5000, 3)]
 LANE_KINDS += [(-6000, -400, -1900), (-9000, 9000, 9), (-5000, 10**5, -500), (1, 9, 3), (0, 10**9, 700)]
-FIRST_EDGE_CASE_SEED = 5000
-EDGE_CASES = ("one lane", "cyclic couplings", "slope tables of 0.2.0", "expiring lanes")
-EDGE_CASES += ("changing ranges", "large products", "medium catalog")
-"""The seeds from FIRST_EDGE_CASE_SEED on have these in turn."""
+EDGE_CASES = {
+    5: (
+        "one lane",
+        "cyclic couplings",
+        "slope tables of 0.2.0",
+        "expiring lanes",
+        "changing ranges",
+        "large products",
+        "medium catalog",
+    ),
+    6: ("widths near the capacity", "flat curves", "infeasible substitutes", "slack constraints"),
+}
+"""The seeds of each of these thousands have its edge cases in turn."""
 
 
 def get_edge_case(seed):
-    return EDGE_CASES[seed % len(EDGE_CASES)] if seed >= FIRST_EDGE_CASE_SEED else None
+    edge_cases = EDGE_CASES.get(seed // 1000, (None,))
+    return edge_cases[seed % len(edge_cases)]
 
 
 def apply_edge_case(document, edge_case):
@@ -56,6 +66,22 @@ def apply_edge_case(document, edge_case):
         return document | {"objective": {"type": "curve", "max_slope": 50}, "max_volume": 1, "noise": 0}
     if edge_case == "changing ranges":
         constraints = [{"terms": {f"L{lane}": 1 for lane in range(6)}, "max": 9000}]
+        return document | {"objective": {"type": "quadratic", "constraints": constraints}}
+    if edge_case == "widths near the capacity":
+        widths = [((MODULUS - 1) // count - 1) << shift for shift in (3, 9, 14) for count in (24, 70, 1000)]
+        lanes = [{"lane": f"L{lane}", "min": 0, "max": widths[-1 - lane]} for lane in range(8)]
+        return document | {"mode": "exact", "statistics": ["mean"], "decimals": 0, "noise": 0, "lanes": lanes}
+    if edge_case == "flat curves":
+        objective = {"type": "curve", "max_slope": 1e12}
+        return document | {"objective": objective, "statistics": [], "max_volume": 1, "noise": 0}
+    if edge_case == "infeasible substitutes":
+        lanes = [{"lane": f"L{lane}", "min": 400, "max": 6000, "default_price": 6000} for lane in range(8)]
+        constraints = [{"terms": {f"L{lane}": 1, f"L{lane + 1}": -1}, "max": 100} for lane in (0, 1, 2, 4, 5)]
+        constraints += [{"terms": {lane: 1}, "max": 3000} for lane in ("L3", "L6")]
+        objective = document.get("objective", {"type": "quadratic"}) | {"couplings": []}
+        return document | {"lanes": lanes, "objective": objective | {"constraints": constraints}}
+    if edge_case == "slack constraints":
+        constraints = [{"terms": {"L0": 1, "L1": 1, "L2": 1}, "max": 1e10}]
         return document | {"objective": {"type": "quadratic", "constraints": constraints}}
     if edge_case == "large products":
         return document | {"mode": "exact", "statistics": ["weighted_mean"], "max_volume": 2**23 - 1}

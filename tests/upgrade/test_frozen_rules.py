@@ -7,8 +7,10 @@ import pytest
 
 from peermean.crypto.hashing import compute_digest
 from peermean.decoding import ProtocolViolationError
+from peermean.errors import ConflictError
 from peermean.frozen import structures
 from peermean.frozen.certificates import QuorumCertificate, Receipt, verify_quorum, verify_receipts
+from peermean.frozen.contributions import build_contribution_report
 from peermean.frozen.omissions import describe_omissions, list_holders
 from peermean.frozen.statistics.names import normalize_name
 from peermean.testing.simulator import create_members
@@ -65,10 +67,10 @@ def test_omission_proof_needs_an_excluded_member_with_an_input(member, empty_ses
 
 
 def test_guests_have_the_holders_of_release_0_4():
-    """Of the 24 members, 8 are outbound-only. The digest is that of `get_holders` in the release."""
-    _, roster = create_members(24, degree=8, seed=1, outbound_only_count=8)
-    holders = [list_holders(roster, dealer) for dealer in range(-1, 2 * 24**2)]
-    assert hashlib.sha256(msgspec.json.encode(holders)).hexdigest()[:16] == "5e2ab15f70739148"
+    """Of the 40 members, 16 are outbound-only. The digest is that of `get_holders` in the release."""
+    _, roster = create_members(40, degree=8, seed=1, outbound_only_count=16)
+    holders = [list_holders(roster, dealer) for dealer in range(-1, 2 * 40**2)]
+    assert hashlib.sha256(msgspec.json.encode(holders)).hexdigest()[:16] == "cfb95ffd38f0c87d"
 
 
 def test_names_of_the_persistent_noise_keep_their_normal_form():
@@ -79,3 +81,13 @@ def test_names_of_the_persistent_noise_keep_their_normal_form():
 def test_other_formats_are_not_decoded(format_version):
     with pytest.raises(ProtocolViolationError, match=f"unsupported outcome format version {format_version}"):
         structures.decode_outcome(msgspec.msgpack.encode({"format_version": format_version}))
+
+
+@pytest.mark.parametrize(
+    ("release", "name"),
+    [("version1", "exports/mean.outcome"), ("version2", "mean 1.outcome")],
+    indirect=["release"],
+)
+def test_formats_1_and_2_have_no_contribution_report(release, name):
+    with pytest.raises(ConflictError, match="only its submission can be read"):
+        build_contribution_report(ROSTER, IDENTITIES[0], (release / name).read_bytes(), b"")
