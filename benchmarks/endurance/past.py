@@ -20,8 +20,8 @@ from peermean.node.archive.archiver import Archiver
 from peermean.node.node import SOFTWARE_VERSION
 from peermean.node.owner.result_figures import STORED_PERIOD_COUNT, FigureCache
 from peermean.node.runtime.host import NodeHost
+from peermean.protocol.chain.base import NumberedDecision
 from peermean.protocol.chain.checkpoint import ChainRecord, Checkpoint, SequenceRange
-from peermean.protocol.chain.replica import NumberedDecision
 from peermean.protocol.consensus.decision import Decision, compute_value_digest, compute_vote_statement
 from peermean.protocol.consensus.messages import Phase
 from peermean.protocol.core.frames import Close, encode

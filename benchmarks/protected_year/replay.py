@@ -6,7 +6,7 @@ import numpy as np
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
-from peermean.protocol.dealing.input_secrets import derive_input_secrets
+from peermean.protocol.core.input_secrets import derive_input_secrets
 from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.statistics.submission import Submission
 from peermean.testing.topic import Topic

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.errors import ConflictError, ForbiddenError
-from peermean.protocol.chain.rules import CANCELLATION_REASON
+from peermean.protocol.chain.refusals import CANCELLATION_REASON
 from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core.frames import Close, decode_frame
 from peermean.protocol.engine.engine import Engine

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.crypto.hashing import compute_digest
+from peermean.protocol.components.runtime import MAX_REQUESTS_PER_ROUND
 from peermean.protocol.core.frames import (
     HistoryOffer,
     HistoryRecordRequest,
@@ -12,7 +13,6 @@ from peermean.protocol.core.frames import (
     decode_frame,
 )
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS
-from peermean.protocol.engine.engine import MAX_REQUESTS_PER_ROUND
 from peermean.statistics.names import normalize_name
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from peermean.protocol.chain.base import NumberedDecision
 from peermean.protocol.chain.checkpoint import ChainRecord, Checkpoint
-from peermean.protocol.chain.replica import NumberedDecision
 from peermean.protocol.consensus.messages import Phase
 from peermean.protocol.core.frames import Finished, OutcomeReply, encode
 from peermean.protocol.manifest.model import ManifestColumns, Retry

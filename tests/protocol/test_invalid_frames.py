@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from peermean.protocol.components.runtime import MAX_REQUESTS_PER_ROUND
 from peermean.protocol.core import frames
 from peermean.protocol.core.slots import compute_consensus_id
-from peermean.protocol.engine.engine import MAX_REQUESTS_PER_ROUND
 from peermean.protocol.liveness.rollback_detector import Progress
 from peermean.protocol.liveness.witness import MAX_RECORD_BYTES
 from peermean.protocol.sessions.announcement import sign_announcement, sign_close

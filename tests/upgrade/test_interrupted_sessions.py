@@ -10,7 +10,7 @@ from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.errors import ConflictError
 from peermean.frozen.structures import Version2Outcome, Version2Progress
 from peermean.membership.roster import FAULT_BOUND
-from peermean.protocol.chain.rules import HALF_OPENED_REASON
+from peermean.protocol.chain.refusals import HALF_OPENED_REASON
 from peermean.protocol.core.frames import Close, Finished, MissingOutcome, OutcomeQuery, OutcomeReply, encode
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.context import get_scratch_prefix
@@ -149,7 +149,7 @@ def test_organizer_cannot_cancel_a_half_opened_session_without_every_denial(deny
         engine = simulation.nodes[member].engine
         engine.receive_frames(session.organizer, [encode(cancellation)])
         with contextlib.suppress(ProtocolViolationError):
-            assert engine.chain.head.rules._are_cancellations_allowed([cancellation]) == (
+            assert engine.chain.eligibility.are_cancellations_allowed(simulation.roster, [cancellation]) == (
                 denying_members == MEMBERS
             )
     simulation.run_for(20.0)
@@ -217,7 +217,7 @@ def test_organizer_cannot_lock_a_period_by_cancelling_an_ordinary_session_as_hal
     cancellation = sign_cancellation(session, MEMBERS)
     for node in simulation.nodes[1:]:
         node.engine.receive_frames(0, [encode(cancellation)])
-        assert not node.engine.chain.head.rules._are_cancellations_allowed([cancellation])
+        assert not node.engine.chain.eligibility.are_cancellations_allowed(simulation.roster, [cancellation])
         assert node.engine.owner.get_status(session.id).status == "open"
 
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError
 from peermean.frozen.interrupted.cancellations import Version2Close
-from peermean.protocol.chain.rules import CANCELLATION_REASON
+from peermean.protocol.chain.refusals import CANCELLATION_REASON
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.sessions.announcement import convert_cancellation, verify_close

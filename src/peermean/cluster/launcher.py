@@ -27,7 +27,7 @@ from peermean.kernel_cache import import_kernels
 from peermean.node.runtime.roster_watcher import RosterWatcher
 
 if TYPE_CHECKING:
-    from peermean.protocol.engine.engine import Engine
+    from peermean.protocol.engine.base import BaseEngine
 
 PRELOADED_MODULES = (
     "peermean.statistics.validation",
@@ -65,16 +65,16 @@ def launch_nodes(directory: Path, names: set[str]) -> None:
             os.wait()
 
 
-def _get_engine_class(strategy: str | None) -> type["Engine"]:
+def _get_engine_class(strategy: str | None) -> type["BaseEngine"]:
     if strategy is None:
-        engine_class: type[Engine] = pkgutil.resolve_name(os.environ.get(ENGINE_VARIABLE, DEFAULT_ENGINE))
+        engine_class: type[BaseEngine] = pkgutil.resolve_name(os.environ.get(ENGINE_VARIABLE, DEFAULT_ENGINE))
         return engine_class
     from peermean.testing.cheaters import get_engine_class
 
     return get_engine_class(strategy)
 
 
-def _fork_node(node: ClusterNode, engine_class: type["Engine"], rosters: RosterWatcher) -> int:
+def _fork_node(node: ClusterNode, engine_class: type["BaseEngine"], rosters: RosterWatcher) -> int:
     # The child inherits the locked descriptor and holds it until it exits.
     with node.pid_file.open("w") as pid_file:
         fcntl.flock(pid_file, fcntl.LOCK_EX)
@@ -85,7 +85,7 @@ def _fork_node(node: ClusterNode, engine_class: type["Engine"], rosters: RosterW
     return pid
 
 
-def _run_child(node: ClusterNode, engine_class: type["Engine"], rosters: RosterWatcher) -> NoReturn:
+def _run_child(node: ClusterNode, engine_class: type["BaseEngine"], rosters: RosterWatcher) -> NoReturn:
     from peermean.node.process import run_node
 
     exit_code = 1

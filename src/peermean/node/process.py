@@ -33,6 +33,7 @@ from peermean.node.runtime.memory import configure_allocator, configure_garbage_
 from peermean.node.runtime.roster_watcher import RosterWatcher
 from peermean.node.runtime.scheduler import configure_thread_switching
 from peermean.protocol.core.job_guard import AbortHistory
+from peermean.protocol.engine.base import BaseEngine
 from peermean.protocol.engine.engine import Engine
 from peermean.storage.database import quarantine_database
 from peermean.storage.migrations import open_database
@@ -50,7 +51,7 @@ logger = logging.getLogger(__name__)
 
 
 def run_node(
-    config: NodeConfig, engine_class: type[Engine] = Engine, roster_watcher: RosterWatcher | None = None
+    config: NodeConfig, engine_class: type[BaseEngine] = Engine, roster_watcher: RosterWatcher | None = None
 ) -> None:
     """Run a node until it receives a signal. A launcher passes a `roster_watcher` that it has loaded."""
     disable_core_dumps()
@@ -89,7 +90,7 @@ async def _fetch_lost_results(node: Node) -> None:
 
 class _Supervisor:
     def __init__(
-        self, config: NodeConfig, identity: Identity, rosters: RosterWatcher, engine_class: type[Engine]
+        self, config: NodeConfig, identity: Identity, rosters: RosterWatcher, engine_class: type[BaseEngine]
     ) -> None:
         self._config = config
         self._identity = identity

@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 Status = Literal["open", "running", "delayed", "refused", "done"]
+InputStatus = Literal["none", "pending", "committed"]
 LossCause = Literal["old-disk", "empty-disk", "unverified-disk"]
 """Why a member cannot rely on its disk. It is unverified if too many neighbors have lost their own."""
 FINAL_STATUSES = ("done", "refused")
@@ -47,6 +48,8 @@ class SessionStatus(msgspec.Struct, frozen=True):
     """While it runs, the time since this process learned of its close."""
     awaited_members: list[str] = []
     """Some of the members from which this node expects a message. They may be waiting for others."""
+    input_state: InputStatus | msgspec.UnsetType = msgspec.UNSET
+    """Whether other members hold this member's input. Only an engine that shares it at submission sets it."""
 
     @property
     def is_final(self) -> bool:

@@ -35,7 +35,7 @@ from typing import Any
 
 import numpy as np
 
-from peermean.protocol.chain.rules import CANCELLATION_REASON
+from peermean.protocol.chain.refusals import CANCELLATION_REASON
 from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.statistics.contribution import Contribution
 from peermean.statistics.submission import Submission, create_extreme_submission

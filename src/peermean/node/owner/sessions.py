@@ -21,7 +21,14 @@ from peermean.api.documents import (
     StateLoss,
     SubmissionReceipt,
 )
-from peermean.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError, UnavailableError
+from peermean.errors import (
+    ConflictError,
+    ForbiddenError,
+    InvalidInputError,
+    NotFoundError,
+    PeermeanError,
+    UnavailableError,
+)
 from peermean.files.costs.submissions import ParsedFile, build_preview
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
@@ -231,7 +238,7 @@ class SessionService:
         if is_open or not is_resent:
             self._consent.record_withdrawal(session_id, spec)
             self.standing_notices.delete_notice(spec.topic, session_id)
-        await self._wait_until_witnessed(session_id)
+        await self._wait_until_confirmed(session_id)
 
     def record_catch_ups(self) -> None:
         """Fix which sessions may precede a loss of state, in each roster version that is ready."""
@@ -404,7 +411,7 @@ class SessionService:
         self, session_id: str, parsed: ParsedFile, allow_repeat: bool, request: InputRequest
     ) -> SubmissionReceipt:
         await self._prepare_locks(session_id, parsed.submission, allow_repeat, standing=None)
-        is_replacement = self._find_version(session_id).engine.owner.may_have_earlier_input(session_id)
+        needs_confirmation = self._find_version(session_id).engine.owner.needs_confirmation(session_id)
         receipt = self._store_input(session_id, parsed, allow_repeat, request, standing=None)
         spec = self.get_spec(session_id)
         self._consent.approve_terms(session_id, spec)
@@ -413,7 +420,7 @@ class SessionService:
         self.standing_notices.delete_notice(spec.topic, session_id)
         if parsed.options_to_save is not None:
             self.uploads.save_options(spec.topic, parsed.options_to_save)
-        await (self._wait_until_witnessed(session_id) if is_replacement else self.wait_until_durable())
+        await (self._wait_until_confirmed(session_id) if needs_confirmation else self.wait_until_durable())
         return receipt
 
     def _store_input(
@@ -451,19 +458,21 @@ class SessionService:
         for _ in () if allow_repeat else owner.prepare_repeat_check(session_id, submission, standing):
             await asyncio.sleep(0)
 
-    async def _wait_until_witnessed(self, session_id: str) -> None:
+    async def _wait_until_confirmed(self, session_id: str) -> None:
         """Wait until the input is durable, and no restored copy of the disk can revive an earlier one."""
-        witnessed = asyncio.Event()
-        self._find_version(session_id).engine.owner.call_when_input_witnessed(session_id, witnessed.set)
+        verdicts: asyncio.Queue[PeermeanError | None] = asyncio.Queue()
+        self._find_version(session_id).engine.owner.call_when_input_confirmed(session_id, verdicts.put_nowait)
         await self.wait_until_durable()
         try:
-            await asyncio.wait_for(witnessed.wait(), WITNESS_TIMEOUT_SECONDS)
+            error = await asyncio.wait_for(verdicts.get(), WITNESS_TIMEOUT_SECONDS)
         except TimeoutError:
             raise UnavailableError(
                 f"the change is stored, but too few neighbors and their neighbors confirmed it within "
                 f"{WITNESS_TIMEOUT_SECONDS} s, so an earlier input could still count; retry"
             ) from None
         await self.wait_until_durable()  # A withdrawal releases its locks only now.
+        if error is not None:
+            raise error
 
     async def _wait_until_replicated(self, session_id: str, request_name: str) -> None:
         """Wait until the organizer's request is durable here and at an honest neighbor."""

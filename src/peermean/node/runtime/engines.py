@@ -26,7 +26,7 @@ from peermean.node.runtime.roster_transition import RosterTransition
 from peermean.node.runtime.scheduler import Scheduler
 from peermean.node.runtime.session_log import SessionLog
 from peermean.protocol.core.frames import encode
-from peermean.protocol.engine.engine import Engine
+from peermean.protocol.engine.base import BaseEngine
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS, RESTORED_KEY
 from peermean.protocol.sessions.outcome import StatisticsListener
 from peermean.protocol.status import LossCause, SessionStatus
@@ -52,7 +52,7 @@ class RosterEngine:
     """A running engine and its roster."""
 
     roster: Roster
-    engine: Engine
+    engine: BaseEngine
     transition: RosterTransition | None = None
     """Set once a later version is installed."""
     is_first_run: bool = False
@@ -98,7 +98,7 @@ class EngineGroup:
         identity: Identity,
         listen_address: str | None,
         store: Store,
-        engine_class: type[Engine],
+        engine_class: type[BaseEngine],
     ) -> None:
         self.own_name = identity.name
         self.versions: list[RosterEngine] = []

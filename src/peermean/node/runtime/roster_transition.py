@@ -20,7 +20,7 @@ from collections.abc import Iterator
 from peermean.errors import ConflictError, InvalidInputError
 from peermean.membership.policy import Policy
 from peermean.membership.roster import Roster
-from peermean.protocol.engine.engine import Engine
+from peermean.protocol.engine.base import BaseEngine
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.statistics.policy import check_policy
 
@@ -60,7 +60,7 @@ class RosterTransition:
 
     def __init__(
         self,
-        engine: Engine,
+        engine: BaseEngine,
         latest_roster: Roster,
         successor_installed_at: float,
         has_run_successor: bool = True,
@@ -132,7 +132,7 @@ class RosterTransition:
                 host.delete_prefix(key)
         for record in self._registry.unfinished.values():
             if record.organizer in self._removed_indexes:  # Nobody may ever end it, and holders can leave.
-                self._engine.lifecycle.guest_check.waive_guest_entries(record)
+                self._engine.lifecycle.handle_removed_organizer(record)
         has_sessions = any(map(self._needs_all_members, self._registry.unfinished.values()))
         is_marked_busy = host.read(_IDLE_SINCE_KEY) == b""
         if has_sessions != is_marked_busy:

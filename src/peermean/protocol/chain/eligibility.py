@@ -1,12 +1,14 @@
 """Which sessions a slot may open or refuse, given the checkpoint before it and this member's records."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
+from peermean.membership.roster import Roster
 from peermean.protocol.chain.checkpoint import Checkpoint
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import Close
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, PROPAGATION_SECONDS
+from peermean.protocol.sessions.announcement import verify_close
 from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
@@ -81,6 +83,16 @@ class Eligibility:
         return sorted(cancellations, key=lambda item: item.session_id not in composition_ids)[
             :MAX_SESSION_COUNT
         ]
+
+    def are_cancellations_allowed(self, roster: Roster, cancellations: Sequence[Close]) -> bool:
+        if not len({item.session_id for item in cancellations}) == len(cancellations) <= MAX_SESSION_COUNT:
+            return False
+        for cancellation in cancellations:
+            record = self.find_pending_record(cancellation.session_id, bool(cancellation.denial))
+            if record is None or not cancellation.is_cancellation:
+                return False
+            verify_close(roster, record.organizer, cancellation)
+        return True
 
     def needs_retry(self, session_ids: list[bytes]) -> bool:
         """Return whether an attempt with `session_ids` follows a failed one, or is likely to fail."""

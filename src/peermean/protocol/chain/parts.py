@@ -109,7 +109,7 @@ class PartLoader:
         if composition.is_frozen:  # It is decided, so the limits do not apply.
             return Batch(
                 composition.participants,
-                [self._create_part(item, composition.format_version) for item in composition.participants],
+                [self.create_part(item, composition.format_version) for item in composition.participants],
             )
         if self.unopened_batch and self.unopened_batch.participants == composition.participants:
             batch, self.unopened_batch = self.unopened_batch, None
@@ -133,7 +133,7 @@ class PartLoader:
         parts = self._unused_parts
         cached_participant, part = parts.get(participant.session_id, (None, None))
         if part is None or cached_participant != participant:
-            part = self._create_part(participant, FORMAT_VERSION)
+            part = self.create_part(participant, FORMAT_VERSION)
             if sum(_count_elements(item) for _, item in parts.values()) > MAX_SLOT_ELEMENTS:
                 parts.popitem()  # Sessions tend to close in order, so the older parts are needed first.
             parts[participant.session_id] = participant, part
@@ -145,7 +145,7 @@ class PartLoader:
         histories = participant.list_histories()
         return [item for item in histories if not self._histories.has_history(record.topic, *item)]
 
-    def _create_part(self, participant: Participant, format_version: int) -> SessionPart:
+    def create_part(self, participant: Participant, format_version: int) -> SessionPart:
         record = self._registry.read_required_record(participant.session_id)
         histories = [
             self._histories.read_history(record.topic, *item) for item in participant.list_histories()

@@ -13,7 +13,6 @@ An opening releases the masks of the members without an entry, and a mask covers
 manifest opens nothing if a later slot can count such a member in one of its sessions.
 """
 
-import math
 from collections.abc import Callable, Collection, Sequence
 
 import msgspec
@@ -28,7 +27,8 @@ from peermean.protocol.chain.grace import (
     GracePeriod,
     find_missed_members,
 )
-from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT, encode_sessions
+from peermean.protocol.chain.refusals import compute_min_input_count, describe_cancellation
+from peermean.protocol.core.batch_layout import encode_sessions
 from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap
@@ -38,16 +38,11 @@ from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.manifest.planning import RETRY_ABSENT_SHARE, TOLERATED_LOSS_SHARE, create_retry
 from peermean.protocol.phases.composition.messages import Composition
-from peermean.protocol.sessions.announcement import verify_close
 from peermean.protocol.sessions.migration import is_released_session
 from peermean.protocol.sessions.registry import Registry
 from peermean.statistics.protected.low_turnout import has_bands
 
-CANCELLATION_REASON = "cancelled by its organizer"
-HALF_OPENED_REASON = "an upgrade interrupted it, and its sums may have been opened; announce another period"
 MAX_SHORTFALL_COUNT = 5
-MIN_HISTORY_INPUT_RATIO = 0.5
-"""A protected session needs this fraction of the inputs that any history has had."""
 
 _record_decoder = msgspec.msgpack.Decoder(ChainRecord)
 
@@ -147,7 +142,7 @@ class SlotRules:
             and (
                 manifest.is_retry or self._cancelled_ids <= {item.session_id for item in record.cancellations}
             )
-            and self._are_cancellations_allowed(record.cancellations)
+            and self._eligibility.are_cancellations_allowed(self._context.roster, record.cancellations)
             and self._add_chain_record(
                 manifest, record.cancellations, record.deferred_ids, awaited_ids, stricter_ids
             ).columns
@@ -180,16 +175,6 @@ class SlotRules:
             and all(map(eligibility.find_pending_record, session_ids))
         )
 
-    def _are_cancellations_allowed(self, cancellations: Sequence[Close]) -> bool:
-        if not len({item.session_id for item in cancellations}) == len(cancellations) <= MAX_SESSION_COUNT:
-            return False
-        for cancellation in cancellations:
-            record = self._eligibility.find_pending_record(cancellation.session_id, bool(cancellation.denial))
-            if record is None or not cancellation.is_cancellation:
-                return False
-            verify_close(self._context.roster, record.organizer, cancellation)
-        return True
-
     def _add_chain_record(
         self,
         manifest: Manifest,
@@ -199,10 +184,7 @@ class SlotRules:
         stricter_ids: Collection[bytes] = (),
     ) -> Manifest:
         checkpoint, parts = self._eligibility.checkpoint, {} if manifest.is_retry else self._parts
-        refusals = {
-            item.session_id: HALF_OPENED_REASON if item.denial else CANCELLATION_REASON
-            for item in cancellations
-        }
+        refusals = {item.session_id: describe_cancellation(item) for item in cancellations}
         shortfall_counts = dict(checkpoint.shortfall_counts)
         opened_ids, waiting_ids, shortfalls = [], [], []
         for index, (session_id, part) in enumerate(parts.items()):
@@ -262,10 +244,4 @@ class SlotRules:
         return self._get_strict_input_count(part)
 
     def _get_strict_input_count(self, part: SessionPart) -> int:
-        """The counts of an early close would reveal the lanes of its few members."""
-        roster = self._context.roster
-        history_count = roster.policy.session_policy.min_history_share * roster.member_count
-        is_protected = part.plan.spec.mode == "protected"
-        return max(
-            roster.policy.minimum_inputs, math.ceil(MIN_HISTORY_INPUT_RATIO * history_count * is_protected)
-        )
+        return compute_min_input_count(self._context.roster, part.plan.spec)

@@ -176,6 +176,10 @@ class Slot(Endpoint):
         self.context.call_soon(self.update_state)
         return self.decided
 
+    def mark_finished(self) -> None:
+        if self.instance is not None:
+            self.instance.mark_finished()
+
     def stop(self) -> None:
         """Cancel every callback. The stored votes and shares remain, until the chain erases them."""
         self._end_instance()

@@ -221,6 +221,10 @@ class Runtime:
         for component in self.components:
             component.handle_disk_check()
 
+    def _notify_round(self) -> None:
+        for component in self.components:
+            component.handle_round()
+
     def _handle_round(self) -> None:
         has_settled = self.services.rollback_detector.has_settled
         for detector in self._vote_witnesses.detectors:
@@ -232,8 +236,7 @@ class Runtime:
         if not self.is_active and has_settled:
             self._relay.derive_keys()
         self._request_counts.clear()
-        for component in self.components:
-            component.handle_round()
+        self._notify_round()
         self._failure_detector.handle_round()
         self._clock.set_active(self.is_active)
 

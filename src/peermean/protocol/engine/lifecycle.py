@@ -1,14 +1,15 @@
 """Moves each session from its announcement through its close to its stored outcome."""
 
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from functools import partial
 from itertools import filterfalse
+from typing import Any
 
 from peermean.crypto.hashing import compute_digest
-from peermean.protocol.chain.replica import Chain
-from peermean.protocol.chain.rules import HALF_OPENED_REASON
-from peermean.protocol.chain.slot import Slot
+from peermean.protocol.chain.base import BaseChain
+from peermean.protocol.chain.refusals import HALF_OPENED_REASON
 from peermean.protocol.core.frames import (
     AnnouncementReply,
     Close,
@@ -25,13 +26,11 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, PROPAGATION_SECONDS
 from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.delivery.uploader import Uploader
-from peermean.protocol.engine.guest_check import GuestCheck
 from peermean.protocol.engine.repair import StoreRepair
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.results import SessionProgress
 from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.session_part import SessionPart
-from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.sessions.announcement import Announcement, sign_close, verify_close
 from peermean.protocol.sessions.backfill import MIN_SKIPPED_COUNT, Backfill
@@ -57,8 +56,10 @@ HISTORY_PRIORITY = 2**63
 """After the jobs of every slot."""
 
 
-class SessionLifecycle:
-    def __init__(self, services: Services, slot_class: type[Slot], instance_class: type[Instance]) -> None:
+class SessionLifecycle(ABC):
+    """A subclass supplies the chain."""
+
+    def __init__(self, services: Services) -> None:
         roster, host, neighbors = services.roster, services.host, services.neighbors
         self._services = services
         self._maintenance_due_at_seconds = host.get_monotonic_seconds()
@@ -85,17 +86,7 @@ class SessionLifecycle:
         self.outcomes = OutcomeStore(roster, host, registry, self.histories)
         self.repair = StoreRepair(services, registry, self.submissions)
         self.router = FrameRouter(services, self._offer_decision)
-        classes = (slot_class, instance_class)
-        self.chain: Chain = Chain(
-            services,
-            registry,
-            self.submissions,
-            self.histories,
-            self._deadlines,
-            self.router,
-            classes,
-            self._finish_part,
-        )
+        self.chain: BaseChain[Any] = self._create_chain()
         self.catch_up = CatchUp(
             services,
             registry,
@@ -111,15 +102,32 @@ class SessionLifecycle:
         self.backfill = Backfill(
             services, registry, self.histories, downloader, self.chain, self.chain.queue_update
         )
-        self.guest_check = GuestCheck(services, registry, self.submissions, self.chain)
         self.outcome_poll = OutcomePoll(services, registry, self._cancel_half_opened_session)
+
+    @abstractmethod
+    def _create_chain(self) -> BaseChain[Any]:
+        """Return a chain that calls `_finish_part` for each certified session."""
+
+    @abstractmethod
+    def _settle_input(self, record: SessionRecord) -> None:
+        """Conclude this member's requests to the finished session, before its outcome settles the locks."""
+
+    def handle_removed_organizer(self, record: SessionRecord) -> None:
+        """React to a later roster version without the session's organizer. It is called repeatedly."""
+        return
+
+    def _check_inputs(self, round_count: int) -> None:
+        """Run the periodic work on this member's unconfirmed requests."""
+        return
+
+    def _list_omission_proofs(self, session_id: bytes) -> tuple[bytes, ...]:
+        return ()
 
     def start(self) -> None:
         self.repair.start()
         self.histories.migrate_indexes(lambda session_id: self.registry.get_record(session_id) is not None)
         self._resume_deferred_histories()
         self.chain.start()
-        self.guest_check.start()
 
     def is_caught_up(self) -> bool:
         has_announcements = all(map(self.catch_up.has_all_announcements, self._services.roster.organizers))
@@ -267,7 +275,7 @@ class SessionLifecycle:
             self.catch_up.fetch_damaged_outcomes,
             partial(self.histories.request_lost_histories, count),
             self.histories.retry_fetches,
-            partial(self.guest_check.handle_round, count),
+            partial(self._check_inputs, count),
             self.outcome_poll.handle_round,
             self._resume_deferred_histories,  # An outcome may have been damaged at the start.
         )
@@ -363,9 +371,8 @@ class SessionLifecycle:
         roster, record = self._services.roster, self.registry.unfinished.get(progress.session_id)
         if record is None:
             return
-        announcement, slot = self.registry.read_announcement(record), self.chain.find_slot(record.session_id)
-        omitted_entries = slot.instance.agreement.omitted_entries if part and slot and slot.instance else []
-        proofs = tuple(map(encode, omitted_entries))
+        announcement = self.registry.read_announcement(record)
+        proofs = self._list_omission_proofs(record.session_id) if part else ()
         outcome = Outcome(roster.roster_id, announcement, progress, certificate, omission_proofs=proofs)
         self._finish_session(record, describe_outcome(roster, outcome), part)
 
@@ -385,7 +392,7 @@ class SessionLifecycle:
             self.submissions.restore_lock(record)
         self.registry.finish_session(record, verified.refusal)
         self.outcomes.add_outcome(record, verified)
-        self.guest_check.confirm_changes()
+        self._settle_input(record)
         self._settle_outcome(record, verified, part)
         self._deadlines.remove_session(record.session_id)
         self.chain.handle_session_finished(record.session_id)

@@ -1,5 +1,6 @@
 """The requests of a member's owner. Methods raise the classes of `peermean.errors`."""
 
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from functools import partial
 
@@ -11,11 +12,11 @@ from peermean.errors import (
     InvalidInputError,
     LimitExceededError,
     NotFoundError,
+    PeermeanError,
     UnavailableError,
 )
-from peermean.protocol.dealing.input_secrets import derive_input_secrets
 from peermean.protocol.engine.lifecycle import SessionLifecycle
-from peermean.protocol.engine.progress import MAX_AWAITED_MEMBER_COUNT, describe_session
+from peermean.protocol.engine.status import MAX_AWAITED_MEMBER_COUNT
 from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.announcement import prepare_spec, sign_announcement
 from peermean.protocol.sessions.contributions import build_contribution_report
@@ -31,8 +32,6 @@ from peermean.statistics.repeats.exposure_report import Exposure, ExposureReport
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, validate_structure
 
-PREPARATION_PRIORITY = 2**63
-"""After the jobs of every slot."""
 _CANNOT_VOTE_REASON = "since its start, this node has reached too few members within two hops to vote"
 _FORK_LIMIT_REASON = (
     "its organizer has signed too many announcements with equal sequence numbers, so none of its sessions "
@@ -42,7 +41,12 @@ _UNKNOWN_VERDICT_MESSAGE = "this node awaits an outcome that shows whether the s
 _NOT_READY_MESSAGE = "this node has not caught up with its neighbors since it started; retry"
 
 
-class OwnerApi:
+ConfirmationCallback = Callable[[PeermeanError | None], None]
+
+
+class OwnerApi(ABC):
+    """A subclass defines how a stored input comes to be counted."""
+
     def __init__(self, services: Services, lifecycle: SessionLifecycle) -> None:
         self.accepts_announcements = True
         self.input_listeners: list[Callable[[], None]] = []
@@ -55,7 +59,42 @@ class OwnerApi:
         self._chain = lifecycle.chain
         self._submissions = lifecycle.submissions
         self._is_caught_up = False
-        lifecycle.histories.listeners.append(self._queue_preparation)
+
+    @abstractmethod
+    def needs_confirmation(self, session_id: str) -> bool:
+        """Return whether a manual submission would hold only after `call_when_input_confirmed`."""
+
+    @abstractmethod
+    def call_when_input_confirmed(self, session_id: str, callback: ConfirmationCallback) -> None:
+        """Call `callback` with None once the latest request holds on any disk, or with the reason if not."""
+
+    @abstractmethod
+    def _store_submission(
+        self,
+        record: SessionRecord,
+        save: Callable[[], Exposure | None],
+        is_automatic: bool,
+        allows_repeat: bool,
+    ) -> Exposure | None:
+        """Call `save`, which writes the submission or raises, and make the session count that input."""
+
+    @abstractmethod
+    def _store_withdrawal(self, record: SessionRecord) -> None: ...
+
+    @abstractmethod
+    def _describe_progress(self, record: SessionRecord, is_outcome_durable: bool) -> SessionStatus: ...
+
+    @abstractmethod
+    def _annotate_input(self, record: SessionRecord, status: SessionStatus) -> SessionStatus:
+        """Return `status` with the state of this member's input."""
+
+    def release_discarded_locks(self, period_digest: bytes, is_standing: bool) -> None:
+        """Release the locks of the period's discarded inputs that can no longer count."""
+        return
+
+    def check_lost_guest_entries(self, period_digest: bytes) -> None:
+        """Raise UnavailableError while an open session of the period may count a lost guest entry."""
+        return
 
     @property
     def is_ready(self) -> bool:
@@ -158,8 +197,8 @@ class OwnerApi:
         validate_structure(spec, submission)
         if standing is None and not submission.present.any():
             raise InvalidInputError("the input serves no lane; to take back an earlier one, withdraw it")
-        is_replacement = self.may_have_earlier_input(session_id)
-        exposure = self._submissions.save_submission(
+        save = partial(
+            self._submissions.save_submission,
             record,
             spec,
             submission,
@@ -168,11 +207,11 @@ class OwnerApi:
             standing,
             self._count_uncharged_sessions(record),
         )
-        if not is_dry_run:
-            self._record_input_change(record, has_input=True)
-            if is_replacement:
-                self._lifecycle.guest_check.add_change(record)
-        return exposure
+        if is_dry_run:
+            return save()
+        return self._store_submission(
+            record, save, standing is not None, allow_repeat and spec.mode == "exact"
+        )
 
     def build_exposure_report(self) -> ExposureReport:
         return self._submissions.exposure.build_report()
@@ -202,61 +241,14 @@ class OwnerApi:
     def is_withdrawn(self, session_id: str) -> bool:
         return self._submissions.is_withdrawn(self._find_record(session_id))
 
-    def may_have_earlier_input(self, session_id: str) -> bool:
-        """Return whether a submission may replace one that a copy of the disk holds."""
-        return self.has_owner_request(session_id) or self._services.rollback_detector.may_lack_requests
-
-    def call_when_input_witnessed(self, session_id: str, callback: Callable[[], None]) -> None:
-        """Call `callback` once no copy of the disk can make the session count an earlier input."""
-        if (record := self._find_record(session_id)).finished_at is None:
-            record_action = partial(self._services.rollback_detector.record_action, callback)
-            self._lifecycle.guest_check.call_when_confirmed(record, record_action)
-        else:
-            self._services.host.call_when_durable(callback)
-
     def list_discarded_inputs(self) -> list[str]:
         """Return the open sessions whose stale input has been neither replaced nor withdrawn."""
         records = filter(self._is_input_mutable, self._registry.unfinished.values())
         return [record.session_id.hex() for record in records if self._submissions.is_discarded(record)]
 
-    def release_discarded_locks(self, period_digest: bytes, is_standing: bool) -> None:
-        """Release the locks of the period's discarded inputs whose sessions are still open.
-
-        If a lost guest entry counts one after all, its decision locks the period again, as on an empty disk.
-        Raise ConflictError for a standing submission, because the disk may lack a withdrawal of that input.
-        """
-        for record in self._registry.unfinished.values() if self.is_ready else ():
-            if (
-                record.compute_period_digest() == period_digest
-                and self._is_input_mutable(record)
-                and self._submissions.is_discarded(record)
-                and not self._chain.may_count_lost_input(record)
-            ):
-                if is_standing:
-                    raise ConflictError(
-                        f"the input to session {record.session_id.hex()}, which has the same topic and "
-                        "period, was discarded and may have been withdrawn; submit yourself to be counted"
-                    )
-                self._submissions.release_lock(record)
-
-    def check_lost_guest_entries(self, period_digest: bytes) -> None:
-        """Raise UnavailableError while an open session of the period may count a lost guest entry."""
-        may_lack_requests = self._services.rollback_detector.may_lack_requests
-        for record in self._registry.unfinished.values() if may_lack_requests else ():
-            if (
-                record.compute_period_digest() == period_digest
-                and not self._chain.eligibility.may_be_consumed(record)
-                and not self._lifecycle.guest_check.is_confirmed(record)
-            ):
-                self._lifecycle.guest_check.send_queries()
-                raise UnavailableError(
-                    f"this node has yet to learn whether session {record.session_id.hex()}, which has the "
-                    "same topic and period, counts it; retry"
-                )
-
     def preview_limits(self, session_id: str, submission: Submission) -> tuple[list[Limit], int]:
         """Return the limited values and the number of lanes without a band, given the latest history."""
-        plan = self._chain.queue.parts.build_latest_part(self._find_record(session_id)).plan
+        plan = self._chain.build_expected_part(self._find_record(session_id)).plan
         return plan.preview_limits(submission), plan.count_lanes_without_band(submission)
 
     def prepare_contribution_report(self, session_id: str) -> Callable[[], ContributionReport]:
@@ -275,23 +267,9 @@ class OwnerApi:
         record = self._find_record(session_id)
         self._check_submission_allowed(record)
         if self._is_input_mutable(replace(record, signed_cancellation=None)):
-            self._submissions.withdraw_submission(record, keeps_lock=True)
-            self._record_input_change(record, has_input=False)
-            self._lifecycle.guest_check.add_change(record)
+            self._store_withdrawal(record)
         elif not self._submissions.is_withdrawn(record):
             raise self._create_closed_error(record)
-
-    def mark_sessions_without_input(self) -> None:
-        """Store what a later process cannot find out if the witnesses of this roster version have left."""
-        for record in self._registry.unfinished.values():
-            if (
-                not (record.is_open or record.has_input or record.is_closed_without_input)
-                and not self._chain.eligibility.may_be_consumed(record)
-                and self.is_ready
-                and not self._chain.may_count_lost_input(record)
-            ):
-                record.is_closed_without_input = True
-                self._registry.save_record(record)
 
     def close_session(self, session_id: str) -> None:
         record = self._find_own_record(session_id, "close")
@@ -341,7 +319,7 @@ class OwnerApi:
 
     def list_session_ages(self) -> dict[str, float]:
         """Return the seconds since the close of each unfinished session, without building its status."""
-        return {key.hex(): self._chain.queue.get_closed_seconds(key) for key in self._registry.unfinished}
+        return {key.hex(): self._chain.get_closed_seconds(key) for key in self._registry.unfinished}
 
     def list_unfinished_sessions(self) -> list[SessionStatus]:
         records = map(self._registry.read_required_record, self._lifecycle.unreported_ids)
@@ -388,7 +366,7 @@ class OwnerApi:
     def _describe_record(self, record: SessionRecord) -> SessionStatus:
         lifecycle = self._lifecycle
         is_outcome_durable = record.session_id not in lifecycle.unreported_ids
-        status = describe_session(self._services, record, self._chain, is_outcome_durable)
+        status = self._describe_progress(record, is_outcome_durable)
         if record.is_half_opened and record.organizer == self._own_index and not status.is_final:
             members = lifecycle.outcome_poll.list_awaited_members(record)[:MAX_AWAITED_MEMBER_COUNT]
             status = replace(status, awaited_members=[self._roster.members[item].name for item in members])
@@ -397,7 +375,7 @@ class OwnerApi:
             status = replace(status, status="delayed", reason=_FORK_LIMIT_REASON)
         if status.status == "delayed" and not self._services.vote_witnesses.can_vote:
             status = replace(status, reason=f"{status.reason}; {_CANNOT_VOTE_REASON}")
-        return lifecycle.repair.annotate_status(record, status, self._chain.may_count_lost_input(record))
+        return self._annotate_input(record, status)
 
     def _is_input_mutable(self, record: SessionRecord) -> bool:
         """`closes_at` applies by this node's clock, also if no close has arrived."""
@@ -428,28 +406,6 @@ class OwnerApi:
         self._services.rollback_detector.record_action(on_witnessed=None)
         for listener in self.input_listeners:
             listener()
-        self._queue_preparation(record.topic)
-
-    def _queue_preparation(self, topic: str) -> None:
-        self._services.job_queue.add_job(PREPARATION_PRIORITY, partial(self._prepare_witness, topic))
-
-    def _prepare_witness(self, topic: str) -> None:
-        """Encode the input of the topic's next session before its slot. Later ones will get other bands."""
-        record = next(
-            (item for item in self._registry.unfinished.values() if item.topic == topic and item.has_input),
-            None,
-        )
-        if (
-            record is None
-            or self._chain.eligibility.may_be_consumed(record)
-            or self._chain.find_slot(record.session_id)
-        ):
-            return
-        if submission := self._submissions.read_submission(record):
-            layout = self._chain.queue.parts.build_latest_part(record).layout
-            layout.prepare_witness(
-                submission, *derive_input_secrets(self._services.identity, record.session_id)
-            )
 
     def _count_uncharged_sessions(self, record: SessionRecord) -> int:
         """Count the topic's other sessions that may have a lost contribution. Their outcomes charge it."""

@@ -7,7 +7,7 @@ from peermean.errors import ConflictError
 from peermean.frozen import contributions as frozen_contributions
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
-from peermean.protocol.dealing.input_secrets import derive_input_secrets
+from peermean.protocol.core.input_secrets import derive_input_secrets
 from peermean.protocol.sessions.outcome import Outcome, is_frozen_outcome, list_counted
 from peermean.statistics.contribution import Contribution
 from peermean.statistics.contribution_report import ContributedLane, ContributionReport

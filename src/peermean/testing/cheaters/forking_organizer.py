@@ -13,9 +13,9 @@ from functools import partial
 from msgspec.structs import replace
 
 from peermean.protocol.core.frames import AnnouncementReply, encode
+from peermean.protocol.engine.dealing_lifecycle import DealingLifecycle
+from peermean.protocol.engine.dealing_owner_api import DealingOwnerApi
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.engine.lifecycle import SessionLifecycle
-from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.announcement import sign_announcement
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.statistics.spec import SessionSpec, encode_spec
@@ -23,7 +23,7 @@ from peermean.statistics.spec import SessionSpec, encode_spec
 DELAYS_SECONDS = (0.0, 0.02, 0.25, 0.3, 0.5, 2.0)
 
 
-class _Owner(OwnerApi):
+class _Owner(DealingOwnerApi):
     def announce_session(self, spec: SessionSpec, on_done: Callable[[str], None]) -> None:
         services, counts = self._services, self._registry.announcement_counts
         sequence = counts.get(self._own_index, 0)
@@ -36,7 +36,7 @@ class _Owner(OwnerApi):
             self._lifecycle.add_announcement(fork, fork_spec)
 
 
-class _Lifecycle(SessionLifecycle):
+class _Lifecycle(DealingLifecycle):
     def close_session(self, record: SessionRecord, is_cancellation: bool = False) -> None:
         super().close_session(record, is_cancellation)
         host = self._services.host

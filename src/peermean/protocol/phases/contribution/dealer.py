@@ -30,11 +30,11 @@ from peermean.protocol.core.certificates import (
 )
 from peermean.protocol.core.dealers import is_guest
 from peermean.protocol.core.hedge_timer import HedgeTimer
+from peermean.protocol.core.input_secrets import derive_input_secrets
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.dealing.builder import DealingBuilder, OfferedMask
 from peermean.protocol.dealing.entries import create_entry, get_disclosed_seeds
 from peermean.protocol.dealing.headers import compute_challenge_seed, create_excerpt
-from peermean.protocol.dealing.input_secrets import derive_input_secrets
 from peermean.protocol.dealing.items import ITEM_SEEDS_SIZE, SEED_SIZE, derive_block_keys
 from peermean.protocol.dealing.records import (
     DealingStore,

@@ -1,0 +1,25 @@
+"""Why a slot ends a session without a result: a cancellation, or too few inputs."""
+
+import math
+
+from peermean.membership.roster import Roster
+from peermean.protocol.core.frames import Close
+from peermean.statistics.spec import SessionSpec
+
+CANCELLATION_REASON = "cancelled by its organizer"
+HALF_OPENED_REASON = "an upgrade interrupted it, and its sums may have been opened; announce another period"
+MIN_HISTORY_INPUT_RATIO = 0.5
+"""A protected session needs this fraction of the inputs that any history has had."""
+
+
+def describe_cancellation(cancellation: Close) -> str:
+    return HALF_OPENED_REASON if cancellation.denial else CANCELLATION_REASON
+
+
+def compute_min_input_count(roster: Roster, spec: SessionSpec) -> int:
+    """A protected session needs more, because the counts of an early close reveal its members' lanes."""
+    history_count = roster.policy.session_policy.min_history_share * roster.member_count
+    is_protected = spec.mode == "protected"
+    return max(
+        roster.policy.minimum_inputs, math.ceil(MIN_HISTORY_INPUT_RATIO * history_count * is_protected)
+    )

@@ -1,0 +1,101 @@
+"""One member under one roster: it connects the sessions to the runtime. `owner` takes the requests."""
+
+from abc import ABC, abstractmethod
+
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Roster
+from peermean.protocol.components.runtime import Runtime
+from peermean.protocol.core import frames
+from peermean.protocol.core.host import Host
+from peermean.protocol.engine.lifecycle import SessionLifecycle
+from peermean.protocol.engine.owner_api import OwnerApi
+from peermean.protocol.engine.repair import reset_unrepairable_store
+from peermean.protocol.liveness.rollback_detector import RollbackDetector
+
+
+class BaseEngine(Runtime, ABC):
+    def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
+        reset_unrepairable_store(host)
+        super().__init__(roster, identity, host)
+        lifecycle, self.owner = self._create_sessions()
+        self.lifecycle, self.router, self.chain = lifecycle, lifecycle.router, lifecycle.chain
+        self.add_request_handlers(
+            {
+                frames.OutcomeRequest: lifecycle.catch_up.handle_outcome_request,
+                frames.HistoryRequest: lifecycle.histories.handle_request,
+                frames.HistoryRecordRequest: lifecycle.histories.handle_request,
+                frames.Inventory: lifecycle.catch_up.handle_inventory,
+                frames.AnnouncementRequest: lifecycle.catch_up.handle_announcement_request,
+                frames.AnnouncementReply: lifecycle.handle_announcement_reply,
+                frames.PeriodRequest: lifecycle.backfill.handle_request,
+                frames.PeriodReply: lifecycle.handle_period_reply,
+                frames.ForkRequest: lifecycle.catch_up.handle_fork_request,
+                frames.OutcomeQuery: lifecycle.outcome_poll.handle_query,
+                frames.MissingOutcome: lifecycle.outcome_poll.handle_report,
+            }
+        )
+        self.add_frame_handlers(
+            {
+                frames.Close: lifecycle.handle_close,
+                frames.Finished: lifecycle.handle_finished,
+                frames.OutcomeReply: lifecycle.handle_outcome_reply,
+                frames.HistoryReply: lifecycle.histories.handle_reply,
+                frames.HistoryOffer: lifecycle.histories.handle_offer,
+                frames.ReplyChunk: lifecycle.downloader.handle_chunk,
+                frames.ChunkAcknowledgement: lifecycle.uploader.handle_acknowledgement,
+                frames.ReplicationQuery: lifecycle.replication.handle_query,
+                frames.ReplicationAnswer: lifecycle.replication.handle_answer,
+            }
+        )
+
+    @abstractmethod
+    def _create_sessions(self) -> tuple[SessionLifecycle, OwnerApi]: ...
+
+    @property
+    def is_active(self) -> bool:
+        return self.chain.is_active or self.lifecycle.catch_up.is_fetching or super().is_active
+
+    @property
+    def running_instance_count(self) -> int:
+        return self.chain.running_instance_count
+
+    def start(self) -> None:
+        self.lifecycle.start()
+        super().start()
+
+    def handle_link_loss(self, peer: int) -> None:
+        super().handle_link_loss(peer)
+        self.router.handle_link_loss(peer)
+        self.lifecycle.catch_up.handle_link_loss(peer)
+
+    def _route_instance_frame(
+        self, sender: int, frame: frames.InstanceFrame | frames.Relayed, size: int
+    ) -> None:
+        self.router.handle_frame(sender, frame, size)
+
+    def _synchronize_neighbor(self, neighbor: int) -> None:
+        super()._synchronize_neighbor(neighbor)
+        self.lifecycle.catch_up.send_inventory(neighbor)
+        self.lifecycle.replication.repeat_queries(neighbor)
+
+    def _handle_peer_change(self, peer: int) -> None:
+        super()._handle_peer_change(peer)
+        self.router.handle_peer_change(peer)
+
+    def _handle_storage_checked(self) -> None:
+        super()._handle_storage_checked()
+        self.chain.queue_update()
+
+    def _abandon_check(self, detector: RollbackDetector) -> None:
+        if self.lifecycle.is_caught_up():
+            # Nobody acts in a slot before a session or a proposal has reached it.
+            begun_slot_number = self.chain.head.number - (not self.chain.is_head_active)
+            detector.abandon_check(
+                begun_slot_number,
+                self.chain.unfinished_slot_number,
+                self.lifecycle.repair.has_unchecked_inputs,
+            )
+
+    def _notify_round(self) -> None:
+        self.lifecycle.handle_round()
+        super()._notify_round()
