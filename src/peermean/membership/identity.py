@@ -40,7 +40,7 @@ class Identity:
         self._retired_seeds = retired_seeds
         self.signing_seed = compute_digest("signing key", seed)
         self._signing_key = SigningKey(self.signing_seed)
-        self._exchange_secret = compute_digest("exchange key", seed)
+        self.exchange_secret = compute_digest("exchange key", seed)
         self._vote_key = VoteSecretKey(compute_digest("vote key", seed))
         self._shared_keys: dict[bytes, bytes] = {}
 
@@ -89,7 +89,7 @@ class Identity:
     @cached_property
     def exchange_key(self) -> bytes:
         """The public X25519 key."""
-        return crypto_scalarmult_base(self._exchange_secret)
+        return crypto_scalarmult_base(self.exchange_secret)
 
     @cached_property
     def certificate(self) -> bytes:
@@ -106,7 +106,7 @@ class Identity:
         """Return the 32-byte key shared with the roster member that owns `exchange_key`."""
         shared_key = self._shared_keys.get(exchange_key)
         if shared_key is None:
-            point = crypto_scalarmult(self._exchange_secret, exchange_key)
+            point = crypto_scalarmult(self.exchange_secret, exchange_key)
             shared_key = compute_digest("shared key", point, sorted((self.exchange_key, exchange_key)))
             self._shared_keys[exchange_key] = shared_key
         return shared_key

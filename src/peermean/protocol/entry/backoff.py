@@ -1,0 +1,30 @@
+"""The timer of a repeated request."""
+
+from peermean.protocol.liveness.clock import Clock
+
+GROWTH_FACTOR = 1.5
+MAX_INTERVAL_FACTOR = 16
+
+
+class Backoff:
+    """The interval starts at `round_trip_count` round trips, and grows with each expiry up to a limit."""
+
+    def __init__(self, clock: Clock, round_trip_count: float) -> None:
+        self._clock = clock
+        self._max_interval = MAX_INTERVAL_FACTOR * round_trip_count
+        self._interval = round_trip_count
+        self._started_at = clock.count_round_trips()
+        self._due_at = self._started_at + round_trip_count
+
+    @property
+    def elapsed_round_trips(self) -> float:
+        return self._clock.count_round_trips() - self._started_at
+
+    def consume_expiry(self) -> bool:
+        """Return whether the interval has passed, and if so start the next one."""
+        now = self._clock.count_round_trips()
+        if now < self._due_at:
+            return False
+        self._interval = min(GROWTH_FACTOR * self._interval, self._max_interval)
+        self._due_at = now + self._interval
+        return True

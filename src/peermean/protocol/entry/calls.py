@@ -1,0 +1,54 @@
+"""The owner's live calls. Those of one session run one after the other, in the order of their arrival."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from peermean.crypto.circuit import Witness
+from peermean.errors import LimitExceededError
+from peermean.protocol.register.attempts import Attempt, WriteResult
+from peermean.protocol.register.versions import Rank
+
+MAX_CALLS_PER_SESSION = 64
+
+
+@dataclass(eq=False)
+class Call:
+    session_id: bytes
+    build_witness: Callable[[], Witness] | None
+    """It is called once per attempt. None for a withdrawal."""
+    rank: Rank
+    allows_repeat: bool
+    on_result: Callable[[WriteResult], None]
+    attempt: Attempt | None = None
+
+    @property
+    def batch_key(self) -> tuple[bool, Rank, bool]:
+        """Calls with equal keys can share a version."""
+        return self.build_witness is None, self.rank, self.allows_repeat
+
+
+class CallQueue:
+    def __init__(self) -> None:
+        self._queues: dict[bytes, list[Call]] = {}
+
+    def add_call(self, call: Call) -> None:
+        if len(self.list_calls(call.session_id)) == MAX_CALLS_PER_SESSION:
+            raise LimitExceededError(f"{MAX_CALLS_PER_SESSION} requests for this session are still pending")
+        self._queues.setdefault(call.session_id, []).append(call)
+
+    def remove_call(self, call: Call) -> bool:
+        """Return whether `call` was live."""
+        queue = self._queues.get(call.session_id, [])
+        if call not in queue:
+            return False
+        queue.remove(call)
+        if not queue:
+            del self._queues[call.session_id]
+        return True
+
+    def list_calls(self, session_id: bytes) -> list[Call]:
+        return list(self._queues.get(session_id, ()))
+
+    def list_first_calls(self, attempt: Attempt | None) -> list[Call]:
+        """Return the calls that `attempt` serves, or for None those that are ready for an attempt."""
+        return [queue[0] for queue in self._queues.values() if queue[0].attempt is attempt]

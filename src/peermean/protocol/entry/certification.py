@@ -1,0 +1,65 @@
+"""An owner's choice of verifiers for one header, and the collection of their signatures."""
+
+from collections.abc import Collection
+
+from peermean.crypto.sharing.parameters import GROUP_SIZE, GROUP_THRESHOLD, GROUPS_PER_SHARD
+from peermean.membership.shards import Group
+from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS
+from peermean.protocol.entry.backoff import Backoff
+from peermean.protocol.entry.certificates import SignatureCollector
+from peermean.protocol.entry.context import EntryContext
+from peermean.protocol.entry.header import Header, compute_certificate_statement
+
+
+class Certification:
+    """Asks 6 members of the most responsive group, and after each timeout 1, 2, 4 and then 8 whole groups.
+
+    `receipt_indexes` is a live view of the share indexes of the verifiers' shard that have given a receipt.
+    """
+
+    def __init__(self, context: EntryContext, header: Header, receipt_indexes: Collection[int]) -> None:
+        roster, scope = context.roster, header.scope
+        statement = compute_certificate_statement(roster, header.digest, scope.is_lane_mask)
+        self.collector = SignatureCollector(roster, scope.get_verifier_shard_index(roster), statement)
+        self.backoff = Backoff(context.services.clock, DOWN_ROUND_TRIPS)
+        self._context = context
+        self._scope = scope
+        self._shard = context.get_verifier_shard(scope)
+        self._receipt_indexes = receipt_indexes
+        self._rejecting_verifiers: set[int] = set()
+        self._group_count = 1
+        group = self._rank_groups()[0]
+        rotation = scope.owner // GROUPS_PER_SHARD % GROUP_SIZE
+        members = sorted(group[rotation:] + group[:rotation], key=self._is_responsive, reverse=True)
+        self._verifiers = set(members[:GROUP_THRESHOLD])
+
+    def list_awaited_verifiers(self) -> tuple[int, ...]:
+        return tuple(sorted(self._verifiers - self.collector.signatures.keys()))
+
+    def widen_if_due(self) -> bool:
+        """Add verifiers if the timeout has passed, and return whether it has."""
+        if not self.backoff.consume_expiry():
+            return False
+        self._verifiers.update(*self._rank_groups()[: self._group_count])
+        self._group_count = min(2 * self._group_count, GROUPS_PER_SHARD)
+        self._context.services.counters["entry_verifier_timeouts"] += 1
+        return True
+
+    def record_rejection(self, verifier: int) -> bool:
+        """Return whether more members of one group have rejected the header than can cheat."""
+        self._rejecting_verifiers.add(verifier)
+        counts = (len(self._rejecting_verifiers.intersection(group)) for group in self._shard.groups)
+        return max(counts) > GROUP_SIZE - GROUP_THRESHOLD
+
+    def _rank_groups(self) -> list[Group]:
+        """Break ties by the owner's index, which spreads the proofs over the groups."""
+        groups, rotation = self._shard.groups, self._scope.owner % GROUPS_PER_SHARD
+        return sorted(
+            groups[rotation:] + groups[:rotation],
+            key=lambda group: -min(sum(map(self._is_responsive, group)), GROUP_THRESHOLD),
+        )
+
+    def _is_responsive(self, member: int) -> bool:
+        members, issuer = self._context.roster.members, self._scope.issuer
+        has_issuer_link = member == issuer or bool(members[member].address or members[issuer].address)
+        return has_issuer_link and self._shard.share_indexes[member][0] in self._receipt_indexes

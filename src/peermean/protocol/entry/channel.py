@@ -1,0 +1,95 @@
+"""Frames under ephemeral keys, so that no key file decrypts a recorded offset or seed.
+
+A process has one X25519 key, only in memory. The link authenticates the public keys.
+"""
+
+import operator
+from collections import Counter
+from functools import reduce
+from typing import NamedTuple
+
+import msgspec
+
+from peermean.crypto.sharing.encryption import decrypt_message, encrypt_message
+from peermean.crypto.sharing.key_exchange import KEY_SIZE, ExchangeKey
+from peermean.decoding import decode_peer_data
+from peermean.protocol.components.component import FrameHandler, FrameHandlers
+from peermean.protocol.core.frames import BaseFrame, encode
+from peermean.protocol.entry.frames import Encrypted, KeyOffer
+from peermean.protocol.instance.context import Services
+
+MAX_QUEUED_FRAMES_PER_PEER = 16
+
+
+class _PeerKey(NamedTuple):
+    public_key: bytes
+    shared_secret: bytes
+
+
+class EncryptedChannel:
+    def __init__(self, services: Services) -> None:
+        self.loss_counts: Counter[int] = Counter()
+        """Per peer. While its count is unchanged, no frame to or from it is lost, so none is sent again."""
+        self._services = services
+        self._key = ExchangeKey(services.host.generate_random_bytes(KEY_SIZE))
+        self._peer_keys: dict[int, _PeerKey] = {}
+        self._queues: dict[int, list[BaseFrame]] = {}
+        """The frames that wait for a requested key."""
+        self._handlers: dict[type[BaseFrame], FrameHandler] = {}
+
+    def add_handlers(self, handlers: FrameHandlers) -> None:
+        self._handlers.update(handlers)
+        self._decoder: msgspec.msgpack.Decoder[BaseFrame] = msgspec.msgpack.Decoder(
+            reduce(operator.or_, self._handlers)
+        )
+
+    def offer_key(self, peer: int) -> None:
+        """Send the own key ahead, so that `peer` can answer an unencrypted request without asking for it."""
+        self._services.send_frame(peer, KeyOffer(self._key.public_key))
+
+    def request_key(self, peer: int) -> None:
+        if peer not in self._peer_keys and peer not in self._queues and self._services.can_reach(peer):
+            self._queues[peer] = []
+            self._services.send_frame(peer, KeyOffer(self._key.public_key, needs_reply=True))
+
+    def send_encrypted(self, peer: int, frame: BaseFrame) -> None:
+        """Send `frame` at most once, as soon as the key of `peer` is known."""
+        if peer_key := self._peer_keys.get(peer):
+            own_key = self._key.public_key
+            ciphertext = encrypt_message(peer_key.shared_secret, own_key, encode(frame))
+            self._services.counters[f"encrypted_bytes_{type(frame).__name__}"] += len(ciphertext)
+            self._services.send_frame(peer, Encrypted(own_key, peer_key.public_key, ciphertext))
+        elif self._services.can_reach(peer):
+            if len(self._queues.get(peer, ())) == MAX_QUEUED_FRAMES_PER_PEER:
+                self.handle_link_loss(peer)
+            self.request_key(peer)
+            self._queues[peer].append(frame)
+
+    def handle_key_offer(self, peer: int, offer: KeyOffer) -> None:
+        if offer.needs_reply:
+            self.offer_key(peer)
+        self._learn_key(peer, offer.public_key)
+
+    def handle_encrypted(self, peer: int, envelope: Encrypted) -> None:
+        shared_secret = self._learn_key(peer, envelope.sender_key)
+        if envelope.recipient_key != self._key.public_key:
+            self.offer_key(peer)  # The frame was for an earlier process.
+            return
+        plaintext = decrypt_message(shared_secret, envelope.sender_key, envelope.ciphertext)
+        frame = decode_peer_data(plaintext, self._decoder, "encrypted frame")
+        self._handlers[type(frame)](peer, frame)
+
+    def handle_link_loss(self, peer: int) -> None:
+        self.loss_counts[peer] += 1
+        self._peer_keys.pop(peer, None)
+        self._queues.pop(peer, None)
+
+    def _learn_key(self, peer: int, public_key: bytes) -> bytes:
+        """Return the secret shared with `public_key`."""
+        known = self._peer_keys.get(peer)
+        if known is None or known.public_key != public_key:
+            self._peer_keys[peer] = _PeerKey(public_key, self._key.compute_shared_secret(public_key))
+            self.loss_counts[peer] += known is not None
+            for frame in self._queues.pop(peer, ()):
+                self.send_encrypted(peer, frame)
+        return self._peer_keys[peer].shared_secret

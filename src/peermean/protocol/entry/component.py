@@ -1,0 +1,164 @@
+"""All roles of one member in the entry protocol, as one component of its engine."""
+
+from collections.abc import Callable
+from functools import partial
+from operator import attrgetter
+
+from peermean.crypto.circuit import Witness
+from peermean.protocol.components.component import Component, FrameHandlers
+from peermean.protocol.components.session import AdmittedSession
+from peermean.protocol.entry import frames
+from peermean.protocol.entry.calls import Call
+from peermean.protocol.entry.context import EntryContext
+from peermean.protocol.entry.distribution import Distributions
+from peermean.protocol.entry.guard import RequestGuard
+from peermean.protocol.entry.holder import ShareHolder
+from peermean.protocol.entry.issuer import Issuer
+from peermean.protocol.entry.lane_masks import LaneMasks
+from peermean.protocol.entry.offset_server import OffsetServer
+from peermean.protocol.entry.registers import Registers
+from peermean.protocol.entry.submitter import Submitter
+from peermean.protocol.entry.verifier import Verifier
+from peermean.protocol.instance.context import Services
+from peermean.protocol.register.attempts import WriteResult
+from peermean.protocol.register.versions import Rank
+from peermean.protocol.register.writer import InputRecord
+
+
+class EntryComponent(Component):
+    submitter_class = Submitter
+    issuer_class = Issuer
+    holder_class = ShareHolder
+    verifier_class = Verifier
+    lane_masks_class = LaneMasks
+
+    def __init__(self, services: Services) -> None:
+        super().__init__(services)
+        context = self.context = EntryContext(services)
+        self.channel = context.channel
+        self.guard = RequestGuard(services)
+        self.distributions = Distributions(context)
+        self.submitter = self.submitter_class(context, self.distributions)
+        self.issuer = self.issuer_class(context, self.distributions)
+        self.registers = Registers(context)
+        self.holder = self.holder_class(context, self.registers)
+        self.shares = self.holder.shares
+        self.offset_server = OffsetServer(context)
+        self.verifier = self.verifier_class(context, self.offset_server)
+        self.lane_masks = self.lane_masks_class(context, self.distributions)
+        guard_handler = partial(self.guard.wrap_handler, get_subject=attrgetter("header.digest"))
+        self.channel.add_handlers(
+            {
+                frames.MaskOffer: self.submitter.handle_offer,
+                frames.Share: guard_handler(self.holder.handle_share),
+                frames.Certify: guard_handler(self.verifier.handle_certify),
+                frames.OffsetReply: guard_handler(self.holder.handle_offset_reply),
+            }
+        )
+
+    @property
+    def is_active(self) -> bool:
+        return self.submitter.is_active or self.lane_masks.is_active
+
+    def get_frame_handlers(self) -> FrameHandlers:
+        wrap, get_request_id = self.guard.wrap_handler, attrgetter("request_id")
+        return {
+            frames.KeyOffer: self.channel.handle_key_offer,
+            frames.Encrypted: self.channel.handle_encrypted,
+            frames.MaskRequest: wrap(self.issuer.handle_request, get_request_id),
+            frames.Challenge: wrap(self.issuer.handle_challenge, get_request_id),
+            frames.MaskRelease: self.issuer.handle_release,
+            frames.Receipt: self._handle_receipt,
+            frames.EvidenceRequest: self.distributions.handle_evidence_request,
+            frames.Signature: self._handle_signature,
+            frames.PrepareWithdrawal: wrap(
+                self.registers.handle_prepare_withdrawal, attrgetter("signed.version.digest")
+            ),
+            frames.Register: wrap(self.registers.handle_register, attrgetter("entry.signed.version.digest")),
+            frames.RegisterReply: self.submitter.handle_reply,
+            frames.Rejection: self._handle_rejection,
+            frames.OffsetOffer: self.holder.handle_offset_offer,
+            frames.OffsetRequest: self.offset_server.handle_request,
+            frames.LaneMaskQuery: self.lane_masks.handle_query,
+            frames.LaneMaskNotice: self.lane_masks.handle_notice,
+        }
+
+    def open_session(self, session: AdmittedSession) -> None:
+        """Accept entries for `session`. Call it at the admission, and after each restart before `start`."""
+        if session.session_id not in self.context.sessions:
+            self.context.sessions[session.session_id] = session
+            self.registers.open_session(session)
+            self.lane_masks.open_session(session.session_id)
+
+    def finish_session(self, session_id: bytes) -> None:
+        """Delete everything of a session at its outcome, and end its calls."""
+        for role in (
+            self.submitter,
+            self.issuer,
+            self.registers,
+            self.holder,
+            self.verifier,
+            self.lane_masks,
+        ):
+            role.finish_session(session_id)
+        self.offset_server.store.delete_session(session_id)
+        self.context.finish_session(session_id)
+
+    def submit_input(
+        self,
+        session_id: bytes,
+        build_witness: Callable[[], Witness],
+        rank: Rank,
+        on_result: Callable[[WriteResult], None],
+        allows_repeat: bool = False,
+    ) -> Callable[[], None]:
+        """Write an input or a correction. Return a function that ends the call; a pending input continues.
+
+        `on_result` gets one result other than RETRY, never synchronously. SUPERSEDED includes an automatic
+        call that may not replace the session's version. Raise LimitExceededError if too many calls wait.
+        """
+        return self.submitter.add_call(Call(session_id, build_witness, rank, allows_repeat, on_result))
+
+    def withdraw_input(
+        self, session_id: bytes, on_result: Callable[[WriteResult], None], rank: Rank = Rank.MANUAL
+    ) -> Callable[[], None]:
+        """Like `submit_input`. The withdrawal is written even if this disk knows no input."""
+        return self.submitter.add_call(Call(session_id, None, rank, False, on_result))
+
+    def get_input(self, session_id: bytes) -> InputRecord:
+        return self.submitter.writer.get_input(session_id)
+
+    def start(self) -> None:
+        self.registers.handle_disk_check()
+        self.submitter.start()
+        self.offset_server.start()
+
+    def handle_round(self) -> None:
+        for role in (
+            self.submitter,
+            self.issuer,
+            self.holder,
+            self.verifier,
+            self.offset_server,
+            self.lane_masks,
+        ):
+            role.handle_round()
+
+    def handle_link_loss(self, peer: int) -> None:
+        self.channel.handle_link_loss(peer)
+
+    def handle_disk_check(self) -> None:
+        self.registers.handle_disk_check()
+
+    def _handle_receipt(self, holder: int, receipt: frames.Receipt) -> None:
+        self.distributions.handle_receipt(holder, receipt)
+        self.submitter.handle_reply(holder, receipt)
+
+    def _handle_signature(self, verifier: int, frame: frames.Signature) -> None:
+        self.submitter.handle_signature(verifier, frame)
+        self.lane_masks.handle_signature(verifier, frame)
+
+    def _handle_rejection(self, peer: int, rejection: frames.Rejection) -> None:
+        self.guard.record_rejection(peer, rejection)
+        self.distributions.handle_rejection(peer, rejection)
+        self.submitter.handle_rejection(peer, rejection)

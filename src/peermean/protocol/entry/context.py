@@ -1,0 +1,135 @@
+"""What the roles of one member share: the open sessions with their circuits, and the encrypted channel."""
+
+from collections.abc import Iterable, Sequence
+
+from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
+from peermean.crypto.sharing.commitment import Role
+from peermean.crypto.sharing.layout import BatchCircuit
+from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD, SHARE_COUNT
+from peermean.decoding import ProtocolViolationError
+from peermean.membership.shards import Shard
+from peermean.protocol.components.session import AdmittedSession
+from peermean.protocol.entry.channel import EncryptedChannel
+from peermean.protocol.entry.frames import Cause
+from peermean.protocol.entry.header import Scope
+from peermean.protocol.instance.context import Services
+from peermean.protocol.register.versions import MAX_SESSIONS_PER_VERSION
+
+MAX_BATCH_LENGTH = 2**18
+"""The elements of a header with several sessions. A dealer then holds 13 MB of offsets."""
+MAX_CACHED_LENGTH = 2 * MAX_BATCH_LENGTH
+MAX_CACHED_BATCH_COUNT = 128
+
+
+class RefusalError(Exception):
+    """This member declines a frame that an honest peer may have sent. The sender gets a `Rejection`."""
+
+    def __init__(self, cause: Cause, reason: str) -> None:
+        super().__init__(reason)
+        self.cause = cause
+
+
+class EntryContext:
+    def __init__(self, services: Services) -> None:
+        self.services = services
+        self.roster = services.roster
+        self.channel = EncryptedChannel(services)
+        self.sessions: dict[bytes, AdmittedSession] = {}
+        self.silent_holders: set[int] = set()
+        """Those that have given no receipt since this member's last `Share` to them."""
+        self._aligned_lengths: dict[bytes, int] = {}
+        self._batches: dict[tuple[bytes, ...], BatchCircuit] = {}
+        """The least recently used comes first."""
+        self._mac_keys: dict[int, dict[int, bytes]] = {}
+
+    def finish_session(self, session_id: bytes) -> None:
+        self.sessions.pop(session_id, None)
+        self._aligned_lengths.pop(session_id, None)
+        self._batches = {key: batch for key, batch in self._batches.items() if session_id not in key}
+
+    def get_batch(self, session_ids: tuple[bytes, ...]) -> BatchCircuit:
+        """Return the joint circuit of open sessions."""
+        batch = self._batches.pop(session_ids, None)
+        if batch is None:
+            batch = BatchCircuit([self.sessions[session_id].layout.circuit for session_id in session_ids])
+            self._aligned_lengths.update(zip(session_ids, batch.aligned_lengths, strict=True))
+            while len(self._batches) >= MAX_CACHED_BATCH_COUNT or (
+                sum(cached.circuit.output_length for cached in self._batches.values()) > MAX_CACHED_LENGTH
+            ):
+                del self._batches[next(iter(self._batches))]
+        self._batches[session_ids] = batch
+        return batch
+
+    def get_aligned_length(self, session_id: bytes) -> int:
+        return self._aligned_lengths.get(session_id) or self.get_batch((session_id,)).aligned_lengths[0]
+
+    def select_batch(self, session_ids: Iterable[bytes], max_length: int) -> tuple[bytes, ...]:
+        """Return, sorted, the first session and as many of the following ones as fit `max_length`."""
+        selected: list[bytes] = []
+        total_length = 0
+        for session_id in session_ids:
+            total_length += self.get_aligned_length(session_id)
+            if selected and (total_length > max_length or len(selected) == MAX_SESSIONS_PER_VERSION):
+                break
+            selected.append(session_id)
+        return tuple(sorted(selected))
+
+    def create_scope(
+        self, session_ids: tuple[bytes, ...], issuer: int, number: int, masked_shard_index: int | None = None
+    ) -> Scope:
+        lengths = tuple(map(self.get_aligned_length, session_ids))
+        terms_digest = self._compute_terms_digest(session_ids)
+        owner = self.services.own_index
+        return Scope(owner, issuer, number, session_ids, lengths, terms_digest, masked_shard_index)
+
+    def verify_terms(self, scope: Scope) -> BatchCircuit:
+        """Return the circuit of a well-formed `scope`, if all its sessions are open with the same terms."""
+        if not all(session_id in self.sessions for session_id in scope.session_ids):
+            raise RefusalError(Cause.UNAVAILABLE, "a session of the header is not open")
+        if len(scope.session_ids) > 1 and sum(scope.aligned_lengths) > MAX_BATCH_LENGTH:
+            raise ProtocolViolationError(f"a batch has more than {MAX_BATCH_LENGTH} elements")
+        if scope.terms_digest != self._compute_terms_digest(scope.session_ids):
+            raise ProtocolViolationError("terms_digest does not match the admitted sessions")
+        if scope.aligned_lengths != tuple(map(self.get_aligned_length, scope.session_ids)):
+            raise ProtocolViolationError("aligned_lengths do not match the admitted sessions")
+        return self.get_batch(scope.session_ids)
+
+    def get_shard(self, scope: Scope, role: Role) -> Shard:
+        return self.roster.shard_assignment.shards[scope.get_shard_index(self.roster, role)]
+
+    def get_verifier_shard(self, scope: Scope) -> Shard:
+        return self.get_shard(scope, scope.roles[0])
+
+    def get_mac_keys(self, shard_index: int) -> dict[int, bytes]:
+        """Return the receipts' key that this member shares with each share index of the shard."""
+        if shard_index not in self._mac_keys:
+            get_key, members = self.services.identity.get_shared_key, self.roster.members
+            holders = self.roster.shard_assignment.shards[shard_index].holders
+            self._mac_keys[shard_index] = {
+                index: compute_digest("entry receipt key", get_key(members[holder].exchange_key))
+                for index, holder in enumerate(holders)
+            }
+        return self._mac_keys[shard_index]
+
+    def request_keys(self, shard: Shard) -> None:
+        for holder in shard.share_indexes:
+            self.channel.request_key(holder)
+
+    def select_stream_indexes(self, shard: Shard) -> list[int]:
+        """Return the share indexes that get no offset. Verifiers would have to store an absent holder's."""
+        ranked = sorted(range(SHARE_COUNT), key=lambda index: not self._seems_absent(shard.holders[index]))
+        return ranked[:PRIVACY_THRESHOLD]
+
+    def is_down(self, peer: int) -> bool:
+        """Return whether `peer` is unreachable or known to be down. That sends no probe."""
+        state = self.services.failure_detector.peers.get(peer)
+        return not self.services.can_reach(peer) or (state is not None and state.is_down)
+
+    def generate_seed(self) -> bytes:
+        return self.services.host.generate_random_bytes(DIGEST_SIZE)
+
+    def _seems_absent(self, holder: int) -> bool:
+        return holder in self.silent_holders or self.is_down(holder)
+
+    def _compute_terms_digest(self, session_ids: Sequence[bytes]) -> bytes:
+        return compute_digest("entry terms", [self.sessions[key].terms_digest for key in session_ids])

@@ -1,0 +1,165 @@
+"""A dealer's delivery of one sharing: the shares to the holders, and their receipts to the verifiers.
+
+A share, an offset or a proof is sent again only after a possible loss or on request, never on a timeout
+alone: under overload, that would multiply the load.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+from peermean.crypto.sharing.dealer import Dealer
+from peermean.crypto.sharing.parameters import READ_QUORUM, SHARE_COUNT
+from peermean.crypto.sharing.receipts import RECEIPT_SIZE, extract_tag
+from peermean.crypto.sharing.verifier import Evidence
+from peermean.decoding import ProtocolViolationError
+from peermean.protocol.core.timeouts import MIN_ROUND_TRIP_SECONDS
+from peermean.protocol.entry.context import EntryContext
+from peermean.protocol.entry.frames import Cause, Certify, EvidenceRequest, Receipt, Rejection, Share
+from peermean.protocol.entry.header import Header, SharingId
+
+RECEIPT_WAIT_SHARE = 0.5
+"""Of the time to the 36th receipt. Each further receipt saves an offset for each verifier."""
+MIN_RECEIPT_WAIT_SECONDS = MIN_ROUND_TRIP_SECONDS / 4
+
+
+@dataclass
+class _VerifierState:
+    loss_count: int | None = None
+    """The channel's count at the last `Certify`, or None if another one is due."""
+    has_proof: bool = False
+    sent_indexes: set[int] = field(default_factory=set)
+    requested_indexes: set[int] = field(default_factory=set)
+    request_count: int = 0
+
+
+class Distribution:
+    """`on_complete` is called once a read quorum has given receipts, and the wait for others has ended."""
+
+    def __init__(
+        self, context: EntryContext, header: Header, dealer: Dealer, on_complete: Callable[[], None]
+    ) -> None:
+        self.header = header
+        self.sharing_id = SharingId(header.digest, dealer.context.role)
+        self.proof = b""
+        self.receipts: dict[int, bytes] = {}
+        """By share index."""
+        self.is_complete = False
+        self.shard = context.get_shard(header.scope, dealer.context.role)
+        self._context = context
+        self._dealer = dealer
+        self._on_complete = on_complete
+        self._fingerprints = dealer.compute_joint_fingerprints(header.create_statement(context.roster))
+        self._offset_indexes = {index for index, offset in dealer.offsets.items() if offset.parts}
+        self._share_loss_counts: dict[int, int] = {}
+        self._verifiers: dict[int, _VerifierState] = {}
+        self._started_at_seconds = context.services.clock.get_seconds()
+
+    def send_frames(self, verifiers: Iterable[int] = ()) -> None:
+        """Send what is due, and a `Certify` to `verifiers`. They request whatever they still lack."""
+        loss_counts = self._context.channel.loss_counts
+        for holder, indexes in self.shard.share_indexes.items():
+            if indexes[0] not in self.receipts and self._share_loss_counts.get(holder) != loss_counts[holder]:
+                self._share_loss_counts[holder] = loss_counts[holder]
+                self._send_share(holder, indexes)
+        for verifier in verifiers:
+            self._verifiers.setdefault(verifier, _VerifierState()).loss_count = None
+        for verifier, state in self._verifiers.items():
+            if self.is_complete and state.loss_count != loss_counts[verifier]:
+                self._send_evidence(verifier, state)
+
+    def handle_receipt(self, holder: int, receipt: Receipt) -> None:
+        if tuple(receipt.tags) != self.shard.share_indexes.get(holder) or any(
+            len(tags) != RECEIPT_SIZE for tags in receipt.tags.values()
+        ):
+            raise ProtocolViolationError(f"a receipt must have {RECEIPT_SIZE} bytes per own share index")
+        had_quorum = len(self.receipts) >= READ_QUORUM
+        self.receipts.update(receipt.tags)
+        if len(self.receipts) < READ_QUORUM:
+            return
+        if self._offset_indexes <= self.receipts.keys():
+            self._complete_receipts()
+        elif not had_quorum:
+            clock = self._context.services.clock
+            wait_seconds = RECEIPT_WAIT_SHARE * (clock.get_seconds() - self._started_at_seconds)
+            wait_seconds = min(max(wait_seconds, MIN_RECEIPT_WAIT_SECONDS), clock.round_trip_seconds)
+            clock.call_later(wait_seconds, self._complete_receipts)
+
+    def handle_evidence_request(self, verifier: int, request: EvidenceRequest) -> None:
+        """Answer a verifier's first request at once, and later ones with the next `send_frames`."""
+        if state := self._verifiers.get(verifier):
+            state.requested_indexes = self._offset_indexes.intersection(request.offset_indexes[:SHARE_COUNT])
+            state.has_proof = not request.needs_proof
+            state.loss_count = None
+            state.request_count += 1
+            if state.request_count == 1 and self.is_complete:
+                self._send_evidence(verifier, state)
+
+    def handle_rejection(self, peer: int, rejection: Rejection) -> None:
+        if rejection.cause is not Cause.UNAVAILABLE:
+            return
+        if rejection.frame_name == Share.__name__:
+            self._share_loss_counts.pop(peer, None)
+        elif peer in self._verifiers:
+            self._verifiers[peer] = _VerifierState(request_count=1)
+
+    def _complete_receipts(self) -> None:
+        if not self.is_complete:
+            self.is_complete = True
+            self._on_complete()
+
+    def _send_share(self, holder: int, indexes: Iterable[int]) -> None:
+        offsets = {index: self._dealer.offsets[index] for index in indexes}
+        share = Share(self.header, self.sharing_id.role, self._dealer.commitment, self._fingerprints, offsets)
+        self._context.silent_holders.add(holder)
+        self._context.channel.send_encrypted(holder, share)
+
+    def _send_evidence(self, verifier: int, state: _VerifierState) -> None:
+        verifier_index = self._context.get_verifier_shard(self.header.scope).share_indexes[verifier][0]
+        tags = {index: extract_tag(receipt, verifier_index) for index, receipt in self.receipts.items()}
+        indexes = self._offset_indexes - self.receipts.keys() - state.sent_indexes | state.requested_indexes
+        offsets = {index: self._dealer.offsets[index] for index in sorted(indexes)}
+        frame = Certify(
+            self.header,
+            self.sharing_id.role,
+            self._dealer.commitment,
+            Evidence(self._fingerprints, tags, offsets),
+            b"" if state.has_proof else self.proof,
+        )
+        state.sent_indexes |= indexes
+        state.requested_indexes, state.has_proof = set(), True
+        state.loss_count = self._context.channel.loss_counts[verifier]
+        self._context.channel.send_encrypted(verifier, frame)
+
+
+class Distributions(dict[SharingId, Distribution]):
+    """Routes the answers to one member's running distributions. Whoever adds one also removes it."""
+
+    def __init__(self, context: EntryContext) -> None:
+        super().__init__()
+        self._context = context
+
+    def start_distribution(
+        self, header: Header, dealer: Dealer, on_complete: Callable[[], None]
+    ) -> Distribution:
+        def call_unless_removed() -> None:
+            if distribution.sharing_id in self:
+                on_complete()
+
+        distribution = Distribution(self._context, header, dealer, call_unless_removed)
+        self[distribution.sharing_id] = distribution
+        distribution.send_frames()
+        return distribution
+
+    def handle_receipt(self, holder: int, receipt: Receipt) -> None:
+        self._context.silent_holders.discard(holder)
+        if distribution := self.get(receipt.sharing_id):
+            distribution.handle_receipt(holder, receipt)
+
+    def handle_evidence_request(self, verifier: int, request: EvidenceRequest) -> None:
+        if distribution := self.get(request.sharing_id):
+            distribution.handle_evidence_request(verifier, request)
+
+    def handle_rejection(self, peer: int, rejection: Rejection) -> None:
+        for sharing_id, distribution in self.items():
+            if sharing_id.version_digest == rejection.subject:
+                distribution.handle_rejection(peer, rejection)

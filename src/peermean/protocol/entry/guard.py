@@ -1,0 +1,56 @@
+"""Turns a refused or invalid request into a `Rejection`, and stops reading a peer that keeps violating."""
+
+from collections import Counter, deque
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.decoding import ProtocolViolationError
+from peermean.protocol.components.component import FrameHandler
+from peermean.protocol.entry.context import RefusalError
+from peermean.protocol.entry.frames import Cause, Rejection
+from peermean.protocol.instance.context import Services
+
+MAX_VIOLATIONS_PER_WINDOW = 32
+"""Per peer. An invalid request can cost a joint circuit and a key exchange before its fault is found."""
+WINDOW_SECONDS = 10.0
+MAX_REASON_LENGTH = 200
+RECENT_REJECTION_COUNT = 64
+
+
+class RequestGuard:
+    def __init__(self, services: Services) -> None:
+        self.recent_rejections: deque[tuple[int, Cause, str]] = deque(maxlen=RECENT_REJECTION_COUNT)
+        """The peer, cause and reason of the final rejections that this member has received, for diagnosis."""
+        self._services = services
+        self._violation_counts: Counter[int] = Counter()
+
+    def wrap_handler(self, handler: FrameHandler, get_subject: Callable[[Any], bytes]) -> FrameHandler:
+        return partial(self._handle_request, handler, get_subject)
+
+    def record_rejection(self, peer: int, rejection: Rejection) -> None:
+        self._services.counters[f"entry_rejections_{rejection.cause.name.lower()}"] += 1
+        if rejection.cause is not Cause.UNAVAILABLE:
+            self.recent_rejections.append((peer, rejection.cause, rejection.reason[:MAX_REASON_LENGTH]))
+
+    def _handle_request(
+        self, handler: FrameHandler, get_subject: Callable[[Any], bytes], peer: int, frame: object
+    ) -> None:
+        def reject_frame(cause: Cause, error: Exception) -> None:
+            subject = get_subject(frame)[:DIGEST_SIZE]
+            self._services.send_frame(peer, Rejection(subject, type(frame).__name__, cause, str(error)))
+
+        if self._violation_counts[peer] >= MAX_VIOLATIONS_PER_WINDOW:
+            self._services.counters["entry_ignored_requests"] += 1
+            return
+        try:
+            handler(peer, frame)
+        except RefusalError as error:
+            reject_frame(error.cause, error)
+        except ProtocolViolationError as error:
+            if not self._violation_counts:
+                self._services.host.call_later(WINDOW_SECONDS, self._violation_counts.clear)
+            self._violation_counts[peer] += 1
+            reject_frame(Cause.INVALID, error)
+            raise

@@ -1,0 +1,170 @@
+"""The holder: it checks and stores its shares, from their dealers or later from the verifiers."""
+
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+
+from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.crypto.sharing.commitment import Role
+from peermean.crypto.sharing.fingerprints import Sharing
+from peermean.crypto.sharing.holder import FalseShareError, accept_share, derive_holder_seeds, repair_share
+from peermean.crypto.sharing.key_exchange import ExchangeKey, verify_possession_proof
+from peermean.crypto.sharing.offsets import Offset
+from peermean.crypto.sharing.receipts import compute_receipt_subject, create_receipt
+from peermean.decoding import ProtocolViolationError
+from peermean.protocol.entry.context import EntryContext, RefusalError
+from peermean.protocol.entry.frames import (
+    MAX_IDS_PER_FRAME,
+    Cause,
+    OffsetOffer,
+    OffsetReply,
+    OffsetRequest,
+    Receipt,
+    Share,
+)
+from peermean.protocol.entry.header import Header, SharingId, verify_header
+from peermean.protocol.entry.registers import Registers
+from peermean.protocol.entry.share_store import DerivedShare, ShareStore
+from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
+
+
+class ShareHolder:
+    def __init__(self, context: EntryContext, registers: Registers) -> None:
+        self.shares = ShareStore(context.services.host, context.roster)
+        self.exchange_key = ExchangeKey(context.services.identity.exchange_secret)
+        self.share_listeners: list[Callable[[SharingId], None]] = []
+        """Called after parts of a sharing are stored, also false ones."""
+        self._context = context
+        self._services = context.services
+        self._registers = registers
+        self._certified_ids: set[SharingId] = set()
+        """Those of `request_shares` that have not arrived. The budget does not apply to them."""
+        self._offered_ids: set[SharingId] = set()
+        """Those that were requested from one of their verifiers in this round."""
+
+    def request_shares(self, verifier: int, sharing_ids: Sequence[SharingId]) -> None:
+        """Ask a signer once for the own shares of certified sharings. `share_listeners` learn of each."""
+        self._certified_ids.update(sharing_ids)
+        self._context.channel.offer_key(verifier)
+        for start in range(0, len(sharing_ids), MAX_IDS_PER_FRAME):
+            request = OffsetRequest(tuple(sharing_ids[start : start + MAX_IDS_PER_FRAME]))
+            self._services.send_frame(verifier, request)
+
+    def finish_session(self, session_id: bytes) -> None:
+        self.shares.delete_session(session_id)
+        self._certified_ids.clear()  # The repair repeats its requests for the other sessions.
+
+    def handle_round(self) -> None:
+        self._offered_ids.clear()
+
+    def handle_share(self, dealer: int, frame: Share) -> None:
+        header, roster = frame.header, self._context.roster
+        sharing = self._verify_frame(frame)
+        if dealer != header.scope.get_dealer(frame.role):
+            raise ProtocolViolationError(f"member {dealer} is not the dealer of the share")
+        batch = self._context.verify_terms(header.scope)
+        reply = self._registers.prepare_version(header.signed) if frame.role is Role.INPUT else None
+        if reply is None:
+            self._check_budget(header, frame.role)
+        elif not reply.is_accepted:
+            self._registers.send_reply(dealer, reply)
+            return
+        statement, fingerprints = header.create_statement(roster), frame.joint_fingerprints
+        shares = {}
+        for index, offset in frame.offsets.items():
+            seeds = derive_holder_seeds(sharing, index, self.exchange_key)
+            values = accept_share(sharing, index, seeds, offset, batch, statement, fingerprints)
+            shares[index] = DerivedShare(seeds, offset, values)
+        self._store_shares(header, sharing, shares, self._list_missing_sessions(header, frame.role))
+        subject = compute_receipt_subject(sharing, statement, fingerprints)
+        mac_keys = self._context.get_mac_keys(header.scope.get_verifier_shard_index(roster))
+        tags = {index: create_receipt(subject, index, mac_keys) for index in shares}
+        receipt = Receipt(SharingId(header.digest, frame.role), tags, reply)
+        self._services.clock.call_when_durable(partial(self._services.send_frame, dealer, receipt))
+
+    def handle_offset_offer(self, verifier: int, offer: OffsetOffer) -> None:
+        offered = offer.sharing_ids
+        if len(offered) > MAX_IDS_PER_FRAME or any(len(key.version_digest) != DIGEST_SIZE for key in offered):
+            raise ProtocolViolationError(f"an offer must have at most {MAX_IDS_PER_FRAME} valid sharing IDs")
+        stored_ids = tuple(filter(self.shares.has_record, offered))
+        missing_ids = tuple(sorted(set(offered).difference(stored_ids) - self._offered_ids))
+        self._offered_ids.update(missing_ids)
+        request = OffsetRequest(missing_ids, stored_ids)
+        self._services.clock.call_when_durable(partial(self._services.send_frame, verifier, request))
+
+    def handle_offset_reply(self, verifier: int, frame: OffsetReply) -> None:
+        header, commitment = frame.header, frame.commitment
+        sharing = self._verify_frame(frame)
+        session_indexes = [
+            index
+            for index in self._list_missing_sessions(header, frame.role)
+            if not any(_is_omitted(offset, index) for offset in frame.offsets.values())
+        ]
+        if not session_indexes:
+            return
+        if SharingId(header.digest, frame.role) not in self._certified_ids:
+            self._context.verify_terms(header.scope)
+            self._check_budget(header, frame.role)
+        verify_possession_proof(commitment.one_time_key, commitment.possession_proof, sharing.digest)
+        shares = {
+            index: self._derive_share(sharing, index, offset, session_indexes)
+            for index, offset in frame.offsets.items()
+        }
+        self._services.counters["entry_shares_from_verifiers"] += 1
+        self._store_shares(header, sharing, shares, session_indexes)
+
+    def _verify_frame(self, frame: Share | OffsetReply) -> Sharing:
+        verify_header(self._context.roster, frame.header)
+        shard = self._context.get_shard(frame.header.scope, frame.role)
+        if tuple(frame.offsets) != shard.share_indexes.get(self._services.own_index):
+            raise ProtocolViolationError(
+                "the recipient does not hold these share indexes of the owner's shard"
+            )
+        return frame.header.create_sharing(self._context.roster, frame.role, frame.commitment)
+
+    def _check_budget(self, header: Header, role: Role) -> None:
+        if not self.shares.has_room(header, role):
+            raise RefusalError(
+                Cause.OVER_BUDGET, f"the owner has {BUDGET_VERSION_COUNT} sharings in a session"
+            )
+
+    def _list_missing_sessions(self, header: Header, role: Role) -> list[int]:
+        sharing_id = SharingId(header.digest, role)
+        return [
+            index
+            for index, session_id in enumerate(header.scope.session_ids)
+            if session_id in self._context.sessions and not self.shares.has_part(session_id, sharing_id)
+        ]
+
+    def _derive_share(
+        self, sharing: Sharing, share_index: int, offset: Offset, session_indexes: Sequence[int]
+    ) -> DerivedShare:
+        seeds = derive_holder_seeds(sharing, share_index, self.exchange_key)
+        try:
+            values = repair_share(sharing, share_index, seeds, offset, session_indexes)
+        except FalseShareError:
+            self._services.counters["entry_false_shares"] += 1
+            values = {}
+            for session_index in session_indexes:
+                with suppress(FalseShareError):
+                    values |= repair_share(sharing, share_index, seeds, offset, [session_index])
+        return DerivedShare(seeds, offset, values)
+
+    def _store_shares(
+        self,
+        header: Header,
+        sharing: Sharing,
+        shares: dict[int, DerivedShare],
+        session_indexes: Sequence[int],
+    ) -> None:
+        if session_indexes:
+            sharing_id = SharingId(header.digest, sharing.context.role)
+            self.shares.write_shares(header, sharing, shares, session_indexes)
+            self._certified_ids.discard(sharing_id)
+            for listener in self.share_listeners:
+                listener(sharing_id)
+
+
+def _is_omitted(offset: Offset, session_index: int) -> bool:
+    """Return whether `offset` has only a digest for the session, which the verifier has then finished."""
+    return session_index < len(offset.parts) and len(offset.parts[session_index]) == DIGEST_SIZE

@@ -1,0 +1,87 @@
+"""One attempt's way from the mask request to the group's certificate. Its secrets are never stored."""
+
+from collections.abc import Callable, Sequence
+
+from peermean.crypto.circuit import Witness
+from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.crypto.sharing.commitment import Role
+from peermean.crypto.sharing.entry import InputDealer
+from peermean.crypto.signatures import verify_signature
+from peermean.protocol.entry.certification import Certification
+from peermean.protocol.entry.context import EntryContext
+from peermean.protocol.entry.distribution import Distribution, Distributions
+from peermean.protocol.entry.frames import Challenge, MaskOffer, MaskRelease, MaskRequest
+from peermean.protocol.entry.header import Header, Scope, compute_issuer_statement, compute_terms_statement
+from peermean.protocol.register.versions import SignedVersion
+
+
+class InputDealing:
+    """`on_receipts` is called when `begin_certification` may follow."""
+
+    dealer_class = InputDealer
+
+    def __init__(
+        self,
+        context: EntryContext,
+        distributions: Distributions,
+        scope: Scope,
+        on_receipts: Callable[[], None],
+    ) -> None:
+        self.scope = scope
+        self.request_id = context.generate_seed()
+        self.distribution: Distribution | None = None
+        self.certification: Certification | None = None
+        self._context = context
+        self._distributions = distributions
+        self._on_receipts = on_receipts
+        context.request_keys(context.get_shard(scope, Role.INPUT))
+
+    def send_frames(self) -> None:
+        """Send the requests of the current step, or repeat them."""
+        services, issuer = self._context.services, self.scope.issuer
+        if self.distribution is None:
+            self._context.channel.offer_key(issuer)
+            services.send_frame(issuer, MaskRequest(self.request_id, self.scope))
+            return
+        verifiers = self.certification.list_awaited_verifiers() if self.certification else ()
+        services.send_frame(issuer, Challenge(self.request_id, self.distribution.header, verifiers))
+        self.distribution.send_frames(verifiers)
+
+    def share_input(
+        self, offer: MaskOffer, witnesses: Sequence[Witness], sign_version: Callable[[bytes], SignedVersion]
+    ) -> None:
+        """Share the masked `witnesses`, given an `offer` that satisfies `is_offer_valid`."""
+        context, scope = self._context, self.scope
+        dealer = self.dealer_class(
+            scope.create_context(context.roster, Role.INPUT),
+            context.get_batch(scope.session_ids),
+            witnesses,
+            offer.mask_seed,
+            context.select_stream_indexes(context.get_shard(scope, Role.INPUT)),
+            context.generate_seed(),
+        )
+        terms_statement = compute_terms_statement(context.roster, scope, offer.signature)
+        statement = dealer.create_statement(terms_statement, offer.mask_digest)
+        signed = sign_version(statement.digest)
+        header = Header(scope, statement.sharing_digests, statement.proof_commitment, offer.signature, signed)
+        context.services.send_frame(scope.issuer, Challenge(self.request_id, header, ()))
+        self.distribution = self._distributions.start_distribution(header, dealer, self._on_receipts)
+        self.distribution.proof = dealer.prove_ranges(statement)
+
+    def begin_certification(self) -> None:
+        if self.distribution is not None:
+            header, receipts = self.distribution.header, self.distribution.receipts
+            self.certification = Certification(self._context, header, receipts.keys())
+
+    def release_secrets(self) -> None:
+        self._context.services.send_frame(self.scope.issuer, MaskRelease(self.request_id))
+        if self.distribution is not None:
+            del self._distributions[self.distribution.sharing_id]
+        self.distribution = self.certification = None
+
+
+def is_offer_valid(context: EntryContext, issuer: int, offer: MaskOffer) -> bool:
+    statement = compute_issuer_statement(offer.mask_digest)
+    return len(offer.mask_seed) == len(offer.mask_digest) == DIGEST_SIZE and verify_signature(
+        context.roster.members[issuer].signing_key, statement, offer.signature
+    )

@@ -1,0 +1,122 @@
+"""The issuer: it gives a neighbor a fresh mask, and shares that mask to the neighbor's mask shard.
+
+It stores nothing. After its restart, or an eviction, the owner begins a new attempt.
+"""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+
+from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.crypto.sharing.commitment import Role
+from peermean.crypto.sharing.dealer import Dealer
+from peermean.crypto.sharing.entry import deal_mask
+from peermean.crypto.sharing.layout import BatchCircuit
+from peermean.decoding import ProtocolViolationError
+from peermean.protocol.core.timeouts import OUTAGE_SECONDS
+from peermean.protocol.entry.context import EntryContext, RefusalError
+from peermean.protocol.entry.distribution import Distribution, Distributions
+from peermean.protocol.entry.frames import Cause, Challenge, MaskOffer, MaskRelease, MaskRequest
+from peermean.protocol.entry.header import Scope, compute_issuer_statement, verify_header, verify_scope
+from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
+
+MAX_MASKS_PER_OWNER = 4
+MAX_CHALLENGES_PER_ROUND = 4
+"""Per mask. Each one can cause a frame to every verifier."""
+
+
+@dataclass
+class _IssuedMask:
+    scope: Scope
+    dealer: Dealer
+    offer: MaskOffer
+    used_at_seconds: float
+    challenge_count: int = 0
+    distribution: Distribution | None = None
+
+    def send_frames(self) -> None:
+        if self.distribution is not None:
+            self.distribution.send_frames()
+
+
+class Issuer:
+    def __init__(self, context: EntryContext, distributions: Distributions) -> None:
+        self._context = context
+        self._distributions = distributions
+        self._masks: dict[tuple[int, bytes], _IssuedMask] = {}
+        """By owner and request ID, the oldest first."""
+        self._mask_counts: defaultdict[bytes, Counter[int]] = defaultdict(Counter)
+        """By session and owner."""
+
+    def finish_session(self, session_id: bytes) -> None:
+        self._mask_counts.pop(session_id, None)
+        for key, mask in list(self._masks.items()):
+            if session_id in mask.scope.session_ids:
+                self._delete_mask(key)
+
+    def handle_round(self) -> None:
+        for key, mask in list(self._masks.items()):
+            mask.challenge_count = 0
+            if self._context.services.clock.get_seconds() - mask.used_at_seconds > OUTAGE_SECONDS:
+                self._delete_mask(key)
+
+    def handle_request(self, owner: int, request: MaskRequest) -> None:
+        verify_scope(self._context.roster, scope := request.scope)
+        if (scope.owner, scope.issuer) != (owner, self._context.services.own_index) or scope.is_lane_mask:
+            raise ProtocolViolationError("a mask request must name its sender and its recipient")
+        if len(request.request_id) != DIGEST_SIZE:
+            raise ProtocolViolationError(f"request_id must have {DIGEST_SIZE} bytes")
+        if (owner, request.request_id) not in self._masks:
+            self._masks[owner, request.request_id] = self._issue_mask(request)
+            for key in [key for key in self._masks if key[0] == owner][:-MAX_MASKS_PER_OWNER]:
+                self._delete_mask(key)
+        self._context.channel.send_encrypted(owner, self._masks[owner, request.request_id].offer)
+
+    def handle_challenge(self, owner: int, challenge: Challenge) -> None:
+        mask, header = self._masks.get((owner, challenge.request_id)), challenge.header
+        if mask is None:
+            raise RefusalError(Cause.INVALID, "the issuer no longer has the mask")
+        if not self._context.get_verifier_shard(mask.scope).share_indexes.keys() >= set(challenge.verifiers):
+            raise ProtocolViolationError("a verifier is not in the owner's home shard")
+        if mask.distribution is None:
+            verify_header(self._context.roster, header)
+            if header.scope != mask.scope or (header.sharing_digests[1], header.issuer_signature) != (
+                mask.offer.mask_digest,
+                mask.offer.signature,
+            ):
+                raise ProtocolViolationError("the header does not match the issued mask")
+            mask.distribution = self._distributions.start_distribution(header, mask.dealer, mask.send_frames)
+        elif header != mask.distribution.header:
+            raise ProtocolViolationError("an issuer answers only one header per mask")
+        mask.used_at_seconds = self._context.services.clock.get_seconds()
+        mask.challenge_count += 1
+        if mask.challenge_count <= MAX_CHALLENGES_PER_ROUND:
+            mask.distribution.send_frames(challenge.verifiers)
+
+    def handle_release(self, owner: int, release: MaskRelease) -> None:
+        self._delete_mask((owner, release.request_id))
+
+    def _issue_mask(self, request: MaskRequest) -> _IssuedMask:
+        context, scope = self._context, request.scope
+        batch = context.verify_terms(scope)
+        counters = [self._mask_counts[session_id] for session_id in scope.session_ids]
+        if any(counter[scope.owner] >= BUDGET_VERSION_COUNT for counter in counters):
+            raise RefusalError(Cause.OVER_BUDGET, f"{BUDGET_VERSION_COUNT} masks were issued for a session")
+        for counter in counters:
+            counter[scope.owner] += 1
+        context.request_keys(context.get_shard(scope, Role.MASK))
+        mask_seed, dealer = self._deal_mask(scope, batch)
+        signature = context.services.identity.sign(compute_issuer_statement(dealer.digest))
+        offer = MaskOffer(request.request_id, mask_seed, dealer.digest, signature)
+        return _IssuedMask(scope, dealer, offer, context.services.clock.get_seconds())
+
+    def _deal_mask(self, scope: Scope, batch: BatchCircuit) -> tuple[bytes, Dealer]:
+        context = self._context
+        stream_indexes = context.select_stream_indexes(context.get_shard(scope, Role.MASK))
+        sharing_context = scope.create_context(context.roster, Role.MASK)
+        return deal_mask(sharing_context, batch, stream_indexes, context.generate_seed())
+
+    def _delete_mask(self, key: tuple[int, bytes]) -> None:
+        mask = self._masks.pop(key, None)
+        if mask is not None and mask.distribution is not None:
+            del self._distributions[mask.distribution.sharing_id]
+            mask.distribution = None  # The reference cycle would keep the secrets until a collection.

@@ -1,0 +1,188 @@
+"""The lane masks of each held shard: who deals them and when, and the certified ones.
+
+A shard needs three from one group, of which one is then honest. The first three holders deal at once. A
+holder that lacks three asks other holders for theirs, and deals itself after a time that grows with its
+first share index. Lane masks have no register, so a freeze does not affect them.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from peermean.crypto.sharing.commitment import Role
+from peermean.crypto.sharing.parameters import GROUP_SIZE, GROUP_THRESHOLD, ROW_COUNT
+from peermean.decoding import ProtocolViolationError
+from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS, VIEW_ROUND_TRIPS
+from peermean.protocol.entry.backoff import Backoff
+from peermean.protocol.entry.context import MAX_BATCH_LENGTH, EntryContext
+from peermean.protocol.entry.distribution import Distributions
+from peermean.protocol.entry.frames import MAX_IDS_PER_FRAME, LaneMaskNotice, LaneMaskQuery, Signature
+from peermean.protocol.entry.header import LaneMask, verify_lane_mask_certificate
+from peermean.protocol.entry.lane_dealing import LaneDealing
+from peermean.protocol.entry.store import SharingStore
+
+LANE_MASK_COUNT = GROUP_SIZE - GROUP_THRESHOLD + 1
+TURN_ROUND_TRIPS = STALL_ROUND_TRIPS
+"""Between the starts of two further dealers."""
+QUERIED_HOLDER_COUNT = 2
+
+
+@dataclass
+class _ShardState:
+    holders: list[int]
+    """Distinct, in the order in which they deal."""
+    backoff: Backoff
+    incomplete_sessions: dict[bytes, float]
+    """Those without a selection, each with the clock's round trip count at its opening."""
+    query_count: int = 0
+    dealing: LaneDealing | None = None
+
+
+class LaneMasks:
+    dealing_class = LaneDealing
+
+    def __init__(self, context: EntryContext, distributions: Distributions) -> None:
+        services, assignment = context.services, context.roster.shard_assignment
+        self.listeners: list[Callable[[bytes, int], None]] = []
+        """Called with the session ID and the shard index once `find_selection` succeeds for them."""
+        self._context = context
+        self._services = services
+        self._distributions = distributions
+        self._store = SharingStore(services.host, "lane-masks", LaneMask, bool)
+        self._masks: defaultdict[tuple[bytes, int], dict[int, LaneMask]] = defaultdict(dict)
+        """By session and shard, and then by dealer."""
+        self._shards = {
+            index: _ShardState(list(assignment.shards[index].share_indexes), self._create_backoff(), {})
+            for index in assignment.list_held_shard_indexes(services.own_index)
+        }
+        self._answered_queries: set[tuple[int, int]] = set()
+        """The peer and the shard of each query of this round."""
+
+    @property
+    def is_active(self) -> bool:
+        dealings = filter(None, (state.dealing for state in self._shards.values()))
+        return any(dealing.backoff.elapsed_round_trips < VIEW_ROUND_TRIPS for dealing in dealings)
+
+    def find_selection(self, session_id: bytes, shard_index: int) -> tuple[LaneMask, ...] | None:
+        """Return the lane masks of three members of one group, if this holder knows as many."""
+        masks = self._masks.get((session_id, shard_index), {})
+        for group in self._context.roster.shard_assignment.shards[shard_index].groups:
+            selection = tuple(masks[member] for member in group if member in masks)
+            if len(selection) >= LANE_MASK_COUNT:
+                return selection[:LANE_MASK_COUNT]
+        return None
+
+    def open_session(self, session_id: bytes) -> None:
+        for state in self._shards.values():
+            if not state.incomplete_sessions:
+                state.backoff = self._create_backoff()
+            state.incomplete_sessions[session_id] = self._services.clock.count_round_trips()
+        for sharing_id in self._store.list_sharings(session_id):
+            if lane_mask := self._store.read_record(sharing_id):
+                self._index_mask(session_id, lane_mask)
+        self._services.host.call_later(0.0, self._begin_dealings)
+
+    def finish_session(self, session_id: bytes) -> None:
+        self._store.delete_session(session_id)
+        for shard_index, state in self._shards.items():
+            self._masks.pop((session_id, shard_index), None)
+            state.incomplete_sessions.pop(session_id, None)
+            if state.dealing and session_id in state.dealing.header.scope.session_ids:
+                self._end_dealing(state)
+
+    def handle_round(self) -> None:
+        self._answered_queries.clear()
+        for shard_index, state in self._shards.items():
+            if state.dealing and state.incomplete_sessions.keys().isdisjoint(
+                state.dealing.header.scope.session_ids
+            ):
+                self._end_dealing(state)
+            elif state.dealing:
+                state.dealing.handle_round()
+            if state.incomplete_sessions and state.backoff.consume_expiry():
+                self._query_holders(shard_index, state)
+        self._begin_dealings()
+
+    def handle_signature(self, verifier: int, frame: Signature) -> None:
+        for state in self._shards.values():
+            if state.dealing and (lane_mask := state.dealing.add_signature(verifier, frame)):
+                self._add_mask(lane_mask)
+                self._end_dealing(state)
+                self._services.multicast_frame(state.holders, LaneMaskNotice(lane_mask))
+
+    def handle_notice(self, peer: int, notice: LaneMaskNotice) -> None:
+        if notice.lane_mask.header.scope.masked_shard_index not in self._shards:
+            raise ProtocolViolationError("the recipient does not hold the shard of the lane mask")
+        verify_lane_mask_certificate(self._context.roster, notice.lane_mask)
+        self._add_mask(notice.lane_mask)
+
+    def handle_query(self, peer: int, query: LaneMaskQuery) -> None:
+        if query.shard_index not in self._shards or len(query.session_ids) > MAX_IDS_PER_FRAME:
+            raise ProtocolViolationError(
+                f"a query must name a held shard and at most {MAX_IDS_PER_FRAME} sessions"
+            )
+        if (peer, query.shard_index) not in self._answered_queries:
+            self._answered_queries.add((peer, query.shard_index))
+            known = (self._masks.get((key, query.shard_index), {}) for key in query.session_ids)
+            distinct = {mask.header.digest: mask for masks in known for mask in masks.values()}
+            for lane_mask in distinct.values():
+                self._services.send_frame(peer, LaneMaskNotice(lane_mask))
+
+    def _add_mask(self, lane_mask: LaneMask) -> None:
+        """Keep a dealer's first lane mask for each open session."""
+        scope = lane_mask.header.scope
+        shard_index = scope.get_verifier_shard_index(self._context.roster)
+        session_ids = [
+            key
+            for key in scope.session_ids
+            if key in self._context.sessions and scope.owner not in self._masks[key, shard_index]
+        ]
+        if session_ids:
+            parts = dict.fromkeys(session_ids, True)
+            self._store.write_sharing(lane_mask.header, Role.PACKED_LANE_MASK, lane_mask, parts)
+        for session_id in session_ids:
+            self._index_mask(session_id, lane_mask)
+
+    def _index_mask(self, session_id: bytes, lane_mask: LaneMask) -> None:
+        scope = lane_mask.header.scope
+        shard_index = scope.get_verifier_shard_index(self._context.roster)
+        self._masks[session_id, shard_index][scope.owner] = lane_mask
+        incomplete_sessions = self._shards[shard_index].incomplete_sessions
+        if session_id in incomplete_sessions and self.find_selection(session_id, shard_index):
+            del incomplete_sessions[session_id]
+            for listener in self.listeners:
+                listener(session_id, shard_index)
+
+    def _begin_dealings(self) -> None:
+        own_index, now = self._services.own_index, self._services.clock.count_round_trips()
+        for shard_index, state in self._shards.items():
+            if state.dealing or not state.incomplete_sessions:
+                continue
+            position = state.holders.index(own_index)
+            delay = 0 if position < LANE_MASK_COUNT else (position - 1) * TURN_ROUND_TRIPS
+            due_ids = [
+                session_id
+                for session_id, opened_at in state.incomplete_sessions.items()
+                if now - opened_at >= delay and own_index not in self._masks[session_id, shard_index]
+            ]
+            if session_ids := self._context.select_batch(due_ids, MAX_BATCH_LENGTH // ROW_COUNT):
+                scope = self._context.create_scope(session_ids, own_index, 1, shard_index)
+                state.dealing = self.dealing_class(self._context, self._distributions, scope)
+                self._services.counters["entry_dealt_lane_masks"] += 1
+                self._services.clock.set_active(True)
+
+    def _end_dealing(self, state: _ShardState) -> None:
+        if state.dealing is not None:
+            state.dealing.release_secrets()
+        state.dealing = None
+        self._services.host.call_later(0.0, self._begin_dealings)
+
+    def _query_holders(self, shard_index: int, state: _ShardState) -> None:
+        query = LaneMaskQuery(shard_index, tuple(state.incomplete_sessions)[:MAX_IDS_PER_FRAME])
+        for _ in range(QUERIED_HOLDER_COUNT):
+            state.query_count += 1
+            position = state.holders.index(self._services.own_index) + state.query_count
+            self._services.send_frame(state.holders[position % len(state.holders)], query)
+
+    def _create_backoff(self) -> Backoff:
+        return Backoff(self._services.clock, STALL_ROUND_TRIPS / 2)

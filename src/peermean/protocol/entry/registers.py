@@ -1,0 +1,124 @@
+"""A member's registers in each shard that it holds, connected to its disk, its witnesses and the network."""
+
+from collections.abc import Callable
+from functools import partial
+
+from peermean.decoding import ProtocolViolationError
+from peermean.protocol.components.session import AdmittedSession
+from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
+from peermean.protocol.entry.context import EntryContext, RefusalError
+from peermean.protocol.entry.frames import Cause, PrepareWithdrawal, Register, RegisterReply
+from peermean.protocol.entry.header import create_register_shard
+from peermean.protocol.entry.store import apply_writes
+from peermean.protocol.register.holder import Holder
+from peermean.protocol.register.records import Writes
+from peermean.protocol.register.replies import Reply, Verdict
+from peermean.protocol.register.versions import Entry, SignedVersion
+
+VERSION_COST = 1
+"""All versions of a session have one size, so the budget counts versions."""
+WITNESS_DELAY_SECONDS = IDLE_ROUND_SECONDS
+"""The witnesses get the registers' writes in the background, with at most one record in this time."""
+
+
+class Registers:
+    def __init__(self, context: EntryContext) -> None:
+        services, host = context.services, context.services.host
+        indexes = context.roster.shard_assignment.list_held_shard_indexes(services.own_index)
+        self.shards = {index: create_register_shard(context.roster, index) for index in indexes}
+        self.holders = {
+            index: Holder(shard, services.own_index, services.identity.sign, host)
+            for index, shard in self.shards.items()
+        }
+        self.entry_listeners: list[Callable[[int, Entry], None]] = []
+        """Called with the shard index after each valid `Register`, also in a frozen session."""
+        self._context = context
+        self._services = services
+        self._witnessed: dict[bytes, bool] = {}
+        """Per joined session: whether the witnesses know that this member may have answered in it."""
+        self._has_unwitnessed_writes = False
+        lost_keys = [
+            key for holder in self.holders.values() for key in host.list_lost_keys(holder.key_prefix)
+        ]
+        if lost_keys:
+            services.rollback_detector.mark_joined_slots_lost()
+            apply_writes(host, dict.fromkeys(lost_keys))
+
+    def open_session(self, session: AdmittedSession) -> None:
+        for holder in self.holders.values():
+            apply_writes(self._services.host, holder.open_session(session.session_id, VERSION_COST))
+        self._join_session(session)
+
+    def finish_session(self, session_id: bytes) -> None:
+        self._witnessed.pop(session_id, None)
+        for holder in self.holders.values():
+            apply_writes(self._services.host, holder.finish_session(session_id))
+
+    def handle_disk_check(self) -> None:
+        if self._services.rollback_detector.is_ready:
+            for session in self._context.sessions.values():
+                self._join_session(session)
+            for holder in self.holders.values():
+                holder.confirm_disk()
+
+    def prepare_version(self, signed: SignedVersion) -> Reply:
+        """Run the first phase. The reply may leave once the writes are durable."""
+        writes, reply = self.holders[self._get_shard_index(signed)].handle_prepare(signed)
+        reply = self._store_reply(signed, writes, reply)
+        if set(reply.verdicts) - {Verdict.ACCEPTED} == {Verdict.UNAVAILABLE}:
+            raise RefusalError(Cause.UNAVAILABLE, "a session is not open, or the disk is not confirmed")
+        return reply
+
+    def send_reply(self, peer: int, reply: Reply) -> None:
+        self._services.clock.call_when_durable(partial(self._services.send_frame, peer, RegisterReply(reply)))
+
+    def handle_prepare_withdrawal(self, peer: int, frame: PrepareWithdrawal) -> None:
+        if not frame.signed.is_withdrawal or frame.signed.member != peer:
+            raise ProtocolViolationError("PrepareWithdrawal must have a withdrawal of its sender")
+        self.send_reply(peer, self.prepare_version(frame.signed))
+
+    def handle_register(self, peer: int, frame: Register) -> None:
+        shard_index = self._get_shard_index(frame.entry.signed)
+        writes, reply = self.holders[shard_index].handle_register(frame.entry)
+        self.send_reply(peer, self._store_reply(frame.entry.signed, writes, reply))
+        for listener in self.entry_listeners:
+            listener(shard_index, frame.entry)
+
+    def _get_shard_index(self, signed: SignedVersion) -> int:
+        placements = self._context.roster.shard_assignment.placements
+        is_member = signed.member in range(len(placements))
+        if not is_member or placements[signed.member].home_shard_index not in self.holders:
+            raise ProtocolViolationError(f"the recipient is not in the home shard of member {signed.member}")
+        return placements[signed.member].home_shard_index
+
+    def _join_session(self, session: AdmittedSession) -> None:
+        """Abstain if the disk may lack answers. Otherwise inform the witnesses before the first answer."""
+        detector, session_id = self._services.rollback_detector, session.session_id
+        if not self.holders or not detector.is_ready:
+            return
+        if detector.is_state_lost(session.slot_number):
+            for holder in self.holders.values():
+                apply_writes(self._services.host, holder.abstain_from_sessions([session_id]))
+        elif session_id not in self._witnessed:
+            self._witnessed[session_id] = False
+            detector.call_when_witnessed(session.slot_number, partial(self._mark_witnessed, session_id))
+
+    def _mark_witnessed(self, session_id: bytes) -> None:
+        if session_id in self._witnessed:
+            self._witnessed[session_id] = True
+
+    def _store_reply(self, signed: SignedVersion, writes: Writes, reply: Reply) -> Reply:
+        """Apply `writes`, and return `reply` without acceptances that the witnesses do not cover yet."""
+        apply_writes(self._services.host, writes)
+        if writes and not self._has_unwitnessed_writes:
+            self._has_unwitnessed_writes = True
+            self._services.host.call_later(WITNESS_DELAY_SECONDS, self._inform_witnesses)
+        verdicts = tuple(
+            Verdict.UNAVAILABLE if verdict is Verdict.ACCEPTED and not self._witnessed.get(key) else verdict
+            for key, verdict in zip(signed.session_ids, reply.verdicts, strict=True)
+        )
+        return Reply(reply.phase, reply.version_digest, verdicts, reply.shown)
+
+    def _inform_witnesses(self) -> None:
+        self._has_unwitnessed_writes = False
+        self._services.rollback_detector.record_action(None)

@@ -1,0 +1,307 @@
+"""The owner's side: it batches the live calls into attempts, and drives each to its result.
+
+It needs no role of a holder, so a member without shares can run it. A failed issuer, a shown version or a
+closed session of the batch ends an attempt, and its calls begin another with new secrets. Only an entry with
+a certificate is stored, and is registered again after a restart.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from peermean.decoding import ProtocolViolationError
+from peermean.errors import ConflictError, LimitExceededError
+from peermean.protocol.core.timeouts import (
+    REPORT_ROUND_TRIPS,
+    REQUEST_ROUND_TRIPS,
+    STALL_ROUND_TRIPS,
+    VIEW_ROUND_TRIPS,
+)
+from peermean.protocol.entry import frames
+from peermean.protocol.entry.backoff import Backoff
+from peermean.protocol.entry.calls import Call, CallQueue
+from peermean.protocol.entry.context import MAX_BATCH_LENGTH, EntryContext
+from peermean.protocol.entry.distribution import Distributions
+from peermean.protocol.entry.frames import Cause
+from peermean.protocol.entry.header import KEY_GENERATION, create_register_shard
+from peermean.protocol.entry.input_dealing import InputDealing, is_offer_valid
+from peermean.protocol.entry.issuer import MAX_MASKS_PER_OWNER
+from peermean.protocol.entry.issuer_order import IssuerOrder
+from peermean.protocol.entry.store import apply_writes
+from peermean.protocol.register.attempts import Attempt, Stage, WriteResult
+from peermean.protocol.register.writer import InputState, Writer, WriterEffects
+
+OFFER_ROUND_TRIPS = 2 * STALL_ROUND_TRIPS
+CERTIFICATE_ROUND_TRIPS = REPORT_ROUND_TRIPS
+"""After either, an issuer that answers probes is replaced. Both double with each failed issuer."""
+_CAUSE_RESULTS = {Cause.INVALID: WriteResult.UNAVAILABLE, Cause.OVER_BUDGET: WriteResult.OVER_BUDGET}
+
+
+@dataclass(eq=False)
+class _Operation:
+    attempt: Attempt
+    backoff: Backoff
+    """It restarts with each stage."""
+    dealing: InputDealing | None = None
+    """None for a withdrawal, and from the certificate on."""
+    is_durable: bool = False
+    """Whether the writes of the current stage are durable, so that its requests may leave."""
+
+
+class Submitter:
+    dealing_class = InputDealing
+
+    def __init__(self, context: EntryContext, distributions: Distributions) -> None:
+        services = self._services = context.services
+        shard_index = context.roster.shard_assignment.placements[services.own_index].home_shard_index
+        shard = create_register_shard(context.roster, shard_index)
+        self.writer = Writer(shard, services.own_index, services.identity.sign, services.host, KEY_GENERATION)
+        self._context = context
+        self._distributions = distributions
+        self._calls = CallQueue()
+        self._issuers = IssuerOrder(context)
+        self._operations: dict[Attempt, _Operation] = {}
+
+    @property
+    def is_active(self) -> bool:
+        return any(item.backoff.elapsed_round_trips < VIEW_ROUND_TRIPS for item in self._operations.values())
+
+    def start(self) -> None:
+        for attempt in self.writer.attempts:
+            if attempt not in self._operations:
+                self._add_operation(attempt)
+
+    def add_call(self, call: Call) -> Callable[[], None]:
+        """Return a function that ends `call` without a result. `on_result` is never called synchronously."""
+        self._calls.add_call(call)
+        if call.session_id in self._context.sessions:
+            self._schedule_attempts()
+        else:
+            self._finish_call(call, WriteResult.CLOSED)
+        return partial(self._finish_call, call, None)
+
+    def finish_session(self, session_id: bytes) -> None:
+        for call in self._calls.list_calls(session_id):
+            self._fail_call(call, WriteResult.CLOSED)
+        for operation in list(self._operations.values()):
+            if operation.dealing and session_id in operation.attempt.session_ids:
+                self._remove_operation(operation)  # No verifier has the joint circuit any longer.
+        self._apply_effects(self.writer.finish_session(session_id))
+        self._issuers.finish_session(session_id)
+
+    def handle_round(self) -> None:
+        for operation in list(self._operations.values()):
+            self._check_timeouts(operation)
+        for operation in self._operations.values():
+            certification = operation.dealing and operation.dealing.certification
+            if certification.widen_if_due() if certification else operation.backoff.consume_expiry():
+                self._send_requests(operation)
+        self._begin_attempts()
+
+    def handle_offer(self, issuer: int, offer: frames.MaskOffer) -> None:
+        operation = self._find_issued_operation(issuer, offer.request_id)
+        if operation is None or operation.dealing is None or operation.attempt.stage is not Stage.NUMBERED:
+            return
+        if not is_offer_valid(self._context, issuer, offer):
+            self._replace_issuer(operation, operation.dealing, Cause.INVALID)
+            raise ProtocolViolationError("the mask offer is malformed or lacks the issuer's signature")
+        calls = sorted(self._calls.list_first_calls(operation.attempt), key=lambda call: call.session_id)
+        witnesses = [call.build_witness() for call in calls if call.build_witness]
+        sign_version = partial(self.writer.sign_version, operation.attempt)
+        operation.dealing.share_input(offer, witnesses, sign_version)
+        operation.backoff = Backoff(self._services.clock, REQUEST_ROUND_TRIPS)
+
+    def handle_reply(self, holder: int, frame: frames.RegisterReply | frames.Receipt) -> None:
+        if frame.reply is not None:
+            self._apply_effects(self.writer.handle_reply(holder, frame.reply))
+            if attempt := self.writer.find_attempt(frame.reply.version_digest):
+                self._certify_if_promised(attempt)
+
+    def handle_signature(self, verifier: int, frame: frames.Signature) -> None:
+        operation = self._find_operation(frame.version_digest)
+        if operation and operation.dealing and (certification := operation.dealing.certification):
+            certification.collector.add_signature(verifier, frame.signature)
+            if certificate := certification.collector.certificate:
+                operation.dealing.release_secrets()
+                operation.dealing = None
+                self._apply_effects(self.writer.register_entry(operation.attempt, certificate))
+                self._begin_stage(operation)
+                self._schedule_attempts()
+
+    def handle_rejection(self, peer: int, rejection: frames.Rejection) -> None:
+        if rejection.cause is Cause.UNAVAILABLE:
+            return
+        if rejection.frame_name == frames.Certify.__name__:
+            operation = self._find_operation(rejection.subject)
+            certification = operation and operation.dealing and operation.dealing.certification
+            if not (certification and certification.record_rejection(peer)):
+                return
+        else:
+            operation = self._find_issued_operation(peer, rejection.subject)
+        if operation and operation.dealing:
+            self._replace_issuer(operation, operation.dealing, rejection.cause)
+
+    def _schedule_attempts(self) -> None:
+        """Begin attempts after the current job, whose further calls then share them."""
+        self._services.host.call_later(0.0, self._begin_attempts)
+
+    def _begin_attempts(self) -> None:
+        """Let inputs accumulate while another attempt deals, unless that has stalled."""
+        batches: dict[tuple[object, ...], list[Call]] = {}
+        for call in self._calls.list_first_calls(None):
+            batches.setdefault(call.batch_key, []).append(call)
+        for calls in batches.values():
+            ages = [item.backoff.elapsed_round_trips for item in self._operations.values() if item.dealing]
+            can_deal = len(ages) < MAX_MASKS_PER_OWNER and all(age > STALL_ROUND_TRIPS for age in ages)
+            if can_deal or calls[0].build_witness is None:
+                self._begin_attempt(calls)
+
+    def _begin_attempt(self, calls: list[Call]) -> None:
+        session_ids = self._context.select_batch([call.session_id for call in calls], MAX_BATCH_LENGTH)
+        calls, issuer = calls[: len(session_ids)], None
+        if calls[0].build_witness and (issuer := self._issuers.select_issuer(session_ids)) is None:
+            return
+        try:
+            attempt, effects = self.writer.begin_attempt(session_ids, calls[0].rank)
+        except (ConflictError, LimitExceededError):
+            self._finish_refused_calls(calls)
+            return
+        self._apply_effects(effects)
+        for call in calls:
+            call.attempt = attempt
+        operation = self._add_operation(attempt)
+        if issuer is None:
+            self.writer.sign_version(attempt, self._context.generate_seed(), is_withdrawal=True)
+        else:
+            self._services.counters["entry_self_issued_masks"] += issuer == self._services.own_index
+            scope = self._context.create_scope(session_ids, issuer, attempt.number)
+            on_receipts = partial(self._certify_if_promised, attempt)
+            operation.dealing = self.dealing_class(self._context, self._distributions, scope, on_receipts)
+
+    def _finish_refused_calls(self, calls: list[Call]) -> None:
+        for call in calls:
+            try:
+                attempt, effects = self.writer.begin_attempt([call.session_id], call.rank)
+            except ConflictError:
+                self._fail_call(call, WriteResult.SUPERSEDED)
+            except LimitExceededError:
+                self._fail_call(call, WriteResult.OVER_BUDGET)
+            else:
+                self._apply_effects(effects)
+                self.writer.detach_call(attempt)
+
+    def _add_operation(self, attempt: Attempt) -> _Operation:
+        self._services.counters["entry_attempts"] += 1
+        self._operations[attempt] = _Operation(attempt, Backoff(self._services.clock, REQUEST_ROUND_TRIPS))
+        self._begin_stage(self._operations[attempt])
+        return self._operations[attempt]
+
+    def _remove_operation(self, operation: _Operation) -> None:
+        """Stop driving the attempt. Its remaining calls begin another one."""
+        del self._operations[operation.attempt]
+        self.writer.detach_call(operation.attempt)
+        if operation.dealing:
+            operation.dealing.release_secrets()
+        for call in self._calls.list_first_calls(operation.attempt):
+            call.attempt = None
+        self._schedule_attempts()
+
+    def _begin_stage(self, operation: _Operation) -> None:
+        def send_first_requests() -> None:
+            if operation.attempt in self._operations:
+                operation.is_durable = True
+                if operation.dealing:
+                    operation.dealing.begin_certification()
+                self._send_requests(operation)
+
+        operation.is_durable, operation.backoff = False, Backoff(self._services.clock, REQUEST_ROUND_TRIPS)
+        self._services.clock.set_active(True)
+        self._services.clock.call_when_durable(send_first_requests)
+
+    def _send_requests(self, operation: _Operation) -> None:
+        attempt, multicast_frame = operation.attempt, self._services.multicast_frame
+        if not operation.is_durable:
+            return
+        if operation.dealing:
+            operation.dealing.send_frames()
+        elif attempt.stage is Stage.PREPARING:
+            multicast_frame(attempt.list_unanswered_holders(), frames.PrepareWithdrawal(attempt.signed))
+        else:
+            multicast_frame(attempt.list_unanswered_holders(), frames.Register(attempt.entry))
+
+    def _certify_if_promised(self, attempt: Attempt) -> None:
+        operation = self._operations.get(attempt)
+        if operation is None or not attempt.is_promised:
+            return
+        if operation.dealing is None:
+            self._apply_effects(self.writer.register_withdrawal(attempt))
+            self._begin_stage(operation)
+        elif operation.dealing.distribution and operation.dealing.distribution.is_complete:
+            self._apply_effects(self.writer.begin_certification(attempt))
+            self._begin_stage(operation)
+
+    def _check_timeouts(self, operation: _Operation) -> None:
+        attempt, dealing, age = operation.attempt, operation.dealing, operation.backoff.elapsed_round_trips
+        calls = self._calls.list_first_calls(attempt)
+        if attempt.stage is Stage.REGISTERING and age > CERTIFICATE_ROUND_TRIPS:
+            for call in calls:  # Without a write quorum, a later call can still become pending.
+                if len(self._calls.list_calls(call.session_id)) > 1:
+                    self._finish_call(call, WriteResult.UNDECIDED)
+        if not calls or dealing is None or dealing.scope.issuer == self._services.own_index:
+            return
+        timeout = {Stage.NUMBERED: OFFER_ROUND_TRIPS, Stage.CERTIFYING: CERTIFICATE_ROUND_TRIPS}.get(
+            attempt.stage
+        )
+        if timeout is None:
+            return  # The home shard lacks a quorum, which no other issuer would change.
+        if self._services.failure_detector.watch_peer(dealing.scope.issuer).is_down:
+            self._remove_operation(operation)
+        elif age > timeout * 2 ** len(self._issuers.find_failed_issuers(attempt.session_ids)):
+            self._replace_issuer(operation, dealing, Cause.INVALID)
+
+    def _replace_issuer(self, operation: _Operation, dealing: InputDealing, cause: Cause) -> None:
+        calls = self._calls.list_first_calls(operation.attempt)
+        self._services.counters["entry_failed_issuers"] += 1
+        self._issuers.record_failure(dealing.scope)
+        self._remove_operation(operation)
+        if dealing.scope.issuer == self._services.own_index:
+            for call in calls:
+                self._fail_call(call, _CAUSE_RESULTS[cause])
+
+    def _apply_effects(self, effects: WriterEffects) -> None:
+        apply_writes(self._services.host, effects.writes)
+        for attempt, session_id, result in effects.results:
+            for call in self._calls.list_calls(session_id):
+                if call.attempt is attempt:
+                    call.attempt = None
+                    if result is not WriteResult.RETRY:
+                        self._finish_call(call, result)
+        for attempt in dict.fromkeys(item.attempt for item in effects.results):
+            if attempt in self._operations and not attempt.active_session_ids:
+                self._remove_operation(self._operations[attempt])
+
+    def _fail_call(self, call: Call, result: WriteResult) -> None:
+        is_pending = self.writer.get_input(call.session_id).state is InputState.PENDING
+        self._finish_call(call, WriteResult.UNDECIDED if is_pending else result)
+
+    def _finish_call(self, call: Call, result: WriteResult | None) -> None:
+        if not self._calls.remove_call(call):
+            return
+        if call.attempt is not None:
+            self.writer.detach_call(call.attempt)
+            if not call.attempt.active_session_ids:
+                self._remove_operation(self._operations[call.attempt])
+        if result is not None:
+            self._services.host.call_later(0.0, partial(call.on_result, result))
+        self._schedule_attempts()
+
+    def _find_operation(self, version_digest: bytes) -> _Operation | None:
+        attempt = self.writer.find_attempt(version_digest)
+        return self._operations.get(attempt) if attempt else None
+
+    def _find_issued_operation(self, issuer: int, request_id: bytes) -> _Operation | None:
+        for operation in self._operations.values():
+            dealing = operation.dealing
+            if dealing and (dealing.scope.issuer, dealing.request_id) == (issuer, request_id):
+                return operation
+        return None
