@@ -6,6 +6,7 @@ from msgspec import UNSET
 
 from peermean.testing.topic import Topic
 from tests.statistics.liars import claim_maximum
+from tests.statistics.pooling import create_topics, get_columns, run_sessions
 from tests.statistics.support import create_spec, create_submissions
 
 
@@ -16,10 +17,10 @@ def create_inputs(member_count, lane_count):
 @pytest.mark.parametrize("statistic", ["mean", "trimmed_mean", "median"])
 @pytest.mark.parametrize(("maximum", "liar_count"), [(100_000, 1), (25_000, 2), (12_000, 10)])
 def test_liars_in_an_exact_period_get_no_lane_of_the_next_withheld(maximum, liar_count, statistic):
-    ranges, inputs, topic = [(0, maximum)] * 600, create_inputs(9, 600), Topic()
-    topic.run_session(create_spec(ranges, statistics=(statistic,)), inputs, [claim_maximum] * liar_count)
-    session = topic.run_session(create_spec(ranges, mode="protected"), inputs)
-    assert np.isnan(session.get_column("mean")).mean() <= 0.004
+    ranges, inputs, topics = [(0, maximum)] * 600, create_inputs(9, 600), create_topics(16)
+    run_sessions(topics, create_spec(ranges, statistics=(statistic,)), inputs, [claim_maximum] * liar_count)
+    sessions = run_sessions(topics, create_spec(ranges, mode="protected"), inputs)
+    assert np.isnan(get_columns(sessions, "mean")).mean() <= 0.004
 
 
 @pytest.mark.parametrize("statistic", ["mean", "median"])

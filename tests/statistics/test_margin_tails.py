@@ -5,6 +5,7 @@ import pytest
 
 from peermean.testing.topic import Topic
 from tests.statistics.markets import generate_table
+from tests.statistics.pooling import create_topics, get_columns, run_sessions
 from tests.statistics.support import create_spec, create_submissions
 
 
@@ -47,14 +48,14 @@ def test_margin_covers_an_outlier_that_grew_since_the_grid(lane_count, first_out
 @pytest.mark.parametrize("lane_count", [100, 600])
 @pytest.mark.parametrize(("minimum", "low_cost", "share"), [(0, 0, 0.2), (0, 0, 0.4), (-50_000, -2000, 0.1)])
 def test_margin_covers_a_minority_far_below_the_band(minimum, low_cost, share, lane_count):
-    spec, topic = create_spec([(minimum, 500)] * lane_count, mode="protected"), Topic()
+    spec, topics = create_spec([(minimum, 500)] * lane_count, mode="protected"), create_topics(24)
     generator, coverages = np.random.default_rng(1), []
     costs = np.rint(10_000 * generator.lognormal(0, 0.15, (16, lane_count)))
     costs[generator.random(costs.shape) < share] = 100 * low_cost
     for _ in range(4):
-        session = topic.run_session(spec, create_submissions(costs))
-        errors = np.abs(session.get_column("mean") - costs.mean(axis=0) / 100)
-        coverages.append(np.mean(errors <= session.get_column("margin"), where=~np.isnan(errors)))
+        sessions = run_sessions(topics, spec, create_submissions(costs))
+        errors = np.abs(get_columns(sessions, "mean") - costs.mean(axis=0) / 100)
+        coverages.append(np.mean(errors <= get_columns(sessions, "margin"), where=~np.isnan(errors)))
     assert np.mean(coverages[1:]) >= 0.92, coverages
 
 

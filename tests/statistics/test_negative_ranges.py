@@ -11,6 +11,7 @@ from peermean.statistics.spec import Objective
 from peermean.testing.contributions import check_contributions, split_contributions
 from peermean.testing.topic import Topic
 from tests.statistics.liars import Liar, claim_maximum
+from tests.statistics.pooling import compute_coverage, create_topics, get_columns, run_sessions
 from tests.statistics.support import create_spec, create_submissions
 
 WIDE_RANGE = (-5000, 100_000)
@@ -32,16 +33,15 @@ def generate_costs(center, lane_count):
 @pytest.mark.parametrize(("bounds", "center"), MARKETS)
 def test_accuracy_and_the_shift_by_a_liar_follow_the_costs_and_not_the_range(bounds, center, lane_count):
     spec, costs = create_spec([bounds] * lane_count, mode="protected"), generate_costs(center, lane_count)
-    topic, submissions = Topic(), create_submissions(costs)
-    attacks = [(Topic(), claim_maximum), (Topic(), Liar(-1000))]
+    topics, submissions = create_topics(24), create_submissions(costs)
+    attacks, expected = [(Topic(), claim_maximum), (Topic(), Liar(-1000))], costs.mean(axis=0) / 100
     for _ in range(3):
-        session = topic.run_session(spec, submissions)
-        means = session.get_column("mean")
-        errors = np.abs(means - costs.mean(axis=0) / 100)
-        assert np.median(errors) < 0.02 * 500
-        assert np.mean(errors <= session.get_column("margin")) >= 0.93
+        sessions = run_sessions(topics, spec, submissions)
+        means = get_columns(sessions, "mean")
+        assert np.median(np.abs(means - expected)) < 0.02 * 500
+        assert compute_coverage(sessions, expected) >= 0.93
         for attacked_topic, liar in attacks:
-            shifts = attacked_topic.run_session(spec, submissions, [liar]).get_column("mean") - means
+            shifts = attacked_topic.run_session(spec, submissions, [liar]).get_column("mean") - means[0]
             assert np.median(np.abs(shifts)) < 0.03 * 500
 
 
@@ -64,10 +64,9 @@ def test_figures_follow_from_the_contributions_and_move_by_at_most_their_influen
 
 def test_a_band_of_format_3_that_is_wider_than_its_costs_is_replaced():
     spec, costs = create_spec([WIDE_RANGE] * 100, mode="protected"), generate_costs(500, 100)
-    topic = Topic(
-        history=(Path(__file__).parents[1] / "upgrade/fixtures/version3-wide-bands.history").read_bytes()
-    )
-    means = topic.run_session(spec, create_submissions(costs)).get_column("mean")
+    history = (Path(__file__).parents[1] / "upgrade/fixtures/version3-wide-bands.history").read_bytes()
+    sessions = run_sessions(create_topics(16, history=history), spec, create_submissions(costs))
+    means = get_columns(sessions, "mean")
     assert np.median(np.abs(means - costs.mean(axis=0) / 100)) < 0.02 * 500
 
 

@@ -14,6 +14,7 @@ from peermean.testing.contributions import check_contributions, split_contributi
 from peermean.testing.topic import Topic
 from tests.statistics.liars import Liar, claim_maximum
 from tests.statistics.markets import SESSIONS, generate_table
+from tests.statistics.pooling import compute_coverage, create_topics, get_columns, run_sessions
 from tests.statistics.support import create_spec, create_submissions, generate_costs
 
 RANGE = (400, 6000)
@@ -46,12 +47,13 @@ def generate_close_costs(member_count, lane_count, center=190_000):
 def test_close_costs_give_their_mean_within_the_margin_in_any_range(member_count, bounds, decimals, center):
     costs = generate_close_costs(9, 30, center)
     spec = create_protected_spec([bounds] * 30, decimals=decimals)
-    topic = Topic(member_count)
+    topics, expected = create_topics(40, member_count=member_count), costs.mean(axis=0) / spec.scale
     for _ in range(2):
-        session = topic.run_session(spec, create_submissions(costs))
-        errors = np.abs(session.get_column("mean") - costs.mean(axis=0) / spec.scale)
-        assert np.mean(errors <= session.get_column("margin")) >= 0.9
-        assert np.nanmedian(errors) <= 0.03 * abs(center) / spec.scale
+        sessions = run_sessions(topics, spec, create_submissions(costs))
+        assert compute_coverage(sessions, expected) >= 0.9
+        assert (
+            np.nanmedian(np.abs(get_columns(sessions, "mean") - expected)) <= 0.03 * abs(center) / spec.scale
+        )
 
 
 def test_five_carriers_always_get_an_unbiased_mean_and_its_margin_on_the_only_lane():
@@ -91,11 +93,11 @@ def test_the_margin_covers_a_long_tail_beyond_the_highest_knot(lane_count, log_d
     costs = np.minimum(
         200_000 * np.random.default_rng(1).lognormal(0, log_deviation, (14, lane_count)), 10**7
     )
-    spec, topic = create_protected_spec([(0, 100_000)] * lane_count), Topic()
+    spec, topics = create_protected_spec([(0, 100_000)] * lane_count), create_topics(12)
     for _ in range(3):
-        session = topic.run_session(spec, create_submissions(costs))
-        errors = np.abs(session.get_column("mean") - costs.mean(axis=0) / 100)
-        assert np.mean(errors <= session.get_column("margin"), where=~np.isnan(errors)) >= 0.9
+        sessions = run_sessions(topics, spec, create_submissions(costs))
+        errors = np.abs(get_columns(sessions, "mean") - costs.mean(axis=0) / 100)
+        assert np.mean(errors <= get_columns(sessions, "margin"), where=~np.isnan(errors)) >= 0.9
 
 
 @pytest.mark.parametrize(

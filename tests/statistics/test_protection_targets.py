@@ -24,6 +24,7 @@ from tests.statistics.liars import (
     run_seeds,
 )
 from tests.statistics.markets import compute_errors, generate_table, split_modes
+from tests.statistics.pooling import compute_coverage, copy_topics, create_topics, get_columns, run_sessions
 from tests.statistics.subtraction import attack_member, compute_mean_score
 
 ACCURACY_SEED_COUNT = 32
@@ -40,17 +41,9 @@ FORMAT_3_ERRORS_AFTER_MOVE = {
 }
 
 
-def create_topics(seed_count, **fields):
-    return [Topic(seed=seed, **fields) for seed in range(seed_count)]
-
-
-def run_sessions(topics, table):
+def run_table(topics, table):
     spec = table.create_spec()
-    return [topic.run_session(spec, table.create_submissions(spec)) for topic in topics]
-
-
-def get_columns(sessions, name):
-    return np.array([session.get_column(name) for session in sessions])
+    return run_sessions(topics, spec, table.create_submissions(spec))
 
 
 @pytest.mark.parametrize(("liar_count", "max_shift"), [(1, 2.4), (2, 4.8), (3, 7.5), (5, 13), (10, 30)])
@@ -132,7 +125,7 @@ def test_means_are_as_accurate_as_in_format_3(factor):
     table, topics = generate_table(), create_topics(16, persistent_noise=0)
     periods = [table] * 2 + [table.scale_costs(factor)] * 2
     for period, expected in zip(periods, FORMAT_3_ERRORS + FORMAT_3_ERRORS_AFTER_MOVE[factor], strict=True):
-        errors = compute_errors(get_columns(run_sessions(topics, period), "mean"), period.compute_statistic())
+        errors = compute_errors(get_columns(run_table(topics, period), "mean"), period.compute_statistic())
         np.testing.assert_array_less(np.quantile(errors, (0.5, 0.95)), 1.04 * np.array(expected))
 
 
@@ -170,18 +163,18 @@ def test_published_changes_follow_the_true_ones():
 
 
 def check_accuracy(sessions, table, max_errors, min_coverage):
-    means, margins = get_columns(sessions, "mean"), get_columns(sessions, "margin")
+    means = get_columns(sessions, "mean")
     expected = table.compute_statistic()
     assert np.isnan(means).mean() <= 0.01
     assert np.all(np.quantile(compute_errors(means, expected), (0.5, 0.95)) <= max_errors)
-    assert np.mean(np.abs(means - expected) <= margins) >= min_coverage
+    assert compute_coverage(sessions, expected) >= min_coverage
 
 
 @pytest.mark.parametrize("lane_count", [600, 1000])
 def test_the_mean_and_its_margin_follow_a_new_topic_and_market_moves(lane_count):
     table, topics = generate_table(lane_count=lane_count), create_topics(2 * ACCURACY_SEED_COUNT)
-    check_accuracy(run_sessions(topics, table), table, (2, 6.5), 0.9)
-    calm = run_sessions(topics, table)
+    check_accuracy(run_table(topics, table), table, (2, 6.5), 0.9)
+    calm = run_table(topics, table)
     check_accuracy(calm, table, (1.3, 4.7), 0.95)
     assert np.nanmedian([item.get_column("margin") / item.get_column("mean") for item in calm]) <= 0.038
     for factor, max_errors, max_next_errors in (
@@ -190,16 +183,16 @@ def test_the_mean_and_its_margin_follow_a_new_topic_and_market_moves(lane_count)
         (1.6, (4, 9.2), (1.3, 4.7)),
         (0.5, (4, 9.2), (1.4, 5)),
     ):
-        moved, moved_topics = table.scale_costs(factor), list(map(replace, topics[:ACCURACY_SEED_COUNT]))
+        moved, moved_topics = table.scale_costs(factor), copy_topics(topics[:ACCURACY_SEED_COUNT])
         for limits in (max_errors, max_next_errors):
-            check_accuracy(run_sessions(moved_topics, moved), moved, limits, 0.9)
+            check_accuracy(run_table(moved_topics, moved), moved, limits, 0.9)
 
 
 @pytest.mark.parametrize("lane_count", [400, 1600])
 def test_a_busy_lane_counts_a_minority_with_twice_the_costs(lane_count):
     table, topics = split_modes(generate_table(100, 200, lane_count, member_count=6000)), create_topics(6)
     for _ in range(3):
-        sessions = run_sessions(topics, table)
+        sessions = run_table(topics, table)
         assert sessions[0].plan.layout.encodings[0].lane_class.format.is_folded == (lane_count > 400)
         check_accuracy(sessions, table, (3.2, 6), 0.9)
 
@@ -210,7 +203,7 @@ def test_two_modes_do_not_cancel_each_other_on_the_grid_of_a_narrow_range(minimu
     ranges = np.outer(table.compute_statistic(), (minimum_factor, 2.2)).astype(int)
     table = replace(table, ranges=ranges).scale_costs(1)
     assert len(table.ranges) > 500
-    check_accuracy(run_sessions(create_topics(ACCURACY_SEED_COUNT), table), table, (3.3, 6), 0.9)
+    check_accuracy(run_table(create_topics(ACCURACY_SEED_COUNT), table), table, (3.3, 6), 0.9)
 
 
 @pytest.mark.parametrize("liar_count", [2, 3, 5])

@@ -11,6 +11,7 @@ from peermean.testing.contributions import check_contributions, split_contributi
 from peermean.testing.topic import Topic
 from tests.statistics.liars import Liar, claim_maximum
 from tests.statistics.markets import SESSIONS, compute_errors, generate_table
+from tests.statistics.pooling import compute_coverage, copy_topics, create_topics, get_columns, run_sessions
 from tests.statistics.subtraction import read_observations, score_attack
 from tests.statistics.support import create_spec, create_submissions
 
@@ -40,52 +41,52 @@ def test_every_lane_that_an_exact_session_opened_has_a_band(bounds, fields, has_
 
 
 def test_provisional_band_is_at_least_as_accurate_as_a_grid():
-    table, topic = generate_table(), Topic()
+    table, topics = generate_table(), create_topics(24)
     spec, expected = table.create_spec(), table.compute_statistic()
     submissions = table.create_submissions(spec)
-    topic.run_session(table.create_spec(mode="exact"), submissions)
-    band, grid = (item.run_session(spec, submissions) for item in (topic, Topic()))
-    errors = [np.median(compute_errors(item.get_column("mean"), expected)) for item in (band, grid)]
+    run_sessions(topics, table.create_spec(mode="exact"), submissions)
+    bands, grids = (run_sessions(item, spec, submissions) for item in (topics, create_topics(len(topics))))
+    errors = [np.median(compute_errors(get_columns(item, "mean"), expected)) for item in (bands, grids)]
     assert errors[0] <= errors[1] < 2
-    is_covered = np.abs(band.get_column("mean") - expected) <= band.get_column("margin")
-    assert np.mean(is_covered[~np.isnan(band.get_column("mean"))]) >= 0.93
+    assert compute_coverage(bands, expected) >= 0.93
 
 
 @pytest.mark.parametrize(("liar_count", "max_shift"), [(1, 2.5), (2, 5)])
 @pytest.mark.parametrize("maximum", [None, 100_000])
 def test_liars_that_displace_a_provisional_band_shift_its_mean_no_further(maximum, liar_count, max_shift):
     table = generate_table().replace_ranges(0, maximum) if maximum else generate_table()
-    spec, topic, references = table.create_spec(), Topic(), 100 * table.compute_statistic()
+    spec, topics, references = table.create_spec(), create_topics(8), 100 * table.compute_statistic()
     submissions = table.create_submissions(spec)
-    topic.run_session(table.create_spec(mode="exact"), submissions, [claim_maximum] * liar_count)
-    honest = replace(topic).run_session(spec, submissions).get_column("mean")
+    run_sessions(topics, table.create_spec(mode="exact"), submissions, [claim_maximum] * liar_count)
+    honest = get_columns(run_sessions(copy_topics(topics), spec, submissions), "mean")
     assert np.median(compute_errors(honest, table.compute_statistic())) < 2
-    centers = topic.create_plan(spec).layout.bands.centers
+    centers = topics[0].create_plan(spec).layout.bands.centers
     for liar in (Liar(1.3, references=centers), Liar(1.5, references=references), Liar(-1), claim_maximum):
-        means = replace(topic).run_session(spec, submissions, [liar] * liar_count).get_column("mean")
+        means = get_columns(run_sessions(copy_topics(topics), spec, submissions, [liar] * liar_count), "mean")
         assert np.median(compute_errors(means, honest)) <= max_shift
 
 
 @pytest.mark.parametrize("kind", ["weighted mean", "weighted price", "penalty price", "curve price"])
-@pytest.mark.parametrize("lane_count", [200, 2000])
-def test_lanes_keep_their_history_if_a_session_adds_a_weight(kind, lane_count):
-    table, topic = generate_table(lane_count=lane_count), Topic()
-    first = topic.run_session(table.create_spec(), table.create_submissions(table.create_spec()))
+@pytest.mark.parametrize(("lane_count", "seed_count"), [(200, 12), (2000, 2)])
+def test_lanes_keep_their_history_if_a_session_adds_a_weight(kind, lane_count, seed_count):
+    table, topics = generate_table(lane_count=lane_count), create_topics(seed_count)
+    first, *_ = run_sessions(topics, table.create_spec(), table.create_submissions(table.create_spec()))
     spec, name = table.create_spec(kind), SESSIONS[kind][0]
     submissions, is_published = table.create_submissions(spec), ~np.isnan(first.get_column("mean"))
-    assert topic.create_plan(spec).layout.bands.has_band[is_published].mean() > 0.99
-    session, grid = (item.run_session(spec, submissions) for item in (topic, Topic()))
+    assert topics[0].create_plan(spec).layout.bands.has_band[is_published].mean() > 0.99
+    sessions, grids = (run_sessions(item, spec, submissions) for item in (topics, create_topics(seed_count)))
+    session = sessions[0]
     by_lane = split_contributions(session.plan.layout, session.totals, session.list_contributions())
     assert list(check_contributions(spec, msgspec.to_builtins(session.lanes), by_lane)) == []
     expected = Topic().run_session(
         table.create_spec(kind, "exact"), table.create_submissions(table.create_spec(kind, "exact"))
     )
     errors = [
-        np.median(compute_errors(item.get_column(name), expected.get_column(name)))
-        for item in (session, grid)
+        np.median(compute_errors(get_columns(item, name), expected.get_column(name)))
+        for item in (sessions, grids)
     ]
     assert errors[0] <= 1.1 * errors[1]
-    assert topic.create_plan(spec).layout.bands.has_core[is_published].mean() > 0.99
+    assert topics[0].create_plan(spec).layout.bands.has_core[is_published].mean() > 0.99
 
 
 def test_provisional_band_has_the_fresh_noise_of_a_grid_and_omits_every_cost_alike():
