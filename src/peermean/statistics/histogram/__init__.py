@@ -1,5 +1,5 @@
-"""Histograms over public knots: the proven encoding, its packing, and the figures of the opened counts.
+"""Histograms over public knots: the proven encoding, and the figures of the opened counts.
 
-Arrays have a row per knot, threshold or field, and a column per lane. Everything uses only correctly rounded
+Arrays have a row per knot or threshold, and a column per lane. Everything uses only correctly rounded
 IEEE 754 operations in a fixed order, so all nodes derive the same bits.
 """

@@ -8,10 +8,10 @@ from dataclasses import replace
 
 import numpy as np
 
+from benchmarks.alternatives.histogram_means.packing import BitPacking
 from peermean.crypto.circuit import Block
 from peermean.crypto.constraint_system import BlockDefinition
 from peermean.crypto.field import FieldMatrix, FieldVector
-from peermean.statistics.histogram.packing import BitPacking
 from peermean.statistics.histogram.thresholds import add_thresholds, decode_thresholds, encode_thresholds
 from peermean.statistics.layout import PUBLIC_GROUP
 from peermean.statistics.spec import BooleanArray, IntegerArray
