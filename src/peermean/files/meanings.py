@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from peermean.errors import InvalidInputError
-from peermean.files.readers.cells import normalize_column_name
+from peermean.files.texts import normalize_column_name
 
 _ENTRY = re.compile(
     r"(?P<key>.+)= *(?:(?P<action>count|add|subtract|skip|flat)"

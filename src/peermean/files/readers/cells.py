@@ -1,11 +1,13 @@
 """The values that the stages of the reader exchange: cells, rows and records."""
 
-import unicodedata
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from decimal import Decimal
 
 import msgspec
+
+from peermean.files.texts import normalize_column_name as normalize_column_name
+from peermean.files.texts import normalize_text as normalize_text
 
 MAX_ROW_COUNT = 1_048_576  # A worksheet's limits.
 MAX_COLUMN_COUNT = 16_384
@@ -149,15 +151,6 @@ def describe_rows(records: Sequence[Record]) -> str:
     if len(records) == 1:
         return f"row {numbers}"
     return f"rows {numbers}" + (f" and {len(records) - 5} more" if len(records) > 5 else "")
-
-
-def normalize_text(text: str) -> str:
-    """Remove the differences in case, padding and Unicode form that typing or exporting introduces."""
-    return " ".join(unicodedata.normalize("NFKC", text).casefold().split())
-
-
-def normalize_column_name(name: str) -> str:
-    return normalize_text(name.replace("_", " "))
 
 
 def quote_cell(cell: Cell) -> str:
