@@ -57,7 +57,9 @@ def transmit_raw_sections(share):
 
 def measure_encodings(session_count):
     settings = Settings(session_count=session_count)
-    signed = SignedVersion(500, (bytes(32),) * session_count, Rank.MANUAL, 0, 1, False, bytes(32), bytes(64))
+    signed = SignedVersion(
+        500, (bytes(32),) * session_count, Rank.MANUAL, 0, 1, False, bytes(32), signature=bytes(64)
+    )
     sizes = settings.header_bytes, MERKLE_PATH_BYTES, settings.fingerprint_bytes, SHARE_BYTES * session_count
     share = messages.Share(signed, *map(bytes, sizes))
     for transmit in (transmit_with_msgspec, transmit_raw_sections):

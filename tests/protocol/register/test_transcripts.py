@@ -237,3 +237,18 @@ def test_cheaters_cannot_feign_a_close_or_fail_a_pending_input(is_pending, expec
         holder.disk.apply_writes(holder.core.abstain_from_sessions([FIRST]))
     writer.run_write(holders, [])
     assert writer.results == {FIRST: expected}
+
+
+@pytest.mark.parametrize("allows_repeat", [False, True])
+def test_consent_to_a_repeat_is_signed_and_reaches_the_snapshot(allows_repeat):
+    shard, holders = create_shard()
+    writer = WriterNode(shard)
+    attempt, _ = writer.core.begin_attempt([FIRST], Rank.MANUAL)
+    signed = writer.core.sign_version(attempt, bytes(32), allows_repeat=allows_repeat)
+    with pytest.raises(ProtocolViolationError, match="lacks the signature"):
+        holders[0].handle_request(replace(signed, allows_repeat=not allows_repeat))
+    writer.send_request(signed, holders)
+    writer.certify_attempt(attempt)
+    writer.send_request(attempt.entry, holders[:45])
+    assert close_session(shard, holders[:36], holders[63]).allows_repeat == allows_repeat
+    assert holders[0].core.get_registers(FIRST).get_table().list_repeat_rows() == [0] * allows_repeat

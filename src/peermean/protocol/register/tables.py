@@ -1,6 +1,6 @@
 """The registered versions of one session, and three short encodings for a peer that has a similar table.
 
-A table of 1,700 members has 71 KB. Its summary has 0.9 KB, and nearly always suffices (see `resolver`).
+A table of 1,700 members has 73 KB. Its summary has 0.9 KB, and nearly always suffices (see `resolver`).
 """
 
 import struct
@@ -17,7 +17,7 @@ from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.register.versions import Rank, Version
 
-_ROW = struct.Struct(f">BII{DIGEST_SIZE}sB")
+_ROW = struct.Struct(f">BII{DIGEST_SIZE}sBB")
 """The fields of a Version. Rows compare bytewise as their versions do, and NO_VERSION is all zeros."""
 _ROW_TYPE = np.dtype(f"S{_ROW.size}")
 _ROW_FIELDS = np.dtype(
@@ -26,7 +26,8 @@ _ROW_FIELDS = np.dtype(
         ("key_generation", ">u4"),
         ("number", ">u4"),
         ("digest", f"V{DIGEST_SIZE}"),
-        ("flag", "u1"),
+        ("is_withdrawal", "u1"),
+        ("allows_repeat", "u1"),
     ]
 )
 _TAG_MODULUS = 15
@@ -69,18 +70,23 @@ class Table:
         return blake3(self.data, derive_key_context="peermean register table").digest()
 
     def get_version(self, row_index: int) -> Version:
-        rank, key_generation, number, digest, flag = _ROW.unpack_from(self.data, row_index * _ROW.size)
-        if rank > Rank.MANUAL or flag > 1:
-            raise ProtocolViolationError(f"table row {row_index} has rank {rank} and withdrawal flag {flag}")
-        return Version(Rank(rank), key_generation, number, digest, bool(flag))
+        rank, key_generation, number, digest, *flags = _ROW.unpack_from(self.data, row_index * _ROW.size)
+        if rank > Rank.MANUAL or max(flags) > 1:
+            raise ProtocolViolationError(f"table row {row_index} has rank {rank} and flags {flags}")
+        return Version(Rank(rank), key_generation, number, digest, *map(bool, flags))
 
     def list_input_rows(self) -> list[int]:
         """Return the indexes of the rows that are neither empty nor withdrawn."""
         fields = self._rows.view(_ROW_FIELDS)
-        return _list_indexes((fields["number"] > 0) & (fields["flag"] == 0))
+        return _list_indexes((fields["number"] > 0) & (fields["is_withdrawal"] == 0))
+
+    def list_repeat_rows(self) -> list[int]:
+        """Return those of `list_input_rows` whose version has `allows_repeat`."""
+        fields = self._rows.view(_ROW_FIELDS)
+        return _list_indexes((fields["allows_repeat"] > 0) & (fields["is_withdrawal"] == 0))
 
     def list_withdrawal_rows(self) -> list[int]:
-        return _list_indexes(self._rows.view(_ROW_FIELDS)["flag"] > 0)
+        return _list_indexes(self._rows.view(_ROW_FIELDS)["is_withdrawal"] > 0)
 
     def list_replaced_rows(self, base: "Table") -> list[int]:
         """Return the indexes of the rows that are not empty and differ from `base`."""

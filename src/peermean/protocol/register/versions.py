@@ -39,6 +39,7 @@ class Version(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False
     number: int
     digest: bytes
     is_withdrawal: bool
+    allows_repeat: bool = False
 
     @property
     def position(self) -> tuple[Rank, int, int]:
@@ -62,13 +63,17 @@ class SignedVersion(msgspec.Struct, array_like=True, frozen=True, dict=True):
     is_withdrawal: bool
     header_digest: bytes
     """The digest of the entry protocol's header. A withdrawal has fresh random bytes instead."""
+    allows_repeat: bool = False
+    """Whether the member consents to be counted again for the same topic and period, in all the sessions."""
     signature: bytes = b""
     """The member's signature of `version.digest`."""
 
     @cached_property
     def version(self) -> Version:
         digest = compute_digest("register version", msgspec.structs.astuple(self)[:-1])
-        return Version(self.rank, self.key_generation, self.number, digest, self.is_withdrawal)
+        return Version(
+            self.rank, self.key_generation, self.number, digest, self.is_withdrawal, self.allows_repeat
+        )
 
 
 class Entry(msgspec.Struct, array_like=True, frozen=True):

@@ -135,7 +135,7 @@ class Writer:
         return attempt, effects
 
     def sign_version(
-        self, attempt: Attempt, header_digest: bytes, is_withdrawal: bool = False
+        self, attempt: Attempt, header_digest: bytes, is_withdrawal: bool = False, allows_repeat: bool = False
     ) -> SignedVersion:
         """Start the first phase. For a withdrawal, `header_digest` must be fresh random bytes."""
         attempt.enter_stage(Stage.PREPARING)
@@ -147,6 +147,7 @@ class Writer:
             attempt.number,
             is_withdrawal,
             header_digest,
+            allows_repeat,
         )
         attempt.signed = replace(unsigned, signature=self._sign(unsigned.version.digest))
         return attempt.signed
