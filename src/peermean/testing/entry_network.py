@@ -81,8 +81,8 @@ class EntryNetwork:
         self.simulation = Simulation(member_count, seed, cheaters=engines, resources=resources)
         self.roster = self.simulation.roster
         self.assignment = self.roster.shard_assignment
-        detectors = [node.engine.services.rollback_detector for node in self.simulation.nodes]
-        self.simulation.run_until(lambda: all(detector.is_ready for detector in detectors))
+        witnesses = [node.engine.services.vote_witnesses for node in self.simulation.nodes]
+        self.simulation.run_until(lambda: all(item.can_vote for item in witnesses))
 
     def get_component(self, member: int) -> EntryComponent:
         return cast(EntryEngine, self.simulation.nodes[member].engine).entry

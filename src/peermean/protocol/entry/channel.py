@@ -15,15 +15,21 @@ from peermean.crypto.sharing.key_exchange import KEY_SIZE, ExchangeKey
 from peermean.decoding import decode_peer_data
 from peermean.protocol.components.component import FrameHandler, FrameHandlers
 from peermean.protocol.core.frames import BaseFrame, encode
-from peermean.protocol.entry.frames import Encrypted, KeyOffer
+from peermean.protocol.entry.frames import ChannelState, Encrypted, KeyOffer
 from peermean.protocol.instance.context import Services
 
 MAX_QUEUED_FRAMES_PER_PEER = 16
+QUEUE_TIMEOUT_SECONDS = 30.0
 
 
 class _PeerKey(NamedTuple):
-    public_key: bytes
+    state: ChannelState
     shared_secret: bytes
+
+
+class _Queue(NamedTuple):
+    created_at_seconds: float
+    frames: list[BaseFrame]
 
 
 class EncryptedChannel:
@@ -32,8 +38,9 @@ class EncryptedChannel:
         """Per peer. While its count is unchanged, no frame to or from it is lost, so none is sent again."""
         self._services = services
         self._key = ExchangeKey(services.host.generate_random_bytes(KEY_SIZE))
+        self._link_loss_counts: Counter[int] = Counter()
         self._peer_keys: dict[int, _PeerKey] = {}
-        self._queues: dict[int, list[BaseFrame]] = {}
+        self._queues: dict[int, _Queue] = {}
         """The frames that wait for a requested key."""
         self._handlers: dict[type[BaseFrame], FrameHandler] = {}
 
@@ -43,53 +50,63 @@ class EncryptedChannel:
             reduce(operator.or_, self._handlers)
         )
 
-    def offer_key(self, peer: int) -> None:
-        """Send the own key ahead, so that `peer` can answer an unencrypted request without asking for it."""
-        self._services.send_frame(peer, KeyOffer(self._key.public_key))
+    def offer_key(self, peer: int, needs_reply: bool = False) -> None:
+        """Send the own key ahead of an unencrypted request. A reply reveals losses that only `peer` saw."""
+        self._services.send_frame(peer, KeyOffer(self._get_own_state(peer), needs_reply))
 
     def request_key(self, peer: int) -> None:
         if peer not in self._peer_keys and peer not in self._queues and self._services.can_reach(peer):
-            self._queues[peer] = []
-            self._services.send_frame(peer, KeyOffer(self._key.public_key, needs_reply=True))
+            self._queues[peer] = _Queue(self._services.clock.get_seconds(), [])
+            self.offer_key(peer, needs_reply=True)
 
     def send_encrypted(self, peer: int, frame: BaseFrame) -> None:
         """Send `frame` at most once, as soon as the key of `peer` is known."""
         if peer_key := self._peer_keys.get(peer):
-            own_key = self._key.public_key
-            ciphertext = encrypt_message(peer_key.shared_secret, own_key, encode(frame))
+            ciphertext = encrypt_message(peer_key.shared_secret, self._key.public_key, encode(frame))
             self._services.counters[f"encrypted_bytes_{type(frame).__name__}"] += len(ciphertext)
-            self._services.send_frame(peer, Encrypted(own_key, peer_key.public_key, ciphertext))
+            envelope = Encrypted(self._get_own_state(peer), peer_key.state.public_key, ciphertext)
+            self._services.send_frame(peer, envelope)
         elif self._services.can_reach(peer):
-            if len(self._queues.get(peer, ())) == MAX_QUEUED_FRAMES_PER_PEER:
+            if peer in self._queues and len(self._queues[peer].frames) == MAX_QUEUED_FRAMES_PER_PEER:
                 self.handle_link_loss(peer)
             self.request_key(peer)
-            self._queues[peer].append(frame)
+            self._queues[peer].frames.append(frame)
 
     def handle_key_offer(self, peer: int, offer: KeyOffer) -> None:
         if offer.needs_reply:
             self.offer_key(peer)
-        self._learn_key(peer, offer.public_key)
+        self._learn_key(peer, offer.sender_state)
 
     def handle_encrypted(self, peer: int, envelope: Encrypted) -> None:
-        shared_secret = self._learn_key(peer, envelope.sender_key)
+        shared_secret = self._learn_key(peer, envelope.sender_state)
         if envelope.recipient_key != self._key.public_key:
             self.offer_key(peer)  # The frame was for an earlier process.
             return
-        plaintext = decrypt_message(shared_secret, envelope.sender_key, envelope.ciphertext)
+        plaintext = decrypt_message(shared_secret, envelope.sender_state.public_key, envelope.ciphertext)
         frame = decode_peer_data(plaintext, self._decoder, "encrypted frame")
         self._handlers[type(frame)](peer, frame)
 
     def handle_link_loss(self, peer: int) -> None:
         self.loss_counts[peer] += 1
+        self._link_loss_counts[peer] += 1
         self._peer_keys.pop(peer, None)
         self._queues.pop(peer, None)
 
-    def _learn_key(self, peer: int, public_key: bytes) -> bytes:
-        """Return the secret shared with `public_key`."""
+    def handle_round(self) -> None:
+        for peer, queue in list(self._queues.items()):
+            if self._services.clock.get_seconds() - queue.created_at_seconds > QUEUE_TIMEOUT_SECONDS:
+                self.handle_link_loss(peer)
+
+    def _get_own_state(self, peer: int) -> ChannelState:
+        return ChannelState(self._key.public_key, self._link_loss_counts[peer])
+
+    def _learn_key(self, peer: int, state: ChannelState) -> bytes:
+        """Return the secret shared with `state.public_key`."""
         known = self._peer_keys.get(peer)
-        if known is None or known.public_key != public_key:
-            self._peer_keys[peer] = _PeerKey(public_key, self._key.compute_shared_secret(public_key))
+        if known is None or known.state != state:
+            self._peer_keys[peer] = _PeerKey(state, self._key.compute_shared_secret(state.public_key))
             self.loss_counts[peer] += known is not None
-            for frame in self._queues.pop(peer, ()):
-                self.send_encrypted(peer, frame)
+            if queue := self._queues.pop(peer, None):
+                for frame in queue.frames:
+                    self.send_encrypted(peer, frame)
         return self._peer_keys[peer].shared_secret

@@ -134,6 +134,7 @@ class EntryComponent(Component):
         self.offset_server.start()
 
     def handle_round(self) -> None:
+        self.channel.handle_round()
         for role in (
             self.submitter,
             self.issuer,

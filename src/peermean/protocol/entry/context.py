@@ -9,6 +9,7 @@ from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD, SHARE_COUNT
 from peermean.decoding import ProtocolViolationError
 from peermean.membership.shards import Shard
 from peermean.protocol.components.session import AdmittedSession
+from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS
 from peermean.protocol.entry.channel import EncryptedChannel
 from peermean.protocol.entry.frames import Cause
 from peermean.protocol.entry.header import Scope
@@ -35,8 +36,8 @@ class EntryContext:
         self.roster = services.roster
         self.channel = EncryptedChannel(services)
         self.sessions: dict[bytes, AdmittedSession] = {}
-        self.silent_holders: set[int] = set()
-        """Those that have given no receipt since this member's last `Share` to them."""
+        self.silent_holders: dict[int, float] = {}
+        """For each holder that owes a receipt, the clock's round trip count at the first unanswered share."""
         self._aligned_lengths: dict[bytes, int] = {}
         self._batches: dict[tuple[bytes, ...], BatchCircuit] = {}
         """The least recently used comes first."""
@@ -117,7 +118,7 @@ class EntryContext:
 
     def select_stream_indexes(self, shard: Shard) -> list[int]:
         """Return the share indexes that get no offset. Verifiers would have to store an absent holder's."""
-        ranked = sorted(range(SHARE_COUNT), key=lambda index: not self._seems_absent(shard.holders[index]))
+        ranked = sorted(range(SHARE_COUNT), key=lambda index: not self.is_absent(shard.holders[index]))
         return ranked[:PRIVACY_THRESHOLD]
 
     def is_down(self, peer: int) -> bool:
@@ -128,8 +129,10 @@ class EntryContext:
     def generate_seed(self) -> bytes:
         return self.services.host.generate_random_bytes(DIGEST_SIZE)
 
-    def _seems_absent(self, holder: int) -> bool:
-        return holder in self.silent_holders or self.is_down(holder)
+    def is_absent(self, holder: int) -> bool:
+        """Return whether a receipt of `holder` is unlikely."""
+        now = self.services.clock.count_round_trips()
+        return now - self.silent_holders.get(holder, now) > DOWN_ROUND_TRIPS or self.is_down(holder)
 
     def _compute_terms_digest(self, session_ids: Sequence[bytes]) -> bytes:
         return compute_digest("entry terms", [self.sessions[key].terms_digest for key in session_ids])

@@ -6,13 +6,14 @@ alone: under overload, that would multiply the load.
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from itertools import filterfalse
 
 from peermean.crypto.sharing.dealer import Dealer
 from peermean.crypto.sharing.parameters import READ_QUORUM, SHARE_COUNT
 from peermean.crypto.sharing.receipts import RECEIPT_SIZE, extract_tag
 from peermean.crypto.sharing.verifier import Evidence
 from peermean.decoding import ProtocolViolationError
-from peermean.protocol.core.timeouts import MIN_ROUND_TRIP_SECONDS
+from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, MIN_ROUND_TRIP_SECONDS
 from peermean.protocol.entry.context import EntryContext
 from peermean.protocol.entry.frames import Cause, Certify, EvidenceRequest, Receipt, Rejection, Share
 from peermean.protocol.entry.header import Header, SharingId
@@ -50,17 +51,25 @@ class Distribution:
         self._on_complete = on_complete
         self._fingerprints = dealer.compute_joint_fingerprints(header.create_statement(context.roster))
         self._offset_indexes = {index for index, offset in dealer.offsets.items() if offset.parts}
+        self._awaited_holders = set(filterfalse(context.is_absent, self.shard.share_indexes))
         self._share_loss_counts: dict[int, int] = {}
         self._verifiers: dict[int, _VerifierState] = {}
         self._started_at_seconds = context.services.clock.get_seconds()
 
     def send_frames(self, verifiers: Iterable[int] = ()) -> None:
         """Send what is due, and a `Certify` to `verifiers`. They request whatever they still lack."""
-        loss_counts = self._context.channel.loss_counts
+        loss_counts, clock = self._context.channel.loss_counts, self._context.services.clock
+        is_overdue = (
+            clock.get_seconds() - self._started_at_seconds > DOWN_ROUND_TRIPS * clock.round_trip_seconds
+        )
         for holder, indexes in self.shard.share_indexes.items():
-            if indexes[0] not in self.receipts and self._share_loss_counts.get(holder) != loss_counts[holder]:
+            if indexes[0] in self.receipts:
+                continue
+            if self._share_loss_counts.get(holder) != loss_counts[holder]:
                 self._share_loss_counts[holder] = loss_counts[holder]
                 self._send_share(holder, indexes)
+            elif is_overdue:
+                self._context.channel.offer_key(holder, needs_reply=True)
         for verifier in verifiers:
             self._verifiers.setdefault(verifier, _VerifierState()).loss_count = None
         for verifier, state in self._verifiers.items():
@@ -74,9 +83,10 @@ class Distribution:
             raise ProtocolViolationError(f"a receipt must have {RECEIPT_SIZE} bytes per own share index")
         had_quorum = len(self.receipts) >= READ_QUORUM
         self.receipts.update(receipt.tags)
+        self._awaited_holders.discard(holder)
         if len(self.receipts) < READ_QUORUM:
             return
-        if self._offset_indexes <= self.receipts.keys():
+        if not self._awaited_holders:
             self._complete_receipts()
         elif not had_quorum:
             clock = self._context.services.clock
@@ -110,7 +120,7 @@ class Distribution:
     def _send_share(self, holder: int, indexes: Iterable[int]) -> None:
         offsets = {index: self._dealer.offsets[index] for index in indexes}
         share = Share(self.header, self.sharing_id.role, self._dealer.commitment, self._fingerprints, offsets)
-        self._context.silent_holders.add(holder)
+        self._context.silent_holders.setdefault(holder, self._context.services.clock.count_round_trips())
         self._context.channel.send_encrypted(holder, share)
 
     def _send_evidence(self, verifier: int, state: _VerifierState) -> None:
@@ -151,7 +161,7 @@ class Distributions(dict[SharingId, Distribution]):
         return distribution
 
     def handle_receipt(self, holder: int, receipt: Receipt) -> None:
-        self._context.silent_holders.discard(holder)
+        self._context.silent_holders.pop(holder, None)
         if distribution := self.get(receipt.sharing_id):
             distribution.handle_receipt(holder, receipt)
 

@@ -1,6 +1,7 @@
 """The frames of the entry protocol. Those with a seed or an offset travel only inside `Encrypted`."""
 
 from enum import IntEnum
+from typing import NamedTuple
 
 from peermean.crypto.sharing.commitment import Commitment, Role
 from peermean.crypto.sharing.offsets import Offset
@@ -13,13 +14,20 @@ from peermean.protocol.register.versions import Entry, SignedVersion
 MAX_IDS_PER_FRAME = 64
 
 
-class KeyOffer(BaseFrame, tag=200, frozen=True):
+class ChannelState(NamedTuple):
+    """If a sender's state changes, frames between it and the recipient may have been lost."""
+
     public_key: bytes
+    link_loss_count: int
+
+
+class KeyOffer(BaseFrame, tag=200, frozen=True):
+    sender_state: ChannelState
     needs_reply: bool = False
 
 
 class Encrypted(BaseFrame, tag=201, frozen=True):
-    sender_key: bytes
+    sender_state: ChannelState
     recipient_key: bytes
     ciphertext: bytes
 

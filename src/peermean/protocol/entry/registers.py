@@ -55,7 +55,7 @@ class Registers:
             apply_writes(self._services.host, holder.finish_session(session_id))
 
     def handle_disk_check(self) -> None:
-        if self._services.rollback_detector.is_ready:
+        if self._services.vote_witnesses.can_vote:
             for session in self._context.sessions.values():
                 self._join_session(session)
             for holder in self.holders.values():
@@ -93,15 +93,15 @@ class Registers:
 
     def _join_session(self, session: AdmittedSession) -> None:
         """Abstain if the disk may lack answers. Otherwise inform the witnesses before the first answer."""
-        detector, session_id = self._services.rollback_detector, session.session_id
-        if not self.holders or not detector.is_ready:
+        witnesses, session_id = self._services.vote_witnesses, session.session_id
+        if not self.holders or not witnesses.can_vote:
             return
-        if detector.is_state_lost(session.slot_number):
+        if any(detector.is_state_lost(session.slot_number) for detector in witnesses.detectors):
             for holder in self.holders.values():
                 apply_writes(self._services.host, holder.abstain_from_sessions([session_id]))
         elif session_id not in self._witnessed:
             self._witnessed[session_id] = False
-            detector.call_when_witnessed(session.slot_number, partial(self._mark_witnessed, session_id))
+            witnesses.call_when_witnessed(session.slot_number, partial(self._mark_witnessed, session_id))
 
     def _mark_witnessed(self, session_id: bytes) -> None:
         if session_id in self._witnessed:

@@ -79,6 +79,9 @@ class Verifier:
         if self._services.own_index not in self._context.get_verifier_shard(scope).share_indexes:
             raise ProtocolViolationError("the recipient is no verifier of the owner's home shard")
         batch = self._context.verify_terms(scope)
+        proof_size = batch.circuit.parameters.proof_size if frame.role is Role.INPUT else 0
+        if len(frame.proof) not in (0, proof_size):
+            raise ProtocolViolationError(f"the proof has {len(frame.proof)} bytes, expected {proof_size}")
         if header.digest not in self._answers:
             self._add_evidence(dealer, frame)
             self._judge_if_complete(header, batch)
