@@ -118,9 +118,10 @@ def test_needlessly_withheld_lane_is_reported():
     assert list_failed_checks(history) == ["exactness"]
 
 
-def test_interval_without_the_true_mean_is_reported():
+@pytest.mark.parametrize("field", ["upper", "honest_upper"])
+def test_interval_without_the_true_mean_is_reported(field):
     history, session = copy_history("protected")
-    change_first_lane(session, upper=session.spec.lanes[0].min)
+    change_first_lane(session, **{field: session.spec.lanes[0].min})
     assert list_failed_checks(history) == ["bound"]
 
 
