@@ -22,7 +22,7 @@ from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.register.attempts import WriteResult
 from peermean.protocol.register.versions import Rank, Version
-from peermean.statistics.layout import ExactLayout
+from peermean.statistics.layout import ExactLayout, Layout
 from peermean.statistics.spec import decode_spec
 from peermean.testing.freight import generate_market
 from peermean.testing.resources import Resources
@@ -57,7 +57,7 @@ class Request:
 
 
 class EntryNetwork:
-    """All sessions have one freight layout. `cheaters` maps members to subclasses of the component."""
+    """All sessions have one layout. `cheaters` maps members to subclasses of the component."""
 
     def __init__(
         self,
@@ -66,12 +66,13 @@ class EntryNetwork:
         cheaters: Mapping[int, type[EntryComponent]] | None = None,
         lane_count: int = 3,
         outbound_only_share: float = 0.0,
+        layout: Layout | None = None,
     ) -> None:
         self.sessions: dict[bytes, AdmittedSession] = {}
         self._session_count = 0
         self._market = generate_market(member_count, lane_count, seed, dense=True)
         spec = decode_spec(json.dumps(self._market.get_spec_document("freight", "1")))
-        self.layout = ExactLayout(spec, member_count, 5)
+        self.layout = layout or ExactLayout(spec, member_count, 5)
         self._batch = BatchCircuit([self.layout.circuit])
         engines: dict[int, Any] = {
             member: partial(EntryEngine, (cheaters or {}).get(member, EntryComponent), self.sessions)

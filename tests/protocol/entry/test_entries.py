@@ -107,3 +107,16 @@ def test_outcome_deletes_one_session_of_a_batch_and_the_last_deletes_all():
         network.wait_for_results([unfinished, network.submit_input(1, first_id)]) == [WriteResult.CLOSED] * 2
     )
     assert not any(network.get_component(member).distributions for member in range(9))
+
+
+def test_only_the_call_that_allows_a_repeat_has_that_in_its_version():
+    network = EntryNetwork(9)
+    repeated_id, other_id, results = network.open_session(), network.open_session(), []
+    other = network.submit_input(1, other_id)
+    network.get_component(1).submit_input(
+        repeated_id, network.build_witness, Rank.MANUAL, results.append, True
+    )
+    network.check_committed(other)
+    network.simulation.run_until(lambda: results)
+    assert network.find_committed_version(1, repeated_id).allows_repeat
+    assert not network.find_committed_version(1, other_id).allows_repeat

@@ -18,9 +18,8 @@ from peermean.protocol.entry.context import EntryContext
 from peermean.protocol.entry.frames import Cause, Certify, EvidenceRequest, Receipt, Rejection, Share
 from peermean.protocol.entry.header import Header, SharingId
 
-RECEIPT_WAIT_SHARE = 0.5
-"""Of the time to the 36th receipt. Each further receipt saves an offset for each verifier."""
 MIN_RECEIPT_WAIT_SECONDS = MIN_ROUND_TRIP_SECONDS / 4
+"""After the 36th receipt, a dealer waits as long again. Each further one saves an offset per verifier."""
 
 
 @dataclass
@@ -90,7 +89,7 @@ class Distribution:
             self._complete_receipts()
         elif not had_quorum:
             clock = self._context.services.clock
-            wait_seconds = RECEIPT_WAIT_SHARE * (clock.get_seconds() - self._started_at_seconds)
+            wait_seconds = clock.get_seconds() - self._started_at_seconds
             wait_seconds = min(max(wait_seconds, MIN_RECEIPT_WAIT_SECONDS), clock.round_trip_seconds)
             clock.call_later(wait_seconds, self._complete_receipts)
 

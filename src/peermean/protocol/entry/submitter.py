@@ -107,7 +107,9 @@ class Submitter:
             raise ProtocolViolationError("the mask offer is malformed or lacks the issuer's signature")
         calls = sorted(self._calls.list_first_calls(operation.attempt), key=lambda call: call.session_id)
         witnesses = [call.build_witness() for call in calls if call.build_witness]
-        sign_version = partial(self.writer.sign_version, operation.attempt)
+        sign_version = partial(
+            self.writer.sign_version, operation.attempt, allows_repeat=calls[0].allows_repeat
+        )
         operation.dealing.share_input(offer, witnesses, sign_version)
         operation.backoff = Backoff(self._services.clock, REQUEST_ROUND_TRIPS)
 
