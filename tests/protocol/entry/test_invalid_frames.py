@@ -105,7 +105,12 @@ ALTERATIONS = [
     (frames.MaskRequest, "request_id", bytes(2**20), "request_id must have"),
     (frames.MaskRequest, "scope.issuer", OWNER, "its sender and its recipient"),
     (frames.MaskRequest, "scope.terms_digest", bytes(32), "terms_digest does not match"),
-    (frames.MaskRequest, "scope.aligned_lengths", (4,), "aligned_lengths do not match"),
+    (
+        frames.MaskRequest,
+        "scope.aligned_lengths",
+        lambda lengths: (lengths[0] + 4,),
+        "aligned_lengths do not match",
+    ),
     (frames.PrepareWithdrawal, "signed.is_withdrawal", False, "withdrawal of its sender"),
     (frames.Register, "entry.certificate", b"\x80", "invalid certificate"),
     (frames.Register, "entry.signed.member", 20, "not in the home shard"),
