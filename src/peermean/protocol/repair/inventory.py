@@ -1,0 +1,123 @@
+"""What a holder has of each session, and its comparison with a few other holders after an absence.
+
+An inventory has the registered version of each member of the shard, the highest mask of each member whose
+mask shard it is, and the lane masks. A peer's inventory is only a hint: each item needs a certificate.
+"""
+
+from collections import defaultdict
+
+from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
+from peermean.crypto.sharing.commitment import Role
+from peermean.crypto.sharing.parameters import GROUP_SIZE, GROUP_THRESHOLD, SHARE_COUNT
+from peermean.decoding import ProtocolViolationError
+from peermean.protocol.entry.component import EntryComponent
+from peermean.protocol.entry.header import SharingId
+from peermean.protocol.register.versions import NO_VERSION, Version
+from peermean.protocol.repair.exchange import LOOKUP_COST_BYTES, Exchange, FetchKey, Kind, Provider
+from peermean.protocol.repair.shares import ShareRepair, SharingReference
+
+COMPARED_HOLDER_COUNT = GROUP_SIZE - GROUP_THRESHOLD + 1
+BUCKET_COUNT = 16
+BUCKET_DIGEST_SIZE = 8
+
+_Versions = dict[tuple[Role, int, int], Version]
+"""The highest stored version, by role, certifying shard and owner."""
+
+
+class Inventory:
+    def __init__(self, entry: EntryComponent, exchange: Exchange, shares: ShareRepair) -> None:
+        self._entry = entry
+        self._roster = entry.services.roster
+        self._exchange = exchange
+        self._shares = shares
+        self._masks: dict[bytes, defaultdict[int, _Versions]] = {}
+        """The masks and lane masks, by session and held shard."""
+        self._compared_holders: dict[FetchKey, set[int]] = {}
+        provider = Provider(
+            list[SharingReference],
+            self._serve_differences,
+            self._consume_differences,
+            lambda key: b"".join(map(_compute_bucket_digest, self._list_buckets(key))),
+            cost_bytes=BUCKET_COUNT * LOOKUP_COST_BYTES,
+        )
+        exchange.add_provider(Kind.INVENTORY, provider)
+        entry.holder.share_listeners.append(self._index_sharing)
+
+    def open_session(self, session_id: bytes) -> None:
+        self._masks.setdefault(session_id, defaultdict(dict))
+        for sharing_id in self._entry.shares.list_sharings(session_id):
+            self._index_sharing(sharing_id, (session_id,))
+
+    def finish_session(self, session_id: bytes) -> None:
+        self._masks.pop(session_id, None)
+        for shard_index in self._entry.registers.holders:
+            self._compared_holders.pop(FetchKey(Kind.INVENTORY, session_id, shard_index), None)
+
+    def get_mask_version(self, session_id: bytes, owner: int) -> Version:
+        """Return the highest version of `owner` of which this holder has a mask share."""
+        placement = self._roster.shard_assignment.placements[owner]
+        versions = self._masks[session_id][placement.mask_shard_index]
+        return versions.get((Role.MASK, placement.home_shard_index, owner), NO_VERSION)
+
+    def compare_sessions(self) -> None:
+        for shard_index in self._entry.registers.holders:
+            holders = self._exchange.list_other_holders(shard_index)
+            for session_id in self._masks:
+                key = FetchKey(Kind.INVENTORY, session_id, shard_index)
+                self._compared_holders[key] = set()
+                self._exchange.fetcher.cancel_key(key)
+                self._exchange.fetcher.fetch_key(key, holders, fanout=COMPARED_HOLDER_COUNT)
+
+    def _index_sharing(self, sharing_id: SharingId, session_ids: tuple[bytes, ...] = ()) -> None:
+        if sharing_id.role is Role.INPUT or not (record := self._entry.shares.read_record(sharing_id)):
+            return
+        scope, version = record.header.scope, record.header.signed.version
+        key = sharing_id.role, scope.get_verifier_shard_index(self._roster), scope.owner
+        shard_index = scope.get_shard_index(self._roster, sharing_id.role)
+        for session_id in session_ids or scope.session_ids:
+            if session_id in self._masks:
+                versions = self._masks[session_id][shard_index]
+                versions[key] = max(version, versions.get(key, NO_VERSION))
+
+    def _list_buckets(self, key: FetchKey) -> list[list[SharingReference]]:
+        registers = self._entry.registers.holders[key.shard_index].get_registers(key.session_id)
+        versions = self._masks[key.session_id][key.shard_index] | {
+            (Role.INPUT, key.shard_index, member): registers.get_registered(member)
+            for member in registers.retained
+        }
+        buckets: list[list[SharingReference]] = [[] for _ in range(BUCKET_COUNT)]
+        for (role, shard_index, dealer), version in sorted(versions.items()):
+            if version != NO_VERSION:
+                owner = dealer if role in (Role.INPUT, Role.MASK) else 0
+                reference = SharingReference(SharingId(version.digest, role), shard_index, owner)
+                buckets[dealer % BUCKET_COUNT].append(reference)
+        return buckets
+
+    def _serve_differences(self, peer: int, key: FetchKey, digests: bytes) -> list[SharingReference] | None:
+        is_held = key.shard_index in self._entry.registers.holders
+        if not is_held or not self._exchange.is_holder(peer, key.shard_index):
+            return None
+        references = []
+        for index, bucket in enumerate(self._list_buckets(key)):
+            if not digests.startswith(_compute_bucket_digest(bucket), index * BUCKET_DIGEST_SIZE):
+                references += bucket
+        return references
+
+    def _consume_differences(self, peer: int, key: FetchKey, references: list[SharingReference]) -> bool:
+        shard_count = len(self._roster.shard_assignment.shards)
+        if len(references) > self._roster.member_count + (shard_count + 1) * SHARE_COUNT:
+            raise ProtocolViolationError(f"an inventory has {len(references)} items, more than a shard holds")
+        known = {reference for bucket in self._list_buckets(key) for reference in bucket}
+        for reference in references:
+            digest = reference.sharing_id.version_digest
+            if reference.shard_index not in range(shard_count) or len(digest) != DIGEST_SIZE:
+                raise ProtocolViolationError("an inventory item has an invalid shard_index or digest")
+            if reference not in known:
+                sources = [peer] if self._exchange.is_holder(peer, reference.shard_index) else []
+                self._shares.fetch_share(key.session_id, reference, sources)
+        self._compared_holders[key].add(peer)
+        return len(self._compared_holders[key]) >= COMPARED_HOLDER_COUNT
+
+
+def _compute_bucket_digest(bucket: list[SharingReference]) -> bytes:
+    return compute_digest("repair inventory", bucket)[:BUCKET_DIGEST_SIZE]

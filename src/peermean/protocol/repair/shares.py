@@ -1,0 +1,218 @@
+"""From a sharing's digest to the own share: first its certificate, then the offsets that its signers keep."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from functools import cache, partial
+from typing import NamedTuple
+
+import msgspec
+
+from peermean.crypto.sharing.commitment import Role
+from peermean.decoding import ProtocolViolationError
+from peermean.membership.shards import LANE_MASK_SHARD_INDEX
+from peermean.protocol.core.timeouts import SOURCE_ROUND_TRIPS
+from peermean.protocol.delivery.keyed_fetcher import KeyedFetcher
+from peermean.protocol.entry.certificates import list_signers
+from peermean.protocol.entry.component import EntryComponent
+from peermean.protocol.entry.header import (
+    LaneMask,
+    SharingId,
+    create_register_shard,
+    verify_lane_mask_certificate,
+)
+from peermean.protocol.entry.store import apply_writes
+from peermean.protocol.register.versions import Entry, verify_entry
+from peermean.protocol.repair.exchange import Exchange, FetchKey, Kind, Provider
+from peermean.protocol.repair.fraud import FraudRecovery
+
+
+class SharingReference(NamedTuple):
+    """A sharing, with what it takes to find its certificate."""
+
+    sharing_id: SharingId
+    shard_index: int
+    """The shard whose group has certified it."""
+    owner: int = 0
+    """0 for a lane mask, which its digest identifies."""
+
+
+@dataclass
+class _Requirement:
+    missing_ids: set[SharingId]
+    on_complete: Callable[[], None]
+
+
+class ShareRepair:
+    def __init__(self, entry: EntryComponent, exchange: Exchange) -> None:
+        services = self._services = entry.services
+        self.fetcher = KeyedFetcher(services.host, services.clock, services.can_reach, self._request_offsets)
+        self.fraud = FraudRecovery(entry, exchange, self._handle_valid_share)
+        self._entry = entry
+        self._exchange = exchange
+        self._requirements: defaultdict[bytes, list[_Requirement]] = defaultdict(list)
+        self._get_register_shard = cache(partial(create_register_shard, services.roster))
+        exchange.add_provider(Kind.ENTRY, Provider(Entry, self._serve_entry, self._consume_entry))
+        exchange.add_provider(
+            Kind.LANE_MASK, Provider(LaneMask, self._serve_lane_mask, self._consume_lane_mask)
+        )
+        entry.holder.share_listeners.append(self._handle_stored_share)
+        entry.registers.entry_listeners.append(self._handle_registered_entry)
+
+    def open_session(self, session_id: bytes) -> None:
+        for sharing_id in self._entry.shares.list_sharings(session_id):
+            self.fraud.check_share(session_id, sharing_id)
+
+    def finish_session(self, session_id: bytes) -> None:
+        self._requirements.pop(session_id, None)
+        self.fetcher.cancel_keys(lambda key: key[0] == session_id)
+        self.fraud.finish_session(session_id)
+        self._services.host.delete_prefix(_get_lane_mask_key(session_id, b""))
+
+    def has_share(self, session_id: bytes, sharing_id: SharingId) -> bool:
+        is_stored = self._entry.shares.has_part(session_id, sharing_id)
+        return is_stored and not self.fraud.is_false(session_id, sharing_id)
+
+    def require_shares(
+        self,
+        session_id: bytes,
+        references: Iterable[SharingReference],
+        sources: Sequence[Sequence[int]],
+        on_complete: Callable[[], None],
+    ) -> None:
+        """Call `on_complete` once all shares are readable. `sources` are the first to ask, by shard index."""
+        missing = [item for item in references if not self.has_share(session_id, item.sharing_id)]
+        if not missing:
+            on_complete()
+            return
+        self._services.counters["repair_required_shares"] += len(missing)
+        requirement = _Requirement({item.sharing_id for item in missing}, on_complete)
+        self._requirements[session_id].append(requirement)
+        for reference in missing:
+            self.fetch_share(session_id, reference, sources[reference.shard_index])
+
+    def fetch_share(self, session_id: bytes, reference: SharingReference, sources: Sequence[int]) -> None:
+        """Get the certificate from this disk, `sources` or the certifying shard, and then the share."""
+        (digest, role), shard_index, owner = reference
+        is_required = self._is_required(session_id, reference.sharing_id)
+        if self.fraud.is_false(session_id, reference.sharing_id):
+            self.fraud.request_disclosures(session_id, reference.sharing_id, is_required)
+            return
+        if role in (Role.INPUT, Role.MASK):
+            key = FetchKey(Kind.ENTRY, session_id, shard_index, digest, owner)
+            if entry := self._find_entry(key):
+                self._fetch_entry_offsets(entry)
+                return
+        else:
+            key = FetchKey(Kind.LANE_MASK, session_id, shard_index, digest)
+            if lane_mask := self._find_lane_mask(key):
+                self._fetch_lane_mask_offsets(key, lane_mask)
+                return
+        holders = self._exchange.list_other_holders(shard_index)
+        self._exchange.fetcher.fetch_key(key, [*sources, *holders], is_required, fanout=1 + is_required)
+
+    def adopt_entry(self, shard_index: int, entry: Entry) -> None:
+        """Verify a fetched `entry`, store it if this member holds its shard, and fetch the own shares."""
+        if holder := self._entry.registers.holders.get(shard_index):
+            apply_writes(self._services.host, holder.adopt_entry(entry))
+        else:
+            verify_entry(self._get_register_shard(shard_index), entry)
+        self._fetch_entry_offsets(entry)
+
+    def store_lane_mask(self, session_id: bytes, lane_mask: LaneMask) -> None:
+        """Keep a verified lane mask of a snapshot, for the holders that need its certificate."""
+        key = _get_lane_mask_key(session_id, lane_mask.header.digest)
+        self._services.host.write(key, msgspec.msgpack.encode(lane_mask))
+
+    def _find_entry(self, key: FetchKey) -> Entry | None:
+        if holder := self._entry.registers.holders.get(key.shard_index):
+            for version in holder.get_registers(key.session_id).list_certified(key.member):
+                if version.digest == key.digest:
+                    return holder.find_entry(version)
+        return None
+
+    def _serve_entry(self, peer: int, key: FetchKey, argument: bytes) -> Entry | None:
+        entry = self._find_entry(key)
+        return entry if entry and self._list_held_roles(peer, key.member) else None
+
+    def _consume_entry(self, peer: int, key: FetchKey, entry: Entry) -> bool:
+        if entry.signed.version.digest != key.digest:
+            raise ProtocolViolationError("the entry does not have the requested digest")
+        self.adopt_entry(key.shard_index, entry)
+        return True
+
+    def _find_lane_mask(self, key: FetchKey) -> LaneMask | None:
+        if stored := self._services.host.read(_get_lane_mask_key(key.session_id, key.digest)):
+            return msgspec.msgpack.decode(stored, type=LaneMask)
+        selection = self._entry.lane_masks.find_selection(key.session_id, key.shard_index) or ()
+        return next((lane_mask for lane_mask in selection if lane_mask.header.digest == key.digest), None)
+
+    def _serve_lane_mask(self, peer: int, key: FetchKey, argument: bytes) -> LaneMask | None:
+        return self._find_lane_mask(key)
+
+    def _consume_lane_mask(self, peer: int, key: FetchKey, lane_mask: LaneMask) -> bool:
+        if (lane_mask.header.digest, lane_mask.header.scope.masked_shard_index) != (
+            key.digest,
+            key.shard_index,
+        ):
+            raise ProtocolViolationError("the lane mask does not have the requested digest and shard")
+        verify_lane_mask_certificate(self._services.roster, lane_mask)
+        self._fetch_lane_mask_offsets(key, lane_mask)
+        return True
+
+    def _list_held_roles(self, holder: int, owner: int) -> list[Role]:
+        placement = self._services.roster.shard_assignment.placements[owner]
+        shard_indexes = {Role.INPUT: placement.home_shard_index, Role.MASK: placement.mask_shard_index}
+        return [role for role, index in shard_indexes.items() if self._exchange.is_holder(holder, index)]
+
+    def _handle_registered_entry(self, shard_index: int, entry: Entry) -> None:
+        self._fetch_entry_offsets(entry, SOURCE_ROUND_TRIPS)  # The issuer's frame may still be in transit.
+
+    def _fetch_entry_offsets(self, entry: Entry, delay_round_trips: float = 0) -> None:
+        if entry.signed.is_withdrawal:
+            return
+        for role in self._list_held_roles(self._services.own_index, entry.signed.member):
+            sharing_id = SharingId(entry.signed.version.digest, role)
+            for session_id in entry.signed.session_ids:
+                self._fetch_offsets(session_id, sharing_id, entry.certificate, delay_round_trips)
+
+    def _fetch_lane_mask_offsets(self, key: FetchKey, lane_mask: LaneMask) -> None:
+        roles = {Role.PACKED_LANE_MASK: key.shard_index, Role.UNPACKED_LANE_MASK: LANE_MASK_SHARD_INDEX}
+        for role, shard_index in roles.items():
+            if self._exchange.is_holder(self._services.own_index, shard_index):
+                self._fetch_offsets(key.session_id, SharingId(key.digest, role), lane_mask.certificate)
+
+    def _fetch_offsets(
+        self, session_id: bytes, sharing_id: SharingId, certificate: bytes, delay_round_trips: float = 0
+    ) -> None:
+        if session_id in self._entry.context.sessions and not self._entry.shares.has_part(
+            session_id, sharing_id
+        ):
+            signers = self._exchange.rotate_sources(list_signers(certificate))
+            is_required = self._is_required(session_id, sharing_id)
+            key = session_id, sharing_id
+            self.fetcher.fetch_key(key, signers, is_required, 1 + is_required, delay_round_trips)
+
+    def _request_offsets(self, verifier: int, keys: list[tuple[bytes, SharingId]]) -> None:
+        self._entry.holder.request_shares(verifier, sorted({sharing_id for _, sharing_id in keys}))
+
+    def _is_required(self, session_id: bytes, sharing_id: SharingId) -> bool:
+        return any(sharing_id in item.missing_ids for item in self._requirements.get(session_id, ()))
+
+    def _handle_stored_share(self, sharing_id: SharingId) -> None:
+        for session_id in list(self._entry.context.sessions):
+            if self._entry.shares.has_part(session_id, sharing_id):
+                self.fetcher.cancel_key((session_id, sharing_id))
+                if self.fraud.check_share(session_id, sharing_id, self._is_required(session_id, sharing_id)):
+                    self._handle_valid_share(session_id, sharing_id)
+
+    def _handle_valid_share(self, session_id: bytes, sharing_id: SharingId) -> None:
+        for requirement in self._requirements.get(session_id, ()):
+            if sharing_id in requirement.missing_ids:
+                requirement.missing_ids.remove(sharing_id)
+                if not requirement.missing_ids:
+                    requirement.on_complete()
+
+
+def _get_lane_mask_key(session_id: bytes, digest: bytes) -> str:
+    return f"repair/lane-mask/{session_id.hex()}/{digest.hex()}"

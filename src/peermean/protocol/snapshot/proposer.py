@@ -1,0 +1,162 @@
+"""A holder's merge of the reports that it receives, and its collection of a group's signatures."""
+
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from itertools import chain
+
+from peermean.decoding import ProtocolViolationError
+from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS, VIEW_ROUND_TRIPS
+from peermean.protocol.entry.backoff import Backoff
+from peermean.protocol.entry.certificates import SignatureCollector
+from peermean.protocol.entry.component import EntryComponent
+from peermean.protocol.register.reports import MAX_SESSIONS_PER_REPORT, TaggedReport, verify_report
+from peermean.protocol.snapshot.certificates import (
+    SnapshotCertificate,
+    SnapshotSummary,
+    compute_snapshot_statement,
+    summarize_snapshot,
+)
+from peermean.protocol.snapshot.frames import SnapshotOffer, SnapshotReport, SnapshotSignature
+from peermean.protocol.snapshot.tables import ClosedTables
+
+FIRST_GROUP_COUNT = 2
+"""The groups that get an offer at once. After a timeout, the whole shard gets it."""
+
+
+@dataclass
+class _PendingOffer:
+    frame: SnapshotOffer
+    snapshots: dict[bytes, SnapshotSummary]
+    collector: SignatureCollector
+    backoff: Backoff
+
+
+class Proposer:
+    def __init__(
+        self,
+        entry: EntryComponent,
+        tables: ClosedTables,
+        on_certificate: Callable[[SnapshotCertificate], None],
+    ) -> None:
+        self._services = entry.services
+        self._lane_masks = entry.lane_masks
+        self._tables = tables
+        self._on_certificate = on_certificate
+        self._shard = entry.services.roster.shard_assignment.shards[tables.shard_index]
+        self._reports: dict[bytes, dict[int, TaggedReport]] = {}
+        """Each holder's first report, for each open session without a certificate."""
+        self._offers: dict[bytes, _PendingOffer] = {}
+        """By statement. A session is in at most one."""
+        self._changed_ids: set[bytes] = set()
+        tables.listeners.append(self.schedule_session)
+
+    @property
+    def is_active(self) -> bool:
+        return any(offer.backoff.elapsed_round_trips < VIEW_ROUND_TRIPS for offer in self._offers.values())
+
+    def needs_certificate(self, session_id: bytes) -> bool:
+        return session_id in self._reports
+
+    def open_session(self, session_id: bytes) -> None:
+        self._reports[session_id] = {}
+
+    def merge_early_reports(self, session_ids: Sequence[bytes]) -> None:
+        """Merge the reports that arrived before this member closed `session_ids`."""
+        reports = (tagged for key in session_ids for tagged in self._reports.get(key, {}).values())
+        for tagged in {tagged.report.signature: tagged for tagged in reports}.values():
+            self._tables.add_report(tagged)
+
+    def remove_session(self, session_id: bytes) -> None:
+        self._reports.pop(session_id, None)
+        self._offers = {
+            statement: offer
+            for statement, offer in self._offers.items()
+            if any(map(self.needs_certificate, offer.snapshots))
+        }
+
+    def schedule_session(self, session_id: bytes) -> None:
+        """Examine the session after the frames that have already arrived, so that it can share an offer."""
+        if self._reports.get(session_id):
+            if not self._changed_ids:
+                self._services.host.call_later(0.0, self._offer_ready_sessions)
+            self._changed_ids.add(session_id)
+
+    def handle_report(self, peer: int, frame: SnapshotReport) -> None:
+        report, tags = frame.tagged.report, frame.tagged.tags
+        session_ids = list(filter(self.needs_certificate, report.table_digests))
+        if any(peer not in self._reports[session_id] for session_id in session_ids):
+            tag_sizes = [(len(self._tables.shard.members) + 1) // 2] * len(report.table_digests)
+            if report.holder != peer or list(map(len, tags)) != tag_sizes:
+                raise ProtocolViolationError("a report must be its sender's, with a tag per session and row")
+            verify_report(self._tables.shard, report)
+            self._tables.add_report(frame.tagged)
+        for session_id in session_ids:
+            self._reports[session_id].setdefault(peer, frame.tagged)
+            self.schedule_session(session_id)
+
+    def handle_signature(self, peer: int, frame: SnapshotSignature) -> None:
+        if offer := self._offers.get(frame.statement):
+            offer.collector.add_signature(peer, frame.signature)
+            if signatures := offer.collector.certificate:
+                del self._offers[frame.statement]
+                self._on_certificate(SnapshotCertificate(frame.shard_index, offer.snapshots, signatures))
+
+    def handle_round(self) -> None:
+        for statement, offer in list(self._offers.items()):
+            if not offer.backoff.consume_expiry():
+                continue
+            self._services.counters["snapshot_signer_timeouts"] += 1
+            if len(offer.snapshots) > 1 and offer.backoff.elapsed_round_trips > 2 * REQUEST_ROUND_TRIPS:
+                # The signers may have finished, or not yet closed, one of the sessions.
+                self._services.counters["snapshot_split_offers"] += 1
+                del self._offers[statement]
+                for session_id in filter(self.needs_certificate, offer.snapshots):
+                    self._send_offer([session_id])
+            else:
+                signers = sorted(self._shard.share_indexes.keys() - offer.collector.signatures.keys())
+                self._services.multicast_frame(signers, offer.frame)
+
+    def _offer_ready_sessions(self) -> None:
+        changed_ids = self._changed_ids.difference(*(offer.snapshots for offer in self._offers.values()))
+        self._changed_ids = set()
+        tables, ready_ids = self._tables, []
+        for session_id in sorted(changed_ids & self._reports.keys() & tables.resolvers.keys()):
+            if not tables.has_enough_reports(session_id):
+                continue
+            if not tables.has_quorum(session_id):
+                self._fetch_reported_tables(session_id)
+            elif self._lane_masks.find_selection(session_id, tables.shard_index):
+                ready_ids.append(session_id)
+        for start in range(0, len(ready_ids), MAX_SESSIONS_PER_REPORT):
+            self._send_offer(ready_ids[start : start + MAX_SESSIONS_PER_REPORT])
+
+    def _fetch_reported_tables(self, session_id: bytes) -> None:
+        sources = defaultdict(list)
+        for report in self._tables.list_unresolved_reports(session_id):
+            sources[report.table_digests[session_id]].append(report.holder)
+        for digest, holders in sources.items():
+            self._tables.fetch_table(session_id, digest, holders)
+
+    def _send_offer(self, session_ids: Sequence[bytes]) -> None:
+        roster, shard_index = self._services.roster, self._tables.shard_index
+        tables, proposal = self._tables.build_proposal(session_ids)
+        snapshots, lane_masks, digests = {}, {}, {}
+        for session_id, table in tables.items():
+            selection = self._lane_masks.find_selection(session_id, shard_index) or ()
+            digests[session_id] = tuple(lane_mask.header.digest for lane_mask in selection)
+            lane_masks.update(dict(zip(digests[session_id], selection, strict=True)))
+            snapshots[session_id], _ = summarize_snapshot(roster, shard_index, table, digests[session_id])
+        frame = SnapshotOffer(shard_index, proposal, digests, tuple(lane_masks.values()))
+        statement = compute_snapshot_statement(roster, shard_index, snapshots)
+        collector = SignatureCollector(roster, shard_index, statement)
+        backoff = Backoff(self._services.clock, REQUEST_ROUND_TRIPS)
+        self._offers[statement] = _PendingOffer(frame, snapshots, collector, backoff)
+        self._services.multicast_frame(self._select_signers(session_ids[0]), frame)
+        self._services.clock.set_active(True)
+
+    def _select_signers(self, session_id: bytes) -> list[int]:
+        """Return the members of the groups with the most reports."""
+        reporters = self._reports[session_id].keys()
+        groups = sorted(self._shard.groups, key=lambda group: -len(reporters & group))
+        return sorted(set(chain(*groups[:FIRST_GROUP_COUNT])))

@@ -1,0 +1,133 @@
+"""A holder's check of an offered snapshot. It signs once the entries, lists and lane masks are durable."""
+
+from collections import Counter, defaultdict
+from functools import partial
+
+from peermean.crypto.hashing import compute_digest
+from peermean.crypto.sharing.parameters import READ_QUORUM
+from peermean.decoding import ProtocolViolationError
+from peermean.protocol.core.frames import encode
+from peermean.protocol.entry.component import EntryComponent
+from peermean.protocol.entry.header import LaneMask, verify_lane_mask_certificate
+from peermean.protocol.entry.lane_masks import LANE_MASK_COUNT
+from peermean.protocol.register.reports import MAX_SESSIONS_PER_REPORT
+from peermean.protocol.register.snapshots import verify_proposal
+from peermean.protocol.register.tables import Table
+from peermean.protocol.snapshot.certificates import (
+    SnapshotSummary,
+    compute_snapshot_statement,
+    summarize_snapshot,
+)
+from peermean.protocol.snapshot.frames import SnapshotOffer, SnapshotSignature
+from peermean.protocol.snapshot.lists import VersionLists
+from peermean.protocol.snapshot.tables import ClosedTables
+
+MAX_SNAPSHOTS_PER_PROPOSER = 4
+"""Per session. An honest proposer changes its snapshot only after a restart or the split of an offer."""
+MAX_REPORT_BYTES = 2**13
+"""A report of 64 sessions, with room for its part of an offer's lane masks."""
+JOB_PRIORITY = 0
+
+
+class Signer:
+    def __init__(self, entry: EntryComponent, tables: ClosedTables, lists: VersionLists) -> None:
+        self._services = entry.services
+        self._sessions = entry.context.sessions
+        self._tables = tables
+        self._lists = lists
+        table_bytes = len(Table.create_empty(len(tables.shard.members)).data)
+        self._max_bytes_per_session = READ_QUORUM * (2 * table_bytes + MAX_REPORT_BYTES)
+        self._waiting: defaultdict[bytes, dict[int, SnapshotOffer]] = defaultdict(dict)
+        """By the session whose close or table the offer awaits, and by proposer."""
+        self._offered: defaultdict[bytes, dict[bytes, int]] = defaultdict(dict)
+        """By session: the first proposer of each snapshot, by the hash of its table and lane masks."""
+        tables.listeners.append(self._resume_offers)
+
+    def finish_session(self, session_id: bytes) -> None:
+        self._waiting.pop(session_id, None)
+        self._offered.pop(session_id, None)
+
+    def handle_offer(self, proposer: int, offer: SnapshotOffer) -> None:
+        sessions = offer.proposal.sessions
+        if (
+            not 1 <= len(sessions) <= MAX_SESSIONS_PER_REPORT
+            or sessions.keys() != offer.lane_mask_digests.keys()
+        ):
+            raise ProtocolViolationError(
+                f"expected 1..{MAX_SESSIONS_PER_REPORT} sessions, each with lane masks"
+            )
+        if len(encode(offer)) > len(sessions) * self._max_bytes_per_session:
+            raise ProtocolViolationError(f"an offer exceeds {self._max_bytes_per_session} bytes per session")
+        if sessions.keys() <= self._sessions.keys():
+            self._charge_proposer(proposer, offer)
+            self._sign_if_complete(proposer, offer)
+
+    def _charge_proposer(self, proposer: int, offer: SnapshotOffer) -> None:
+        for session_id, session in offer.proposal.sessions.items():
+            offered = self._offered[session_id]
+            key = compute_digest(
+                "offered snapshot", session.snapshot.digest, offer.lane_mask_digests[session_id]
+            )
+            if key not in offered and Counter(offered.values())[proposer] == MAX_SNAPSHOTS_PER_PROPOSER:
+                raise ProtocolViolationError(
+                    f"member {proposer} offered more than {MAX_SNAPSHOTS_PER_PROPOSER} snapshots of a session"
+                )
+            offered.setdefault(key, proposer)
+
+    def _resume_offers(self, session_id: bytes) -> None:
+        """Use a job per offer, so that an invalid one affects no other."""
+        for proposer, offer in self._waiting.pop(session_id, {}).items():
+            self._services.job_queue.add_job(JOB_PRIORITY, partial(self._sign_if_complete, proposer, offer))
+
+    def _sign_if_complete(self, proposer: int, offer: SnapshotOffer) -> None:
+        tables = self._resolve_tables(proposer, offer)
+        if tables is None:
+            return
+        services, lane_masks = self._services, self._verify_lane_masks(offer)
+        snapshots: dict[bytes, SnapshotSummary] = {}
+        for session_id, table in tables.items():
+            digests = offer.lane_mask_digests[session_id]
+            summary, version_lists = summarize_snapshot(services.roster, offer.shard_index, table, digests)
+            self._lists.store_snapshot(
+                session_id, summary, version_lists, [lane_masks[key] for key in digests]
+            )
+            snapshots[session_id] = summary
+        statement = compute_snapshot_statement(services.roster, offer.shard_index, snapshots)
+        frame = SnapshotSignature(offer.shard_index, statement, services.identity.sign(statement))
+        services.clock.call_when_durable(partial(services.send_frame, proposer, frame))
+
+    def _resolve_tables(self, proposer: int, offer: SnapshotOffer) -> dict[bytes, Table] | None:
+        """Return the verified snapshots. Otherwise make the offer wait, unless a session has finished."""
+        sessions, resolvers = offer.proposal.sessions, self._tables.resolvers
+        if not sessions.keys() <= self._sessions.keys():
+            return None
+        awaited_ids = [session_id for session_id in sessions if session_id not in resolvers]
+        if not awaited_ids:
+            selected = {session_id: resolvers[session_id] for session_id in sessions}
+            if tables := verify_proposal(self._tables.shard, offer.proposal, selected):
+                return tables
+            for session_id, session in sessions.items():
+                if not resolvers[session_id].find_certified_table(session.snapshot.digest):
+                    self._tables.fetch_table(session_id, session.snapshot.digest, [proposer])
+                    awaited_ids.append(session_id)
+        self._waiting[awaited_ids[0]][proposer] = offer
+        return None
+
+    def _verify_lane_masks(self, offer: SnapshotOffer) -> dict[bytes, LaneMask]:
+        """Return them by digest. Each session needs three dealers of one group, so that one is honest."""
+        roster = self._services.roster
+        lane_masks = {lane_mask.header.digest: lane_mask for lane_mask in offer.lane_masks}
+        if lane_masks.keys() != set().union(*offer.lane_mask_digests.values()):
+            raise ProtocolViolationError("an offer does not have exactly the lane masks that it names")
+        groups = roster.shard_assignment.shards[offer.shard_index].groups
+        for session_id, digests in offer.lane_mask_digests.items():
+            scopes = [lane_masks[digest].header.scope for digest in digests]
+            dealers = {scope.owner for scope in scopes}
+            if not len(dealers) == len(digests) == LANE_MASK_COUNT or not any(map(dealers.issubset, groups)):
+                raise ProtocolViolationError(f"expected lane masks of {LANE_MASK_COUNT} members of one group")
+            for scope in scopes:
+                if scope.masked_shard_index != offer.shard_index or session_id not in scope.session_ids:
+                    raise ProtocolViolationError("a lane mask is for another shard or session")
+        for lane_mask in lane_masks.values():
+            verify_lane_mask_certificate(roster, lane_mask)
+        return lane_masks
