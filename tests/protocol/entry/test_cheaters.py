@@ -290,3 +290,21 @@ def test_lane_mask_with_two_vectors_is_rejected_and_further_members_deal(network
     assert list_reasons(network, cheater) == {"the packed and the unpacked lane mask differ"}
     selection = network.get_component(honest).lane_masks.find_selection(session_id, 1)
     assert {cheater, silent}.isdisjoint(mask.header.scope.owner for mask in selection)
+
+
+@pytest.mark.parametrize("frame_type", [frames.MaskRequest, frames.Challenge])
+def test_two_issuers_that_go_down_in_turn_do_not_block_the_owner(network, session_id, frame_type):
+    cheaters, paused = list_issuers(network)[:2], []
+
+    def pause_chosen_issuer(peer, frame):
+        if peer in cheaters:
+            paused.append(peer)
+            network.simulation.pause(peer)
+            (other,) = set(cheaters) - {peer}
+            network.simulation.call_later(0, lambda: network.simulation.resume(other))
+        return frame
+
+    alter_type(network, OWNER, frame_type, pause_chosen_issuer)
+    network.check_committed(network.submit_input(OWNER, session_id))
+    assert set(paused) == set(cheaters)
+    assert network.sum_counter("entry_attempts") <= 5

@@ -153,3 +153,13 @@ def test_batches_are_split_at_64_sessions_or_the_length_limit(monkeypatch, fitti
     monkeypatch.setattr("peermean.protocol.entry.submitter.MAX_BATCH_LENGTH", max_length)
     network.check_committed(*(network.submit_input(OWNER, session_id) for session_id in session_ids))
     assert network.sum_counter("entry_attempts") == version_count
+
+
+def test_offsets_that_exceed_one_frame_reach_the_verifiers_in_several(monkeypatch):
+    monkeypatch.setattr("peermean.protocol.entry.distribution.MAX_OFFSET_BYTES_PER_FRAME", 1)
+    network = EntryNetwork(9)
+    session_id, evidence = open_ready_session(network), record_type(network, OWNER, frames.Certify)
+    drop_type(network, 5, frames.Receipt)
+    network.check_committed(network.submit_input(OWNER, session_id))
+    assert max(len(frame.evidence.offsets) for _, frame in evidence) == 1
+    assert len({index for _, frame in evidence for index in frame.evidence.offsets}) > 1

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from itertools import filterfalse
 
+from peermean.crypto.field import ELEMENT_SIZE
 from peermean.crypto.sharing.dealer import Dealer
 from peermean.crypto.sharing.parameters import READ_QUORUM, SHARE_COUNT
 from peermean.crypto.sharing.receipts import RECEIPT_SIZE, extract_tag
@@ -18,6 +19,8 @@ from peermean.protocol.entry.context import EntryContext
 from peermean.protocol.entry.frames import Cause, Certify, EvidenceRequest, Receipt, Rejection, Share
 from peermean.protocol.entry.header import Header, SharingId
 
+MAX_OFFSET_BYTES_PER_FRAME = 8 * 2**20
+"""In a `Certify`. The verifier requests the other offsets."""
 MIN_RECEIPT_WAIT_SECONDS = MIN_ROUND_TRIP_SECONDS / 4
 """After the 36th receipt, a dealer waits as long again. Each further one saves an offset per verifier."""
 
@@ -126,7 +129,9 @@ class Distribution:
         verifier_index = self._context.get_verifier_shard(self.header.scope).share_indexes[verifier][0]
         tags = {index: extract_tag(receipt, verifier_index) for index, receipt in self.receipts.items()}
         indexes = self._offset_indexes - self.receipts.keys() - state.sent_indexes | state.requested_indexes
-        offsets = {index: self._dealer.offsets[index] for index in sorted(indexes)}
+        offset_bytes = ELEMENT_SIZE * sum(self._dealer.context.column_counts)
+        max_count = max(MAX_OFFSET_BYTES_PER_FRAME // offset_bytes, 1)
+        offsets = {index: self._dealer.offsets[index] for index in sorted(indexes)[:max_count]}
         frame = Certify(
             self.header,
             self.sharing_id.role,
@@ -134,7 +139,7 @@ class Distribution:
             Evidence(self._fingerprints, tags, offsets),
             b"" if state.has_proof else self.proof,
         )
-        state.sent_indexes |= indexes
+        state.sent_indexes.update(offsets)
         state.requested_indexes, state.has_proof = set(), True
         state.loss_count = self._context.channel.loss_counts[verifier]
         self._context.channel.send_encrypted(verifier, frame)

@@ -1,12 +1,14 @@
 """An owner's choice of its issuer. The roster fixes the order, since each further issuer adds exposure."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from peermean.crypto.sharing.parameters import READ_QUORUM
 from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, IDLE_ROUND_SECONDS
 from peermean.protocol.entry.context import EntryContext
 from peermean.protocol.entry.header import Scope
+
+OUTAGES_PER_DEMOTION = 2
 
 
 class IssuerOrder:
@@ -15,6 +17,8 @@ class IssuerOrder:
         self._own_index = context.services.own_index
         self._failed_issuers: defaultdict[bytes, set[int]] = defaultdict(set)
         """Per session. A cheating issuer would otherwise waste a version of the budget at each correction."""
+        self._outage_counts: defaultdict[bytes, Counter[int]] = defaultdict(Counter)
+        """Per session and issuer. Two cheaters that go down in turn would otherwise be chosen forever."""
 
     def find_failed_issuers(self, session_ids: Iterable[bytes]) -> set[int]:
         return {issuer for key in session_ids for issuer in self._failed_issuers.get(key, ())}
@@ -23,14 +27,24 @@ class IssuerOrder:
         for session_id in scope.session_ids:
             self._failed_issuers[session_id].add(scope.issuer)
 
+    def record_outage(self, scope: Scope) -> None:
+        """Note that the issuer went down before its offer. This member may have been offline itself."""
+        for session_id in scope.session_ids:
+            self._outage_counts[session_id][scope.issuer] += 1
+
     def finish_session(self, session_id: bytes) -> None:
+        self._outage_counts.pop(session_id, None)
         self._failed_issuers.pop(session_id, None)
 
-    def select_issuer(self, session_ids: Iterable[bytes]) -> int | None:
+    def select_issuer(self, session_ids: tuple[bytes, ...]) -> int | None:
         """Return the first usable neighbor, or else this member. Return None while it is offline itself."""
         assignment = self._context.roster.shard_assignment
         failed_issuers = self.find_failed_issuers(session_ids)
-        for issuer in assignment.placements[self._own_index].issuers:
+
+        def count_demotions(issuer: int) -> int:
+            return max(self._outage_counts[key][issuer] for key in session_ids) // OUTAGES_PER_DEMOTION
+
+        for issuer in sorted(assignment.placements[self._own_index].issuers, key=count_demotions):
             if issuer not in failed_issuers and not self._context.is_down(issuer):
                 return issuer
         shard = assignment.get_home_shard(self._own_index)

@@ -256,9 +256,11 @@ class Submitter:
         )
         if timeout is None:
             return  # The home shard lacks a quorum, which no other issuer would change.
-        if self._services.failure_detector.watch_peer(dealing.scope.issuer).is_down:
+        is_down = self._services.failure_detector.watch_peer(dealing.scope.issuer).is_down
+        if is_down and attempt.stage is Stage.NUMBERED:
+            self._issuers.record_outage(dealing.scope)
             self._remove_operation(operation)
-        elif age > timeout * 2 ** len(self._issuers.find_failed_issuers(attempt.session_ids)):
+        elif is_down or age > timeout * 2 ** len(self._issuers.find_failed_issuers(attempt.session_ids)):
             self._replace_issuer(operation, dealing, Cause.INVALID)
 
     def _replace_issuer(self, operation: _Operation, dealing: InputDealing, cause: Cause) -> None:
