@@ -1,0 +1,223 @@
+"""The summation's interface to the engine, and the routing of its frames to the sessions."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from functools import cached_property, partial
+
+from peermean.crypto.field import ELEMENT_SIZE
+from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.crypto.sharing.commitment import Role
+from peermean.crypto.sharing.opening import sum_shares
+from peermean.crypto.sharing.parameters import GROUPS_PER_SHARD, ROW_COUNT
+from peermean.decoding import ProtocolViolationError
+from peermean.protocol.components.component import Component, FrameHandlers
+from peermean.protocol.components.session import AdmittedSession
+from peermean.protocol.core.timeouts import INVENTORY_INTERVAL_SECONDS, MAX_LAG_SECONDS
+from peermean.protocol.entry.component import EntryComponent
+from peermean.protocol.entry.header import SharingId
+from peermean.protocol.instance.context import Services
+from peermean.protocol.summation.exchange import JOB_PRIORITY, BatchTimer, Exchange
+from peermean.protocol.summation.frames import (
+    Key,
+    Kind,
+    Payload,
+    Subscription,
+    SummationPayloads,
+    SummationUpdate,
+)
+from peermean.protocol.summation.publisher import Publisher
+from peermean.protocol.summation.receiver import SessionContext
+from peermean.protocol.summation.session_sum import SessionSum, Shares
+from peermean.protocol.summation.topology import Topology
+from peermean.statistics.vector.component import PassTotals
+
+MAX_STAGE_LEAD = 8
+"""A subscription that is further ahead of this member's stage is dropped. Its sender repeats it."""
+
+
+@dataclass
+class _SessionRecord:
+    publisher: Publisher
+    summands: dict[Key, Sequence[SharingId]] = field(default_factory=dict)
+    """The sharings in each of this member's shares. They never change: two sums reveal their difference."""
+    early_shares: dict[tuple[Key, int], tuple[int, Payload]] = field(default_factory=dict)
+    """By key and share index, with their senders: those that arrived before the manifest."""
+    retry_at_seconds: float = 0.0
+
+
+class SummationComponent(Component):
+    """Calls `on_totals(session_id, totals)` once per started session, and serves peers until it finishes."""
+
+    def __init__(
+        self, services: Services, entry: EntryComponent, on_totals: Callable[[bytes, PassTotals], None]
+    ) -> None:
+        super().__init__(services)
+        self._entry = entry
+        self._on_totals = on_totals
+        self._exchange = Exchange(services)
+        self._records: dict[bytes, _SessionRecord] = {}
+        self._summations: dict[bytes, SessionSum] = {}
+        self._lost_peers: set[int] = set()
+
+    @cached_property
+    def topology(self) -> Topology:
+        return Topology(self.services.roster.shard_assignment, self.services.own_index)
+
+    @property
+    def is_active(self) -> bool:
+        return any(summation.list_receivers() for summation in self._summations.values())
+
+    def get_frame_handlers(self) -> FrameHandlers:
+        return {SummationUpdate: self._handle_update, SummationPayloads: self._handle_payloads}
+
+    def open_session(self, session: AdmittedSession) -> None:
+        if session.session_id not in self._records:
+            self._records[session.session_id] = _SessionRecord(Publisher(self._exchange, session.session_id))
+
+    def finish_session(self, session_id: bytes) -> None:
+        self._records.pop(session_id, None)
+        self._summations.pop(session_id, None)
+        if not self._summations:
+            self._exchange.peers.clear()
+
+    def start_sessions(self, slot_number: int, sessions: Sequence[AdmittedSession | None]) -> None:
+        """Sum the open `sessions` of a final manifest. One that is finished or not yet open is None.
+
+        Every member must give a session the same index, because that selects its replica group.
+        """
+        clock, context = self.services.clock, self._entry.context
+        length = sum(context.get_aligned_length(session.session_id) for session in sessions if session)
+        timer = BatchTimer(clock, slot_number, ELEMENT_SIZE * length)
+        self._exchange.slot_number = max(self._exchange.slot_number, slot_number)
+        for index, session in enumerate(sessions):
+            if session is None or session.session_id in self._summations:
+                continue
+            session_id, record = session.session_id, self._records[session.session_id]
+            group_index = (slot_number + index) % GROUPS_PER_SHARD
+            summation = self._summations[session_id] = SessionSum(
+                SessionContext(session_id, self._exchange, self.topology, timer, group_index),
+                session.layout,
+                context,
+                record.publisher,
+                partial(self._queue_totals, session_id),
+            )
+            record.publisher.resend_interval_seconds = 2 * timer.get_stall_seconds()
+            record.retry_at_seconds = clock.get_seconds() + record.publisher.resend_interval_seconds
+            summation.start()
+            for key in record.summands:
+                self._queue_job(session_id, partial(self._publish_shares, session_id, key))
+            for peer, payload in record.early_shares.values():
+                self._queue_job(session_id, partial(summation.add_payload, peer, payload))
+            record.early_shares.clear()
+        clock.set_active(True)
+
+    def add_summands(self, session_id: bytes, shard_index: int, sharing_ids: Sequence[SharingId]) -> None:
+        """Open the sum of the manifest's inputs, masks and packed lane masks in a held shard."""
+        self._set_summands(session_id, Key(Kind.SUM_SHARE, block=shard_index), sharing_ids)
+
+    def add_lane_masks(self, session_id: bytes, sharing_ids: Sequence[SharingId]) -> None:
+        """Open the sum of the manifest's unpacked lane masks, at the positions that the stages select."""
+        self._set_summands(session_id, Key(Kind.MASK_SHARE), sharing_ids)
+
+    def describe_delay(self, session_id: bytes) -> str | None:
+        summation = self._summations.get(session_id)
+        if summation is None or summation.context.timer.get_elapsed_seconds() < MAX_LAG_SECONDS:
+            return None
+        return summation.describe_wait()
+
+    def handle_link_loss(self, peer: int) -> None:
+        self._lost_peers.add(peer)
+        for session_id in self._summations:
+            self._records[session_id].publisher.handle_link_loss(peer)
+
+    def handle_round(self) -> None:
+        lost_peers, self._lost_peers = self._lost_peers, set()
+        now_seconds = self.services.clock.get_seconds()
+        for session_id, summation in self._summations.items():
+            record = self._records[session_id]
+            is_stalled = now_seconds >= record.retry_at_seconds
+            if is_stalled:
+                backoff_seconds = min(
+                    summation.context.timer.get_elapsed_seconds(), INVENTORY_INTERVAL_SECONDS
+                )
+                record.retry_at_seconds = now_seconds + backoff_seconds
+            for receiver in summation.list_receivers():
+                receiver.repeat_subscriptions(None if is_stalled else lost_peers)
+                if is_stalled:
+                    receiver.subscribe_to_all()
+                receiver.handle_round()
+
+    def _queue_job(self, session_id: bytes, job: Callable[[], None]) -> None:
+        def run_unless_finished() -> None:
+            if session_id in self._summations:
+                job()
+
+        self.services.job_queue.add_job(JOB_PRIORITY, run_unless_finished)
+
+    def _queue_totals(self, session_id: bytes, totals: PassTotals) -> None:
+        """Run the engine's work after the frames that other members wait for have left."""
+        self._queue_job(session_id, partial(self._on_totals, session_id, totals))
+
+    def _set_summands(self, session_id: bytes, key: Key, sharing_ids: Sequence[SharingId]) -> None:
+        record = self._records.get(session_id)
+        if record is not None and key not in record.summands:
+            record.summands[key] = sharing_ids
+            if session_id in self._summations:
+                self._queue_job(session_id, partial(self._publish_shares, session_id, key))
+
+    def _publish_shares(self, session_id: bytes, key: Key) -> None:
+        added: list[Shares] = []
+        subtracted: list[Shares] = []
+        for sharing_id in self._records[session_id].summands[key]:
+            shares = self._entry.shares.read_shares(session_id, sharing_id)
+            if shares is None:
+                self.services.counters["summation_missing_shares"] += 1
+                return
+            (subtracted if sharing_id.role is Role.MASK else added).append(shares)
+        sums = {
+            index: sum_shares([shares[index] for shares in added], [shares[index] for shares in subtracted])
+            for index in added[0]
+        }
+        if key.kind is Kind.SUM_SHARE:
+            self._summations[session_id].publish_sum_shares(key.block, sums)
+        else:
+            self._summations[session_id].set_mask_shares(sums)
+
+    def _handle_update(self, peer: int, frame: SummationUpdate) -> None:
+        self._exchange.record_update(peer, frame)
+        for subscription in dict.fromkeys(frame.subscriptions):
+            self._handle_subscription(peer, subscription)
+        for item in frame.digests:
+            if len(item.digest) != DIGEST_SIZE:
+                raise ProtocolViolationError(f"a digest has {len(item.digest)} bytes, expected {DIGEST_SIZE}")
+            if item.session_id in self._summations:
+                self._summations[item.session_id].add_digest(peer, item)
+
+    def _handle_subscription(self, peer: int, subscription: Subscription) -> None:
+        key, session_id = subscription.key, subscription.session_id
+        if not self.topology.is_served(key):
+            raise ProtocolViolationError(f"this member is no source of {key}")
+        summation = self._summations.get(session_id)
+        if session_id in self._records and key.step <= MAX_STAGE_LEAD + (summation.stage if summation else 0):
+            self._records[session_id].publisher.add_subscriber(peer, key, subscription.needs_payload)
+            if summation is not None:
+                summation.handle_subscription(key)
+
+    def _handle_payloads(self, peer: int, frame: SummationPayloads) -> None:
+        self._exchange.record_frame(peer, frame.slot_number)
+        for payload in frame.payloads:
+            if payload.session_id in self._summations:
+                self._summations[payload.session_id].add_payload(peer, payload)
+            elif payload.session_id in self._records and payload.key.kind is Kind.SUM_SHARE:
+                self._store_early_share(peer, payload)
+
+    def _store_early_share(self, peer: int, payload: Payload) -> None:
+        key, session_id = payload.key, payload.session_id
+        share_bytes = ELEMENT_SIZE * self._entry.context.get_aligned_length(session_id) // ROW_COUNT
+        if (
+            not self.topology.is_served(key)
+            or payload.share_index not in self.topology.select_shard(key).share_indexes.get(peer, ())
+            or len(payload.data) != share_bytes
+        ):
+            raise ProtocolViolationError("an unsolicited share has a wrong shard, share_index or length")
+        self._records[session_id].early_shares[key, payload.share_index] = peer, payload

@@ -1,0 +1,65 @@
+"""The keys of a session's values, and the frames in which all sessions exchange them."""
+
+from enum import IntEnum
+from typing import NamedTuple
+
+import msgspec
+
+from peermean.protocol.core.frames import BaseFrame
+
+
+class Kind(IntEnum):
+    SUM_SHARE = 0
+    STATE = 1
+    MASK_SHARE = 2
+    MASKS = 3
+    TOTALS = 4
+
+
+class Key(NamedTuple):
+    kind: Kind
+    step: int = 0
+    """The round of a `STATE`, or the stage of a `MASK_SHARE` or of `MASKS`."""
+    block: int = 0
+    """The shard of a `SUM_SHARE`, or the block of shards that has a `STATE`."""
+
+
+TOTALS_KEY = Key(Kind.TOTALS)
+
+
+class Subscription(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """Asks for a value as soon as the receiver has it. A share has a payload and no digest."""
+
+    session_id: bytes
+    key: Key
+    needs_payload: bool
+
+
+class ValueDigest(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    session_id: bytes
+    key: Key
+    digest: bytes
+
+
+class Payload(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    session_id: bytes
+    key: Key
+    share_index: int
+    """It is 0 unless the value is a share."""
+    data: bytes
+
+
+class SummationUpdate(BaseFrame, tag=240, frozen=True):
+    slot_number: int
+    """The latest slot whose manifest the sender has started to sum."""
+    needs_reply: bool
+    """Whether the receiver must send an update at once, even an empty one."""
+    subscriptions: list[Subscription]
+    digests: list[ValueDigest]
+
+
+class SummationPayloads(BaseFrame, tag=241, frozen=True):
+    """It follows the update, so that no digest waits for an upload."""
+
+    slot_number: int
+    payloads: list[Payload]

@@ -1,0 +1,158 @@
+"""The neighbor filter: W-MSR over the copies of a value that the 8 members of a group send.
+
+Honest copies are equal, so discarding the F highest and the F lowest leaves the true value, and no band is
+left in which a cheater could drift. The filter demands 6 equal copies, which also stops 5 cheaters. Digests
+decide that, so one member sends the payload, and another one does if that is late or false.
+
+A group has failed if 6 equal copies cannot arrive, or if a hedge has passed since F + 1 of it answered.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+
+from peermean.crypto.sharing.parameters import GROUP_THRESHOLD
+from peermean.membership.roster import FAULT_BOUND
+from peermean.membership.shards import Group
+from peermean.protocol.summation.frames import Key, Payload
+from peermean.protocol.summation.publisher import hash_value
+from peermean.protocol.summation.receiver import Receiver, SessionContext
+
+
+class NeighborFilter(Receiver):
+    """Calls `on_value` with the true value and its digest.
+
+    Before that, it calls `on_exhausted` once if this member must compute the value: all groups before its own
+    have failed. It still accepts the value from any group that it has asked.
+    """
+
+    def __init__(
+        self,
+        context: SessionContext,
+        key: Key,
+        on_value: Callable[[bytes, bytes], None],
+        on_exhausted: Callable[[], None],
+    ) -> None:
+        super().__init__(context, key)
+        self._services = context.exchange.services
+        self._groups = context.topology.list_groups(key, context.replica_group_index)
+        self._on_value = on_value
+        self._on_exhausted = on_exhausted
+        self._group_index = 0
+        self._is_exhausted = False
+        self._answer_times: dict[Group, float] = {}
+        """When each group had sent F + 1 digests."""
+        self._digests: dict[int, bytes] = {}
+        self._accepted_digest: bytes | None = None
+        self._payload_sources: dict[int, float] = {}
+        """The peers that were asked for the payload, with the start of each one's hedge."""
+        self._payloads: dict[int, tuple[bytes, bytes]] = {}
+        """By sender, with their digests."""
+
+    def add_digest(self, peer: int, digest: bytes) -> None:
+        if peer not in self._subscriptions or peer in self._digests:
+            return
+        self._digests[peer] = digest
+        if not self._subscriptions[peer]:
+            del self._subscriptions[peer]
+        if self._accepted_digest is None and self._has_quorum(peer, digest):
+            self._accepted_digest = digest
+            self._payload_sources = dict.fromkeys(self._payload_sources, self._timer.clock.get_seconds())
+            self._deliver_value()
+
+    def add_payload(self, peer: int, payload: Payload) -> None:
+        if self._subscriptions.get(peer) and peer in self._digests:
+            del self._subscriptions[peer]
+            self._payloads[peer] = payload.data, hash_value(payload.data)
+            if self._accepted_digest is not None:
+                self._deliver_value()
+
+    def update_sources(self) -> None:
+        if self._accepted_digest is not None:
+            self._fetch_payload()
+            return
+        for group in self._groups[self._group_index :]:
+            if self._services.own_index in group:
+                break
+            self._subscribe_to_group(group)
+            if not self._has_group_failed(group):
+                usable_peers = [peer for peer in group if not self._has_failed(peer)]
+                for peer in usable_peers[: 2 if self._timer.is_small else 1]:
+                    self._request_payload(peer)
+                return
+            self._group_index += 1
+            self._services.counters["summation_failed_groups"] += 1
+        self._report_exhaustion()
+
+    def subscribe_to_all(self) -> None:
+        for group in self._groups:
+            self._subscribe_to_group(group)
+
+    def _subscribe_to_group(self, group: Group) -> None:
+        for peer in group:
+            if peer not in self._subscriptions and peer not in self._digests:
+                self._subscribe_to_peer(peer, needs_payload=False)
+
+    def _request_payload(self, peer: int) -> None:
+        if peer not in self._payload_sources:
+            self._payload_sources[peer] = self._timer.clock.get_seconds()
+            self._subscribe_to_peer(peer, needs_payload=True)
+
+    def _has_quorum(self, peer: int, digest: bytes) -> bool:
+        """Count each group by itself, because the cheaters of several could add up to the threshold."""
+        return len(self._digests) >= GROUP_THRESHOLD and any(
+            sum(self._digests.get(member) == digest for member in group) >= GROUP_THRESHOLD
+            for group in self._groups
+            if peer in group
+        )
+
+    def _has_group_failed(self, group: Group) -> bool:
+        counts = Counter(self._digests[peer] for peer in group if peer in self._digests)
+        awaited_peers = [peer for peer in group if peer not in self._digests and not self._has_failed(peer)]
+        if max(counts.values(), default=0) + len(awaited_peers) < GROUP_THRESHOLD:
+            return True
+        if counts.total() <= FAULT_BOUND:
+            return False
+        answered_at_seconds = self._answer_times.setdefault(group, self._timer.clock.get_seconds())
+        if not self._timer.has_hedge_expired(answered_at_seconds):
+            return False
+        for peer in awaited_peers:
+            self._exchange.peers[peer].is_overdue = True
+        return True
+
+    def _deliver_value(self) -> None:
+        """Discard the false copies, and deliver the true one or fetch it."""
+        payload_digests = {peer: digest for peer, (_, digest) in self._payloads.items()}
+        for peer, digest in (*self._digests.items(), *payload_digests.items()):
+            if digest != self._accepted_digest:
+                self._exchange.record_lie(peer, "summation_discarded_copies")
+        for data, digest in self._payloads.values():
+            if digest == self._accepted_digest:
+                self._on_value(data, digest)
+                return
+        self._fetch_payload()
+
+    def _fetch_payload(self) -> None:
+        if any(map(self._is_payload_expected, self._payload_sources)):
+            return
+        for group in self._groups:
+            for peer in group:
+                is_source = self._digests.get(peer) == self._accepted_digest
+                if is_source and peer not in self._payload_sources:
+                    self._services.counters["summation_payload_hedges"] += 1
+                    self._request_payload(peer)
+                    return
+        self.subscribe_to_all()
+        self._report_exhaustion()
+
+    def _is_payload_expected(self, peer: int) -> bool:
+        return (
+            peer not in self._payloads
+            and self._exchange.has_responded(peer, self._timer)
+            and not self._has_failed(peer)
+            and not self._timer.has_hedge_expired(self._payload_sources[peer])
+        )
+
+    def _report_exhaustion(self) -> None:
+        if not self._is_exhausted:
+            self._is_exhausted = True
+            self._on_exhausted()

@@ -1,0 +1,61 @@
+"""The values that a member has of one session, and the peers that wait for them."""
+
+import math
+from collections import defaultdict
+from collections.abc import Mapping
+
+from blake3 import blake3
+
+from peermean.protocol.summation.exchange import Exchange
+from peermean.protocol.summation.frames import Key, Payload, ValueDigest
+
+
+def hash_value(data: bytes) -> bytes:
+    return blake3(data).digest()
+
+
+class Publisher:
+    """A subscription may precede the manifest. It only selects among values that are published anyway."""
+
+    def __init__(self, exchange: Exchange, session_id: bytes) -> None:
+        self.resend_interval_seconds = 0.0
+        """A peer gets one payload at most once in this time, unless its link is lost."""
+        self._exchange = exchange
+        self._session_id = session_id
+        self._payloads: dict[Key, list[Payload]] = {}
+        self._digests: dict[Key, ValueDigest] = {}
+        self._subscribers: defaultdict[Key, dict[int, bool]] = defaultdict(dict)
+        """For each unpublished key, whether each subscriber needs the payload."""
+        self._upload_times: defaultdict[int, dict[Key, float]] = defaultdict(dict)
+
+    def list_subscribed_keys(self) -> list[Key]:
+        return list(self._subscribers)
+
+    def add_subscriber(self, peer: int, key: Key, needs_payload: bool) -> None:
+        if key in self._payloads:
+            self._send_value(peer, key, needs_payload)
+        else:
+            subscribers = self._subscribers[key]
+            subscribers[peer] = needs_payload or subscribers.get(peer, False)
+
+    def publish_value(self, key: Key, data: bytes, digest: bytes) -> None:
+        self._digests[key] = ValueDigest(self._session_id, key, digest)
+        self.publish_payloads(key, {0: data})
+
+    def publish_payloads(self, key: Key, parts: Mapping[int, bytes]) -> None:
+        """`parts` has the data of each share index."""
+        self._payloads[key] = [Payload(self._session_id, key, index, data) for index, data in parts.items()]
+        for peer, needs_payload in self._subscribers.pop(key, {}).items():
+            self._send_value(peer, key, needs_payload)
+
+    def handle_link_loss(self, peer: int) -> None:
+        self._upload_times.pop(peer, None)
+
+    def _send_value(self, peer: int, key: Key, needs_payload: bool) -> None:
+        if key in self._digests:
+            self._exchange.send_digest(peer, self._digests[key])
+        if needs_payload:
+            now_seconds, upload_times = self._exchange.services.clock.get_seconds(), self._upload_times[peer]
+            if now_seconds - upload_times.get(key, -math.inf) >= self.resend_interval_seconds:
+                upload_times[key] = now_seconds
+                self._exchange.send_payloads(peer, self._payloads[key])

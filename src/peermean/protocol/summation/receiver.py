@@ -1,0 +1,59 @@
+"""The base class of the neighbor filter and the share collector."""
+
+from abc import ABC, abstractmethod
+from dataclasses import dataclass
+
+from peermean.protocol.summation.exchange import BatchTimer, Exchange
+from peermean.protocol.summation.frames import Key, Payload, Subscription
+from peermean.protocol.summation.topology import Topology
+
+
+@dataclass(frozen=True)
+class SessionContext:
+    session_id: bytes
+    exchange: Exchange
+    topology: Topology
+    timer: BatchTimer
+    replica_group_index: int
+    """The group of each shard that computes the session's values unless it fails."""
+
+
+class Receiver(ABC):
+    """Obtains the value or the shares of `key` from peers."""
+
+    def __init__(self, context: SessionContext, key: Key) -> None:
+        self._session_id = context.session_id
+        self._exchange = context.exchange
+        self._timer = context.timer
+        self._key = key
+        self._subscriptions: dict[int, bool] = {}
+        """The peers that have not answered in full, and whether each was asked for the payload."""
+
+    @abstractmethod
+    def add_payload(self, peer: int, payload: Payload) -> None: ...
+
+    @abstractmethod
+    def update_sources(self) -> None:
+        """Subscribe to the first sources, or to further ones in place of those that have failed."""
+
+    @abstractmethod
+    def subscribe_to_all(self) -> None:
+        """Subscribe to every remaining source, because the session has stalled."""
+
+    def handle_round(self) -> None:
+        for peer in self._subscriptions:
+            self._exchange.poll_peer(peer, self._timer)
+        self.update_sources()
+
+    def repeat_subscriptions(self, peers: set[int] | None = None) -> None:
+        """Repeat the unanswered subscriptions to `peers`, by default to all."""
+        for peer, needs_payload in self._subscriptions.items():
+            if peers is None or peer in peers:
+                self._subscribe_to_peer(peer, needs_payload)
+
+    def _subscribe_to_peer(self, peer: int, needs_payload: bool) -> None:
+        self._subscriptions[peer] = needs_payload
+        self._exchange.send_subscription(peer, Subscription(self._session_id, self._key, needs_payload))
+
+    def _has_failed(self, peer: int) -> bool:
+        return self._exchange.has_failed(peer, self._timer)

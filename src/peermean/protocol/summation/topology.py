@@ -1,0 +1,103 @@
+"""The Hamming graph of the shards, and the order in which one member asks groups and holders.
+
+Shards are numbered in a mixed radix, and are adjacent if they differ in one digit. In round r, each takes the
+Laplacian step `x <- q x - L_r x` along digit r of radix q, which gives it the sum of its line. After r
+rounds, the `strides[r]` shards of a *block* have one state, and after the last round it is the masked total.
+
+Vertices beyond the shard count have the state zero. If an adjacent vertex is one of those, another shard of
+its block replaces it.
+"""
+
+import math
+from itertools import accumulate
+from operator import mul
+
+from peermean.crypto.sharing.parameters import GROUP_SIZE, GROUPS_PER_SHARD
+from peermean.membership.shards import LANE_MASK_SHARD_INDEX, Group, Shard, ShardAssignment
+from peermean.protocol.summation.frames import TOTALS_KEY, Key, Kind
+
+MAX_RADIX = 8
+"""A round costs one hop, and a replica uploads one state per adjacent shard."""
+
+
+def choose_radices(shard_count: int) -> list[int]:
+    """Return the fewest radices, as even as possible, whose product is at least `shard_count`."""
+    radices = [2]
+    while MAX_RADIX ** len(radices) < shard_count:
+        radices.append(2)
+    while math.prod(radices) < shard_count:
+        radices[radices.index(min(radices))] += 1
+    return radices
+
+
+class HammingGraph:
+    def __init__(self, shard_count: int) -> None:
+        self.shard_count = shard_count
+        self.strides = list(accumulate(choose_radices(shard_count), mul, initial=1))
+        self.last_state_key = Key(Kind.STATE, len(self.strides) - 1)
+
+    def list_shards(self, key: Key) -> range:
+        """Return the shards whose holders serve `key`. There are none if `key` is invalid."""
+        if key == TOTALS_KEY:
+            return range(self.shard_count)
+        if key.kind in (Kind.MASK_SHARE, Kind.MASKS) and key.step >= 0 and key.block == 0:
+            return range(LANE_MASK_SHARD_INDEX, LANE_MASK_SHARD_INDEX + 1)
+        step_count = {Kind.STATE: len(self.strides), Kind.SUM_SHARE: 1}.get(key.kind, 0)
+        if key.step not in range(step_count) or key.block < 0:
+            return range(0)
+        stride = self.strides[key.step]
+        return range(key.block * stride, min((key.block + 1) * stride, self.shard_count))
+
+    def list_line_states(self, key: Key) -> list[Key]:
+        """Return the states of the previous round on the line whose Laplacian step gives the state `key`."""
+        stride = self.strides[key.step - 1]
+        return [Key(Kind.STATE, key.step - 1, shard // stride) for shard in self.list_shards(key)[::stride]]
+
+
+class Topology:
+    """The sources of `member`. They are rotated, so that all holders of a group upload equally much."""
+
+    def __init__(self, assignment: ShardAssignment, member: int) -> None:
+        self.graph = HammingGraph(len(assignment.shards))
+        self.held_shard_indexes = assignment.list_held_shard_indexes(member)
+        self._shards = assignment.shards
+        self._totals_group_index: int | None = None
+        """A member without shares gets all totals from one group, which takes 8 links instead of 64."""
+        if self.held_shard_indexes:
+            self._vertex = self.held_shard_indexes[0]
+            self._offset = self._shards[self._vertex].share_indexes[member][0] % GROUP_SIZE
+        else:
+            self._vertex = assignment.placements[member].home_shard_index
+            holders = {holder for shard in self._shards for holder in shard.holders}
+            rank = sum(
+                other not in holders and placement.home_shard_index == self._vertex
+                for other, placement in enumerate(assignment.placements[:member])
+            )
+            self._offset, self._totals_group_index = divmod(rank, GROUPS_PER_SHARD)
+
+    def is_served(self, key: Key) -> bool:
+        """Return whether this member is a source of `key`."""
+        shard_indexes = self.graph.list_shards(key)
+        return any(index in shard_indexes for index in self.held_shard_indexes)
+
+    def select_shard(self, key: Key) -> Shard:
+        """Return the first own shard that serves the valid `key`, or else the adjacent one."""
+        shard_indexes = self.graph.list_shards(key)
+        adjacent_index = shard_indexes[self._vertex % len(shard_indexes)]
+        own_indexes = (index for index in self.held_shard_indexes if index in shard_indexes)
+        return self._shards[next(own_indexes, adjacent_index)]
+
+    def list_groups(self, key: Key, replica_group_index: int) -> list[Group]:
+        first_index = replica_group_index
+        if key == TOTALS_KEY and self._totals_group_index is not None:
+            first_index = self._totals_group_index
+        groups = self.select_shard(key).groups
+        return [_rotate_members(group, self._offset) for group in groups[first_index:] + groups[:first_index]]
+
+    def list_holders(self, shard: Shard) -> list[int]:
+        return list(dict.fromkeys(_rotate_members(shard.holders, self._offset * GROUP_SIZE)))
+
+
+def _rotate_members(members: tuple[int, ...], offset: int) -> tuple[int, ...]:
+    offset %= len(members)
+    return members[offset:] + members[:offset]
