@@ -40,6 +40,7 @@ These are means over 48 paired seeds, or 24 markets for subtraction, on the sour
 | Later, up to 500 lanes; its 95th percentile | 1.11; 3.86 | **1.17; 4.15** | 0.20; 0.38 | 1.3; 4.7 | Same |
 | The period after costs halved; its 95th percentile | 1.26; 4.73 | 1.25; 4.71 | 0.18; 0.41 | 1.3; 4.7 | 1.4; 5 |
 | Two modes on the grid of a narrow range | 3.13 | 3.14 | 0.26 | 3.2 | 3.3 |
+| Two modes on busy lanes, first period, 95th percentile | 5.84 | 5.87 | 0.37 | 6 | 6.2 |
 | Trimmed mean, first period; later | 1.63; 1.20 | 1.63; **1.27** | 0.14 | 1.6 | 1.75; 1.4 |
 | Median | 2.17; 1.94 | 2.17; **1.99** | 0.14 | 2.2 | 2.3; 2.1 |
 | Weighted mean | 5.28; 5.10 | 5.29; 5.11 | 0.27 | 5.5 | 5.5; 5.35 |

@@ -190,11 +190,11 @@ def test_the_mean_and_its_margin_follow_a_new_topic_and_market_moves(lane_count)
 
 @pytest.mark.parametrize("lane_count", [400, 1600])
 def test_a_busy_lane_counts_a_minority_with_twice_the_costs(lane_count):
-    table, topics = split_modes(generate_table(100, 200, lane_count, member_count=6000)), create_topics(6)
+    table, topics = split_modes(generate_table(100, 200, lane_count, member_count=6000)), create_topics(24)
     for _ in range(3):
         sessions = run_table(topics, table)
         assert sessions[0].plan.layout.encodings[0].lane_class.format.is_folded == (lane_count > 400)
-        check_accuracy(sessions, table, (3.2, 6), 0.9)
+        check_accuracy(sessions, table, (3.2, 6.2), 0.9)
 
 
 @pytest.mark.parametrize("minimum_factor", [0.45, -0.2])
