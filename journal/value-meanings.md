@@ -24,6 +24,22 @@ Three of the nine files now read correctly as they are, and six are refused. 185
 - **Headers are split into words** at capitals and before a unit, so `RatePerTruckDay` has one. Added columns with different stated units are an error at any size of the amounts.
 - **Two open cases became errors:** a cost merged over rows of one lane without load numbers, and an adjacent lane followed by an amount of a load's size.
 
+## An independent test
+
+331 model-made cases, written from the manual alone and mostly hard ones, gave 243 silently wrong results in 0.4.0 and 109 with the rules above. With these changes, 6 remain.
+
+| Cause | Change |
+|---|---|
+| A declared meaning of a number was ignored, so `Code:999=subtract` added | Any cell takes a meaning that names its column |
+| Yes, no, 0 and 1 were harmless under any name, as was a date under `Void date` | They need a meaning unless the name is known to be descriptive |
+| A rate per day, pallet or ton in the lane's range counted as a cost, if the header or all rows stated its unit | An error. For a header, only if the file has the quantity, since a session may ask for such rates |
+| An unsigned `Discount` among the cost columns was added | An error |
+| Load codes without digits, with a suffix, or only on a load's first row hid repeated totals and rebills | Such rows are compared too |
+
+The price is refusals. Of 122 harmless columns, 23 needed `COLUMN:*=count`, and 1 after the word list was extended for them. Of 66 rarer ones, written afterwards, 36 did
+(30 before flags were questioned, and none in 0.4.0). The list was extended again, but expect that share for names it has not seen.
+Sparing columns whose values are all frequent was rejected: half of a file's quotes can be lost.
+
 ## Cost
 
 The tests for random load codes, the count of main charges and the separate check for compound units are gone, but the reader grew by about 670 lines. The expectation that it would shrink was wrong:

@@ -39,11 +39,22 @@ class ValueMeanings:
             meaning = Meaning(action, match["column"] or "", int(match["divisor"] or 1))
             if self.by_key.setdefault(_normalize_key(match["key"]), meaning) != meaning:
                 raise InvalidInputError(f"value_meaning has two meanings for {match['key'][:80]!r}")
+        self._columns = {key.partition(":")[0] for key in self.by_key if ":" in key}
 
     def find_meaning(self, column: str, value: str) -> Meaning | None:
         if not self.by_key:
             return None
         return self.by_key.get(_normalize_key(f"{column}:{value}")) or self.by_key.get(_normalize_key(value))
+
+    def find_column_meaning(self, column: str, value: str) -> Meaning | None:
+        """Ignore the entries without a column, because `0=skip` is not meant for each 0 in the file."""
+        if not self.has_column(column):
+            return None
+        default = self.by_key.get(_normalize_key(f"{column}:*")) if value else None
+        return self.by_key.get(_normalize_key(f"{column}:{value}"), default)
+
+    def has_column(self, column: str) -> bool:
+        return bool(self.by_key) and _normalize_key(column).partition(":")[0] in self._columns
 
 
 def merge_entries(saved: Iterable[str], requested: tuple[str, ...]) -> tuple[str, ...]:

@@ -40,7 +40,10 @@ def find_amount_problem(records: list[Record], options: ReadOptions) -> str | No
     """Return why the amounts of one load's `records` cannot be combined as `load_amounts` says."""
     are_equal = all(record.cost == records[0].cost for record in records)
     if options.load_amounts == "repeated":
-        return None if are_equal else "load_amounts is repeated, but the load's rows have different amounts"
+        problem = "load_amounts is repeated, but the load's rows have different amounts"
+        return (
+            None if are_equal else f"{problem}; set cost_column to its total, or value_meaning to skip rows"
+        )
     if options.load_amounts == "add" or (not are_equal and are_additive(records)):
         return None
     return (

@@ -148,7 +148,9 @@ class LaneAggregator:
             problem = (
                 f"may be a cancelled or unbilled load, since {describe_rows([highest])} has {highest.cost:f}"
             )
-            raise _LaneError([lowest], f"{self._cost_name} 0 {problem}; {PARTIAL_COST_HINT}")
+            entry = f"{self._options.cost_columns[0]}:{lowest.cost:f}=skip"
+            hint = f"set value_meaning as in {entry!r}, {PARTIAL_COST_HINT}"
+            raise _LaneError([lowest], f"{self._cost_name} 0 {problem}; {hint}")
         is_below_range = float(lowest.cost) < self._spec.lanes[index].min
         if (is_below_range or self._has_raised_minimum) and lowest.cost * OUTLIER_RATIO < highest.cost:
             problem = "is below the lane's range" if is_below_range else "may be a part of a cost"

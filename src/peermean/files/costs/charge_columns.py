@@ -3,12 +3,13 @@
 import re
 from collections.abc import Sequence
 from decimal import Decimal
-from functools import cache, lru_cache, partial
+from functools import cache, lru_cache
 from typing import cast
 
 from peermean.errors import InvalidInputError
 from peermean.files.costs.cost_tables import CostTable
-from peermean.files.costs.vocabulary import FLAT_UNIT, UNIT_PATTERNS, classify_column, classify_value
+from peermean.files.costs.label_columns import CACHE_SIZE, LabelColumns, split_column_name
+from peermean.files.costs.vocabulary import DEDUCTION_WORD, FLAT_UNIT, QUANTITY_PATTERNS, UNIT_PATTERNS
 from peermean.files.meanings import Meaning, ValueMeanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import (
@@ -19,8 +20,7 @@ from peermean.files.readers.cells import (
     normalize_column_name,
     quote_cells,
 )
-from peermean.files.readers.numbers import NumberFormatError, NumberParser, is_number, parse_possible_values
-from peermean.files.readers.tables import Table
+from peermean.files.readers.numbers import NumberFormatError, NumberParser, parse_possible_values
 
 _DISTANCE_WORDS = {
     "rate_per_mile": re.compile(r"\b(?:miles?|mileage|mi)\b"),
@@ -32,23 +32,24 @@ _LOAD_COLUMN = re.compile(
     rf"(?:load|shipment|order|trip|pro|bol|waybill|consignment|(?:ladung|sendung|auftrag)s?){_NUMBER_SUFFIX}"
 )
 _INVOICE_COLUMN = re.compile(rf"invoice{_NUMBER_SUFFIX}")
-_REFERENCE_COLUMN = re.compile(r"(?:.*\W)?(?:id|n[or]\.?|number|ref|reference|job|ticket|booking)|.*#")
+_REFERENCE_COLUMN = re.compile(
+    r"(?!row|line|item|stop|seq)"
+    r"(?:(?:.*\W)?(?:id|n[or]\.?|number|ref|reference|job|ticket|booking|manifest|tour|folio|conf)|.*#)"
+)
 _GROUPED_INTEGER = re.compile(r"[1-9][0-9]?[.,][0-9]{3}")
 _CODE = re.compile(r"[^\W\d]\S*\d{3}\S*|\d{4,}")
-_NUMBER_OR_CODE = re.compile(r"[-+($€£ ]*\d|\S*\d{3}\S*$")
 _DENOMINATOR_START = re.compile(r"(?<!\bw)/|\bper(?=[ _-])")
 _FLAT_DENOMINATOR = re.compile(
     rf"[ _-]?(?:{FLAT_UNIT}|[fl]?tl|[fl]cl|trailer|move|[24][05] ?(?:hc|hq|gp|dv|ft))(?:[ -]?load)?s?"
     r"(?: (?:(?:in )?(?:usd|cad|eur|gbp)|flat|net|gross|20\d\d|\w+[.-] ?\w.*))?\W*(?:[(,].*)?"
 )
 _UNIT_WORD = rf"(?:{FLAT_UNIT}|mile|km|day|night|week|hour|stop|pallet|skid|piece|unit|ton|cwt|lb|kg)"
-_WORD_BOUNDARY = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=Per[A-Z])")
 _PER_SYNONYM = re.compile(rf"(?<=\w) (?:pro|je|par|por|za) |(?<!ship)(?<!lum)per(?={_UNIT_WORD})")
 _STATED_UNIT = re.compile(rf"\bper[ -]|(?:[$€£]|usd|cad|eur|gbp) ?/|/ ?{_UNIT_WORD}s?\b")
 """Any other slash in a column name may mean `or`, as in `Tolls/Fees`."""
 _PERCENTAGE_COLUMN = re.compile(r"%|\b(?:pct|percent|percentage)\b")
-_CACHE_SIZE = 4096
-_MAX_LABEL_LENGTH = 80
+_RATE_WORD = re.compile(r"/|satz|\b(?:per|rate|price|preis|daily|hourly|each)\b")
+_QUANTITY_COLUMN = re.compile(r"\b(?:qty|quantity|units|menge|anzahl|quantité|cantidad)\b")
 
 
 def is_unit_rate(unit: str | None) -> bool:
@@ -68,28 +69,26 @@ class ChargeColumns:
         self.load_index = (
             table.get_index(options.load_column) if options.load_column else next(iter(load_indexes), None)
         )
+        self._meanings = ValueMeanings(options.value_meanings)
+        label_indexes = [index for index in self._indexes if index != self.load_index]
+        self._labels = LabelColumns(table, label_indexes, self._meanings, options)
+        named_indexes = self._find_columns(_REFERENCE_COLUMN)
         reference_indexes = (
             index
-            for index in (*self._find_columns(_REFERENCE_COLUMN), 0)
-            if index in self._indexes and classify_column(table.names[index]) == "other"
+            for index in (*named_indexes, 0)
+            if index in self._indexes and self._labels.get_role(index) == "other"
         )
         self._reference_index = next(reference_indexes, None) if self.load_index is None else None
-        self._meanings = ValueMeanings(options.value_meanings)
-        self._filter_indexes = {table.get_index(column) for column, _ in options.filters}
-        self._label_readers = [
-            (
-                index,
-                lru_cache(_CACHE_SIZE)(
-                    partial(self._create_label, index, classify_column(table.names[index]))
-                ),
-            )
-            for index in self._indexes
-            if index != self.load_index
-        ]
+        self._is_reference_named = self._reference_index in named_indexes
         self._has_integers = cache(self._scan_for_integers)
-        self._get_marks = lru_cache(_CACHE_SIZE)(self._create_marks)
-        self._get_summary = lru_cache(_CACHE_SIZE)(self._summarize_labels)
-        names = [_split_column_name(table, index) for index in source.cost_indexes]
+        self._get_marks = lru_cache(CACHE_SIZE)(self._create_marks)
+        self._get_summary = lru_cache(CACHE_SIZE)(self._summarize_labels)
+        names = [
+            normalize_column_name(_PER_SYNONYM.sub(" per ", split_column_name(table, index)))
+            for index in source.cost_indexes
+        ]
+        self._header_label = self._read_header_unit(table.names[source.cost_indexes[0]], names[0])
+        self._deductions = self._find_deductions(source.cost_indexes, names)
         units = list(map(_find_unit, names))
         if len(names) > 1:
             _check_added_columns(names, options)
@@ -107,24 +106,49 @@ class ChargeColumns:
 
     def find_marks(self, texts: Sequence[str], cost_cell: Cell) -> ChargeMarks:
         """A rate's unit in the format of `cost_cell` counts like one in a cell of its own."""
-        labels = [label for index, read_label in self._label_readers if (label := read_label(texts[index]))]
+        labels = self._labels.read_labels(texts)
+        if self._header_label and not any(map(_states_unit, labels)):
+            labels.append(self._header_label)
         return self._get_marks(tuple(labels), get_format_suffix(cost_cell))
 
-    def _create_label(self, index: int, role: str, text: str) -> Label | None:
-        """Numbers, codes and empty cells are labels only in a column that is named as a classification."""
-        if role not in ("status", "type", "unit") and (not text or _NUMBER_OR_CODE.match(text[:40])):
+    def negate_deductions(self, amounts: list[Decimal]) -> None:
+        """Apply `subtract` to a row's `amounts`. Raise InvalidInputError for an ambiguous deduction."""
+        for position, name, is_declared in self._deductions:
+            if amounts[position] > 0 and not is_declared:
+                raise InvalidInputError(
+                    f"column {name!r} has positive amounts, but is named as a deduction; set value_meaning "
+                    f"to {f'{name}=subtract'!r} or {f'{name}=add'!r}"
+                )
+            amounts[position] = -abs(amounts[position])
+
+    def _find_deductions(self, indexes: Sequence[int], split_names: list[str]) -> list[tuple[int, str, bool]]:
+        """Return each subtracted cost column's position and name, and whether the member has declared it."""
+        deductions = []
+        for position, index in enumerate(indexes[1:], 1):
+            name = self._table.names[index]
+            meaning = self._meanings.find_meaning(name, name)
+            if meaning.action == "subtract" if meaning else DEDUCTION_WORD.search(split_names[position]):
+                deductions.append((position, name, bool(meaning)))
+        return deductions
+
+    def _read_header_unit(self, name: str, split_name: str) -> Label | None:
+        """Return a label for all rows if the cost column is a rate for a quantity that the file has.
+
+        Without that quantity, the rate can only be what the session asks for.
+        """
+        meaning = self._meanings.find_meaning(name, name)
+        if meaning and meaning.action == "per":
+            return Label(name, "header", name, "per")
+        if meaning or self._meanings.find_meaning(name, "*") or not _RATE_WORD.search(split_name):
             return None
-        may_be_code = text.isdigit() and self._table.names[index] != "charge"
-        if not may_be_code and not text[:1].isalpha() and is_number(text):
-            return None
-        column, text = self._table.names[index] or f"column {index + 1}", text[:_MAX_LABEL_LENGTH]
-        kind = classify_value(normalize_column_name(text), role) if text else "neutral"
-        meaning = self._meanings.find_meaning(column, text)
-        if kind in (None, "unknown"):
-            meaning = meaning or self._meanings.find_meaning(column, "*")
-            if index in self._filter_indexes and role not in ("type", "unit", "possible_unit"):
-                kind = "neutral"  # The member has selected this value.
-        return Label(column, role, text, meaning.action if meaning else kind)
+        patterns = [pattern for pattern in QUANTITY_PATTERNS if pattern.search(split_name)]
+        others = [split_column_name(self._table, index) for index in self._indexes if patterns]
+        has_quantity = any(
+            pattern.search(other) and not _RATE_WORD.search(other)
+            for pattern in (*patterns, _QUANTITY_COLUMN)
+            for other in others
+        )
+        return Label(name, "header", name, "quantity_unit") if has_quantity else None
 
     def _create_marks(self, labels: tuple[Label, ...], suffix: str) -> ChargeMarks:
         return ChargeMarks(labels, *self._get_summary(tuple([item for item in labels if item.kind]), suffix))
@@ -157,7 +181,7 @@ class ChargeColumns:
 
     def get_reference(self, texts: Sequence[str]) -> str:
         text = "" if self._reference_index is None else texts[self._reference_index]
-        return text if text and _CODE.fullmatch(text[:40]) else ""
+        return text if self._is_reference_named or _CODE.fullmatch(text[:40]) else ""
 
     def parse_multiplier(
         self, cells: Sequence[Cell], marks: ChargeMarks, parser: NumberParser
@@ -233,19 +257,17 @@ class ChargeColumns:
         return None if self._table.has_group_name(indexes[0]) else indexes[0]
 
 
+def _states_unit(label: Label) -> bool:
+    return label.kind in ("flat", "per") or (
+        label.role in ("unit", "possible_unit") and label.kind in UNIT_PATTERNS
+    )
+
+
 def _parse_quantity(cell: Cell, parser: NumberParser) -> Decimal | None:
     try:
         return max(parser.parse_cell(cell), Decimal(0)) or None
     except NumberFormatError:
         return None
-
-
-def _split_column_name(table: Table, index: int) -> str:
-    """Return the name with spaces between its words, as `rate per truck day` for `RatePerTruckDay`."""
-    name = table.names[index]
-    for text in (str(cells[index]) for cells in table.header.rows):
-        name = name.replace(normalize_column_name(text), normalize_column_name(_WORD_BOUNDARY.sub(" ", text)))
-    return normalize_column_name(_PER_SYNONYM.sub(" per ", name[:200]))
 
 
 def _check_added_columns(names: list[str], options: ReadOptions) -> None:

@@ -14,8 +14,10 @@ from peermean.files.costs.labels import find_minor_labels, find_possible_statuse
 from peermean.files.costs.loads import (
     PARTIAL_COST_HINT,
     combine_loads,
+    find_related_numbers,
     find_shared_numbers,
     reject_merged_costs,
+    unify_related_numbers,
 )
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import Record
@@ -39,6 +41,10 @@ def combine_charges(
     problems = []
     if options.load_amounts != "separate":
         problems = list(find_shared_numbers(lanes, options, findings.has_load_numbers))
+    if options.load_amounts == "repeated":
+        unify_related_numbers(lanes)
+    elif options.load_amounts != "separate":
+        problems += find_related_numbers(lanes)
     if adds_loads:
         combine_loads(lanes, spec, options, findings)
     if options.outliers != "keep":

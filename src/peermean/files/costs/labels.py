@@ -17,7 +17,9 @@ from peermean.statistics.spec import SessionSpec
 _ROLES_BY_KIND = {
     **dict.fromkeys(("valid", "void"), "status"),
     **dict.fromkeys(("main_charge", "invoice", "credit_note", "deduction", "add", "subtract"), "type"),
-    **dict.fromkeys(("rate_per_mile", "rate_per_kilometer", "rate_per_unit", "per", "flat"), "unit"),
+    **dict.fromkeys(
+        ("rate_per_mile", "rate_per_kilometer", "rate_per_unit", "quantity_unit", "per", "flat"), "unit"
+    ),
     "skip": "status",
 }
 _DESCRIPTIVE_ROLES = ("remark", "attribute")
@@ -64,6 +66,13 @@ def apply_labels(
             ]
         if not lanes[index]:
             del lanes[index]
+    if name := next((label.text for label, _ in questions if label.role == "header"), None):
+        findings.add_error(
+            f"column {name!r} is named as a rate, and the file has its quantity; set value_meaning to "
+            f"{f'{name}=per COLUMN'!r} or {f'{name}=per 100 COLUMN'!r} to multiply them, or set unit_rates "
+            "to keep if the session asks for such rates"
+        )
+        findings.raise_errors()
     request_meanings(questions, "may change whether or how the amount counts", findings)
 
 
@@ -72,7 +81,7 @@ def list_unknown_labels(record: Record) -> list[Label]:
     return [
         label
         for label in record.marks.labels
-        if label.kind in (None, "unknown") and label.role not in _DESCRIPTIVE_ROLES
+        if label.kind in (None, "unknown", "flag") and label.role not in _DESCRIPTIVE_ROLES
     ]
 
 
@@ -96,7 +105,13 @@ def request_meanings(
 
 
 def find_possible_statuses(lanes: dict[int, list[Record]]) -> Iterator[tuple[Label, Record]]:
-    """Yield the unknown words of a column with few values, if they differ in a lane or mark a cost of 0."""
+    """Yield the unknown words of a column with few values, if they differ in a lane or mark a cost of 0.
+
+    In a file with several rows on a lane, yes and no may also differ between lanes.
+    """
+    has_several_loads = any(len(records) > 1 for records in lanes.values())
+    flag_counts: Counter[tuple[str, str]] = Counter()
+    example_count = 0
     columns: dict[str, dict[str, tuple[Label, Record]]] = defaultdict(dict)
     varying_columns: set[str] = set()
     for records in lanes.values():
@@ -107,14 +122,20 @@ def find_possible_statuses(lanes: dict[int, list[Record]]) -> Iterator[tuple[Lab
                 if label.role in _UNCLASSIFIED_ROLES:
                     columns[label.column].setdefault(label.text, (label, record))
                     counts[label.column, label.text] += bool(record.cost)
+                    if label.kind == "flag" and has_several_loads:
+                        flag_counts[label.column, label.text] += 1
+        example_count += len(examples)
         varying_columns.update(column for (column, _), count in counts.items() if count < len(examples))
+    varying_columns.update(column for (column, _), count in flag_counts.items() if count < example_count)
     for column, items in columns.items():
         is_descriptive = DESCRIPTION_COLUMN.fullmatch(column) or any(
             label.kind == "neutral" for label, _ in items.values()
         )
+        if items.keys() == {"0"}:  # An amount or a count that is mostly 0 is no flag.
+            continue
         if column in varying_columns and len(items) <= _MAX_STATUS_COUNT and not is_descriptive:
             for label, record in sorted(items.values(), key=lambda item: item[1].row_number):
-                if label.kind is None and not any(map(str.isdigit, label.text)):
+                if label.kind == "flag" or (label.kind is None and not any(map(str.isdigit, label.text))):
                     yield label, record
 
 
@@ -155,7 +176,11 @@ def _select_unknown_labels(labels: set[Label], options: ReadOptions) -> set[Labe
     for label in labels:
         if label.role != "remark":
             columns[label.column].append(label)
-    unknown_labels = {label for label in labels if label.kind == "void"}
+    unknown_labels = {label for label in labels if label.kind in ("void", "possible_void")}
+    if options.unit_rates != "keep":
+        unknown_labels.update(
+            item for item in labels if (item.role, item.kind) == ("remark", "rate_per_unit")
+        )
     for items in columns.values():
         roles, kinds = {items[0].role}, {label.kind for label in items}
         if roles == {"attribute"} and len(kinds - {None, "neutral", "unknown", "count", "skip"}) < 2:
@@ -170,9 +195,9 @@ def _select_unknown_labels(labels: set[Label], options: ReadOptions) -> set[Labe
             roles.add("unit")
         unknown_kinds: set[str | None] = set()
         if len(values) > 1 and roles & {"status", "type", "unit"}:
-            unknown_kinds = {None, "unknown"}
+            unknown_kinds = {None, "unknown", "flag"}
         if "unit" in roles and options.unit_rates != "keep":
-            unknown_kinds = {None, "unknown", "rate_per_unit"}
+            unknown_kinds = {None, "unknown", "flag", "rate_per_unit", "quantity_unit"}
             if not options.distance_column or {"mile", "kilometer"} <= kinds:
                 unknown_kinds |= {"mile", "kilometer"}
         unknown_labels.update(label for label in items if label.kind in unknown_kinds)

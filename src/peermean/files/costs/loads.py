@@ -34,6 +34,7 @@ _LOAD_KIND = re.compile(
     re.I,
 )
 """A column named `Load` or `Trip` may hold these in place of load numbers."""
+_SUFFIXED_NUMBER = re.compile(r"(?P<stem>.*[0-9]{3})(?:[-./_][0-9]{1,2}|[-./_ ]?[A-Za-z]{1,3}[0-9]?)")
 _ROUNDED_NUMBER = re.compile(r"[0-9](?:[.,][0-9]+)?[eE]\+[0-9]+")
 
 
@@ -174,17 +175,21 @@ def find_shared_numbers(
     An invoice or a reference may cover several loads, so their amounts must suggest a single one.
     """
     counts = Counter(record.load_id or record.reference for records in lanes.values() for record in records)
+    has_codes = len(counts) > 1 and len(set(map(len, counts))) == 1
     groups: dict[str, list[tuple[int, Record]]] = {
-        number: [] for number, count in counts.items() if count > 1 and _is_load_number(number)
+        number: [] for number, count in counts.items() if count > 1 and _is_load_number(number, has_codes)
     }
     for index, records in lanes.items() if groups else ():
         for record in records:
             is_checked = not record.is_merged_copy or options.load_amounts == "repeated"
             if (number := record.load_id or record.reference) in groups and is_checked:
                 groups[number].append((index, record))
-    has_repeated_totals = len(counts) > len(lanes) and all(
-        len({(index, record.cost) for index, record in items}) == 1 for items in groups.values()
-    )
+    groups = {  # A word with different amounts or lanes, such as `STEEL`, is no load's code.
+        number: items
+        for number, items in groups.items()
+        if _NONZERO_DIGIT.search(number) or _has_one_amount(items)
+    }
+    has_repeated_totals = len(counts) > len(lanes) and all(map(_has_one_amount, groups.values()))
     is_load = has_load_numbers or has_repeated_totals or bool(options.load_column)
     selects_row = options.duplicates in ("min", "max", "first", "last") and options.volume_source != "rows"
     for number, items in groups.items():
@@ -210,6 +215,55 @@ def find_shared_numbers(
                 break
 
 
-def _is_load_number(text: str) -> bool:
-    is_other_text = _LOAD_KIND.fullmatch(text) or _ROUNDED_NUMBER.fullmatch(text)
-    return bool(_NONZERO_DIGIT.search(text)) and not is_other_text
+def unify_related_numbers(lanes: dict[int, list[Record]]) -> None:
+    """Give the rows of `find_related_numbers` their load's number."""
+    for _, record, number in list(_find_related_rows(lanes)):
+        record.load_id = number
+
+
+def find_related_numbers(lanes: dict[int, list[Record]]) -> Iterator[tuple[int, Record, str]]:
+    """Like `find_shared_numbers`, for a row whose load number is empty, or another's with a suffix."""
+    related = {number: (index, record) for index, record, number in _find_related_rows(lanes)}
+    for number, (index, record) in related.items():
+        yield index, record, _describe_related_row(number)
+
+
+def _find_related_rows(lanes: dict[int, list[Record]]) -> Iterator[tuple[int, Record, str]]:
+    """Yield the catalog index, the record, and the number of the load to which it may belong."""
+    stems: dict[str, list[tuple[int, Record]]] = defaultdict(list)
+    for index, records in lanes.items():
+        numbers, number = {record.load_id for record in records}, ""
+        for previous, record in pairwise([records[0], *records]):
+            is_repeated = record.cost == previous.cost and record.row_number == previous.row_number + 1
+            number = record.load_id or (number if is_repeated and not record.is_merged_copy else "")
+            if not record.load_id and number and _is_load_number(number):
+                yield index, record, number
+            elif not record.load_id.isdigit() and (match := _SUFFIXED_NUMBER.fullmatch(record.load_id[:40])):
+                stems[match["stem"]].append((index, record))
+                if match["stem"] in numbers:
+                    yield index, record, match["stem"]
+    # A stem with different amounts or lanes is a date or a contract, whose suffix counts the loads.
+    if len(stems) > 1 and all(map(_has_one_amount, stems.values())):
+        for stem, items in stems.items():
+            if len({record.load_id for _, record in items}) > 1:
+                yield from ((index, record, stem) for index, record in items)
+
+
+def _describe_related_row(number: str) -> str:
+    return (
+        f"the row may repeat, replace or add to load {number[:40]!r}; set value_meaning as in "
+        f"'COLUMN:{number[:40]}=skip' for a replaced row, or give a charge its load's number. Or set "
+        "load_column, and load_amounts to repeated if each row is its total, or to separate if each is a load"
+    )
+
+
+def _has_one_amount(items: list[tuple[int, Record]]) -> bool:
+    return len({(index, record.cost) for index, record in items}) == 1
+
+
+def _is_load_number(text: str, has_codes: bool = False) -> bool:
+    """`has_codes` says that all values of the column have one length, so that one may lack digits."""
+    if _LOAD_KIND.fullmatch(text) or _ROUNDED_NUMBER.fullmatch(text):
+        return False
+    is_code = has_codes and text.isalpha() and not text.istitle() and not is_placeholder(text)
+    return is_code or bool(_NONZERO_DIGIT.search(text))

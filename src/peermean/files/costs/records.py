@@ -336,6 +336,7 @@ class RecordReader:
         if values is None:
             return
         quantity = values.pop() if len(values) > len(self._cost_indexes) else self._unit_quantity
+        self._charges.negate_deductions(values)
         first_index = next(compress(self._cost_indexes, values), self._cost_indexes[0])  # 0 has no unit.
         marks = self._charges.find_marks(texts, cells[first_index])
         record = Record(

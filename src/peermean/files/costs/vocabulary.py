@@ -17,6 +17,37 @@ UNIT_PATTERNS = {
     "flat_rate": rf"flat(?: rate)?|{_PER}{FLAT_UNIT}",
     "unknown": r"(?:(?:[^ ]{1,20} )?per[ -]|(?:[$€£]|usd|cad|eur|rate)? ?/).{1,30}|%|percent(?:age)?",
 }
+QUANTITY_PATTERNS = [
+    re.compile(rf"\b(?:{words})\b")
+    for words in (
+        r"days?|daily|diem|tag(?:e|essatz)?|jours?|d[ií]as?|nights?",
+        r"hours?|hrs?|(?<!\bl/)h|hourly|stunden?(?:satz)?|std|heures?|horas?",
+        r"pal+et+(?:e|es|en|s)?|plts?|skids?",
+        r"weight|wt|gewicht|poids|peso|cwt|hundredweight|(?:100 ?)?(?:lb|kg|pound)s?"
+        r"|t(?!/)|ton(?:ne|elada)?[sn]?",
+        r"pieces?|pcs|each|ea|units?|cases?|stück",
+        r"gal(?:lon)?s?|bushels?|bu|barrels?|bbls?|cbm|m3|ldm",
+    )
+]
+"""Each matches the units of one quantity, and the name of a column with that quantity."""
+QUANTITY_UNIT = re.compile("|".join(pattern.pattern for pattern in QUANTITY_PATTERNS))
+TRUE_VALUES = frozenset(("1", "x", "y", "yes", "true", "ja", "wahr", "oui", "sí", "si", "tak"))
+FALSE_VALUES = frozenset(("0", "0.0", "n", "no", "false", "nein", "nee", "falsch", "non", "nie"))
+VOID_COLUMN = re.compile(
+    r"(?!.*(?:fee|charge|amount|cost|policy|deadline|rate|%|count|loads|cancellations|fuel|tax|vat|miles))"
+    r"(?:.* |is)?(?:void|cancel|cxl|delet|revers(?:ed|al)|replaced|supersed"
+    r"|exclude|ignore|storn|an+ul|dup(?:licate)?\b).*"
+)
+"""Any entry in such a column, even a date or a user's name, may say that the row does not count."""
+DESCRIPTIVE_FLAG_COLUMN = re.compile(
+    r"paid|invoiced|billed|settled|factor|quick ?pay|audit|print|export|sent|received|signed|track|insur"
+    r"|tarp|lumper|detention|layover|toll|fuel|fsc|tax|accessorial|lift ?gate|resident|inside|permit|escort"
+    r"|haz|reefer|refrig|over(?:size|weight|night|dim)|expedit|rush|urgent|high value|bonded|border|customs"
+    r"|spot|dedicated|haul$|round ?trip|drop|live|touch|stop|pick|on ?time|delay|weekend|holiday|claim|damage"
+    r"|broker|intermodal|partial|team|volume|loads|trips|shipments|count$|qty|quantity|pallet|piece"
+    r"|\b(?:edi|eld|ot[dp]?|otif|late|hot|twic|[fl]tl|index|seq|line|leg)\b|^column 1$|^unnamed"
+)
+"""Yes or no, or 0 or 1, under such a name describes a load that counts either way."""
 _VALUE_PATTERNS = UNIT_PATTERNS | {
     "mile": r"mi|miles?",
     "kilometer": r"kms?|kilomet(?:er|re)s?",
@@ -29,11 +60,12 @@ _VALUE_PATTERNS = UNIT_PATTERNS | {
     "credit_note": r"credit[ -]?(?:note|memo)|refund|reversal|gutschrift",
     "deduction": r"credit|rebate|discount|adjustment",
     "void": r"(?:void(?:ed)?|cancell?ed|storn(?:o|iert|at[oa])|annul(?:ée?|lat[oa])|anul(?:ad[oa]|owan[aey])"
-    r"|cancelad[oa]|geannuleerd|superseded)(?: .*)?",
+    r"|cancelad[oa]|geannuleerd|superseded)(?: .*)?|declined",
     "valid": r"delivered|completed?|closed|posted|invoiced|billed|(?:un|partially )?paid|overdue|open|settled"
     r"|approved|final|active|shipped|in[ -]transit|dispatched|picked up|booked",
     "neutral": r"ok|y|n|yes|no|true|false|spot|contract|dedicated|tariff|[fl]?tl|(?:dry )?van|reefer|flatbed"
-    r"|usd|cad|eur|gbp|mxn",
+    r"|dry|frozen|live(?: (?:un)?load)?|drop(?: (?:and|&) hook| trailer)?|(?:head|back)haul|(?:in|out)bound"
+    r"|one[ -]way|round[ -]?trip|import|export|domestic|local|regional|otr|intermodal|usd|cad|eur|gbp|mxn",
 }
 _ATTRIBUTE_WORDS = """
     service svc level direction shift source channel segment area site plant store owner operator size package
@@ -44,26 +76,56 @@ _ATTRIBUTE_WORDS = """
     hub port depot warehouse facility location branch office division department lane route contract
     currency date day weekday week month quarter year period distance weight po bol pro kunde cliente klient
     klant fahrer chauffeur conductor kierowca fahrzeug véhicule datum fecha
+    csr clerk coordinator analyst buyer seller sales contact supplier payer payee partner forwarder group
+    business center centre dept entity subsidiary project program industry vertical sector territory district
+    yard dock door gate domicile ramp corridor haul drv trl trlr trc eq make model chassis container axle
+    packaging handling appt appointment pod tier language disponent absender empfänger spediteur niederlassung
+    ware transporteur marchandise transportista auftraggeber lkw mgr dm ops assigned assignee booker employee
+    supervisor desk crew contractor subcontractor provider manufacturer retailer distributor importer exporter
+    factoring insurer brand content material grade sku nmfc pack stackable fragile perishable seal blind
+    reefer power asset rig body plate vin vessel voyage steamship railroad rail airline via move movement
+    transport transit network board tracking eld incoterm requirement required recurring frequency schedule
+    window season home county metro address highway border crossing loading unloading mill quarry farm
 """
 _COLUMN_PATTERNS = {
-    "remark": rf"{NOTE_COLUMN.pattern}|memo|.*(?:pay(?:ment)? method|terms).*|pay(?:ment)?(?: type)?",
+    "remark": rf"{NOTE_COLUMN.pattern}|memo|tags?|.*instructions?|(?:late|delay) reason"
+    r"|(?:driver|customer|truck|trailer|equipment|pod|tracking) (?:status|pay.*)"
+    r"|(?:load|dispatch|internal|billing|special) ?(?:notes?|comments?)"
+    r"|.*(?:pay(?:ment)? method|terms).*|pay(?:ment)?(?: type)?",
     "status": r".*(?:status|statut|estado|situa[cç]|статус|状态|狀態|状態|ステータス|상태).*"
     r"|(?:.* )?(?:stato|[ée]tat|zustand|stan|stav|stare|durumu?|tila|állapot|stage|stat|sts|disposition)"
-    r"|outcome|(?:load|order|invoice|shipment|document) ?state"
-    r"|(?:is ?)?(?:void(?:ed)?|cancell?(?:ed)?|deleted|reversed|storno|storniert|active|valid)(?: ?flag|\?)?",
-    "unit": r"(?:rate|rating|price|pricing|cost|charge|billing) ?(?:unit|uom|basis|method|per|qualifier)"
+    r"|outcome|phase|lifecycle|(?:load|order|invoice|shipment|document) ?state"
+    rf"|(?:is ?)?(?:active|valid)(?: ?flag|\?)?|{VOID_COLUMN.pattern}",
+    "unit": r"(?:rate|rating|price|pricing|cost|charge|billing) ?(?:unit|uom|basis|method|per|qual(?:ifier)?)"
     r"|(?:rate|price) ?type|basis|per|(?:preis|tarif|abrechnungs)(?:einheit|basis)",
     "type": r"(?:charge|cost|fee|line|doc(?:ument)?|invoice|transaction|txn|entry|record) ?"
     r"(?:type|code|name|category|item|desc|description)|charge|(?:kosten|beleg|buchungs)art|concepto"
     r"|d(?:ebit|r)? ?/ ?c(?:redit|r)?|s(?:oll)?/h(?:aben)?|sign",
     "possible_unit": r"units?(?: of measure)?|uom|einheit|unit[éà]|unidade?|eenheid|jednostka",
-    "possible_type": r"(?:item ?)?(?:type|code|desc|description)|item|service|typ|tipo|art",
+    "possible_type": r"(?:item ?)?(?:type|code|desc|description)|item|service|typ|tipo|art"
+    r"|g/?l(?: ?(?:account|acct|code))?|posting key|(?:sach)?konto",
     "attribute": rf"(?:.*\W)?(?:{'|'.join(_ATTRIBUTE_WORDS.split())})"
-    r"s?(?:name|type|code|id)?(?:\W.*)?|.+ state",
+    r"s?(?:name|type|code|id)?(?:\W.*)?|.+ state|fuel ?type",
 }
-DESCRIPTION_COLUMN = re.compile(r"(?:item ?)?(?:desc|description)|item|service|state")
+DESCRIPTION_COLUMN = re.compile(r"(?:item ?|freight |load )?(?:desc|description)|item|service|state")
 """Such a column describes a load, unless it has a known type of charge or status."""
-_DEDUCTION_WORD = re.compile(r"\b(?:credit|rebate|discount|refund|allowance)\b")
+DEDUCTION_WORD = re.compile(
+    r"\b(?:credit(?! card)|rebate|disc(?:ount)?|refund|allowance|deduction|chargeback|rabatt|remise"
+    r"|descuento)s?\b"
+)
+_VALID_STATUS = re.compile(
+    r"sent|partial|(?:past )?due|factored|(?:un)?loaded|en ?route|(?:at|out for) (?:pickup|delivery)"
+    r"|ready to (?:bill|invoice)|(?:pod )?received|on[ -]time|late|early"
+)
+"""Unlike a value of the kind `valid`, these do not show that their column is a status."""
+_RATE_REMARK = re.compile(
+    rf"(?:(?:rated?|priced?|billed|charged|paid) (?:is )?)?per (?:{QUANTITY_UNIT.pattern})"
+)
+_VOID_REMARK = re.compile(
+    r"(?<!appt )(?<!appointment )(?<!not )\b(?:void(?:ed)?|cancell?ed|cxl'?d?|canx|tonu$|storniert"
+    r"|in error|re-?billed|reversed|replaced by|superseded|fell (?:off|through)|do not (?:pay|bill|count)"
+    r"|dup(?:licate)?(?! (?:bol|pod|copy))|(?:not|never) (?:used|hauled|shipped|ran)|quote only|test load)\b"
+)
 
 
 def _compile_alternatives(patterns: dict[str, str]) -> re.Pattern[str]:
@@ -80,15 +142,24 @@ def classify_column(name: str) -> str:
 
 
 def classify_value(value: str, role: str) -> str | None:
-    """Return the kind of `value` in a column with `role`: a key of `_VALUE_PATTERNS`, `remark` or None."""
+    """Return the kind of `value` in a column with `role`.
+
+    It is a key of `_VALUE_PATTERNS`, `remark`, `possible_void` or None.
+    """
+    if role == "remark" and _RATE_REMARK.fullmatch(value):
+        return "rate_per_unit"
     match = _VALUE.fullmatch(value)
     kind = match.lastgroup if match else None
     if kind in ("mile", "kilometer") and role == "unit":  # Elsewhere it may be the unit of the distance.
         return f"rate_per_{kind}"
     if kind == "neutral" and role == "status" and value != "ok":
         return None
+    if kind is None and role == "status" and _VALID_STATUS.fullmatch(value):
+        return "valid"
+    if kind is None and role in ("remark", "possible_type") and _VOID_REMARK.search(value):
+        return "possible_void"
     if role in ("type", "possible_type"):
-        return kind or ("deduction" if _DEDUCTION_WORD.search(value) else None)
+        return kind or ("deduction" if DEDUCTION_WORD.search(value) else None)
     if role in ("unit", "possible_unit") and (kind == "all_in" or re.fullmatch(FLAT_UNIT, value)):
         return "flat_rate"
     return "remark" if kind == "deduction" and role == "remark" else kind
