@@ -80,7 +80,11 @@ def test_diagnostics_name_the_row_but_not_its_cost(cluster):
 @pytest.mark.parametrize(
     ("text", "expected"),
     [
-        ("rows 2, 13, lane 'A-1': '1.873,25' or -1e+03", "rows 2, 13, lane ***: '***' or -***e+***"),
+        ("rows 2, 13, lane 'A-1': '1.873,25' or -1e+03", "rows 2, 13, lane ***: *** or -***e+***"),
+        (
+            "the row's cells ('A-B', 'Acme') in column 'status'",
+            "the row's cells (***, ***) in column 'status'",
+        ),
         (
             'row 7 (1 873): lane "O\'Hare"\nand 1,200 more errors',
             "row 7 (*** ***): lane ***\nand 1,200 more errors",
