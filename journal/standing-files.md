@@ -37,6 +37,8 @@ More need the same bytes a second time, which the next scheduled export supplies
 A first export has nothing to compare with. Linux refuses a read lease while a writer has the file open, which shows a stall at any byte. Scanning
 `/proc` costs more and is limited to one user too. NFS and SMB can refuse a lease without a writer, so the check ignores them; that is from their design,
 and was not tested on such a mount. A file that ends inside a row at a multiple of 4,096 bytes also waits. That delays one in 4,096 of the files without a final line break.
+On a running cluster, a transfer that November had rejected was accepted as December's first export. The topic's latest use therefore stores the first
+fields of its first and last 4 lines. Comparing only row counts would hold back every month with fewer loads.
 
 ## Which period is an undated file for?
 
@@ -53,7 +55,18 @@ A table that is edited by hand needs `reuse_file`: on the first new period, noth
 already 100 days old, and overlapping sessions that were announced together.
 
 Following also endangers the earlier period: December's export would replace the input of a November that is still open. The announcement of a later period
-therefore freezes an input. An export before that announcement still counts as a correction.
+therefore freezes an input. Before that announcement, `may_be_next_export` decides.
+
+| Option | Verdict |
+|---|---|
+| A correction changes few lanes | A contract table changes few each month, and a forgotten surcharge changes all |
+| Freeze at the period's end | Most sessions start after it |
+| Freeze at each start of a calendar period | An export on the 30th could not be corrected on the 2nd |
+| Freeze a fixed time after the first export | Stops a nightly export in the middle of its month |
+| **Freeze once the next export is due, unless a series continues within its calendar period** | Chosen. It reads only times, so it shows nothing about the rows |
+
+A next export that comes within 3/4 of a period of the first, and before its announcement, still counts as a correction. One that was held back is not
+used for the next session if that is announced over 12 hours later, because it may have been a late correction. Both sessions have a warning.
 
 ## Queries and traffic
 
@@ -66,4 +79,4 @@ Later ones are not limited, because any of them may be the last. A growing delay
 
 ## Tests
 
-`tests/node/test_standing_replacements.py`, `test_standing_month.py` and `tests/protocol/test_automatic_inputs.py`. What remains is in `tests/open_bugs/test_standing_exports.py`.
+`tests/node/test_standing_replacements.py`, `test_standing_next_period.py`, `test_standing_month.py` and `tests/protocol/test_automatic_inputs.py`. What remains is in `tests/open_bugs/test_standing_exports.py`.

@@ -142,6 +142,31 @@ def test_first_export_is_not_read_if_it_ends_inside_a_row_on_a_block_boundary(no
     assert node.export_data(data) == [1873.25]
 
 
+def test_first_export_is_not_read_if_it_ends_inside_a_cost(node):
+    data = encode_loads([(4, 1873.25)] * 150)
+    assert node.export_data(data[:-5]) == []
+    assert "unusually short value" in node.get_warning()
+    assert node.export_data(data[:-1]) == [1873.25]
+
+
+@pytest.mark.parametrize(
+    ("keys", "is_truncated"), [(range(15), True), (range(18), False), (range(20, 35), False)]
+)
+def test_first_export_of_a_session_is_compared_with_that_of_the_previous_one(node, keys, is_truncated):
+    def export_table(keys, cost):
+        rows = "".join(f"{key},SEA-PDX,{cost}\n" for key in keys)
+        return node.export_data(f"id,lane,cost\n{rows}".encode())
+
+    node.restart_automation(read_options={"duplicates": "mean"})
+    export_table(range(20), 700)
+    node.open_sessions.clear()
+    node.open_session("organizer 1")
+    node.restart_automation()
+    assert export_table(keys, 800) == ([700] if is_truncated else [700, 800])
+    assert ("incomplete transfer" in node.get_warning()) == is_truncated
+    assert export_table(keys, 800) == [700, 800]
+
+
 def test_workbook_is_followed_unless_it_is_truncated(node):
     def encode_workbook(loads):
         return create_workbook(
@@ -151,6 +176,13 @@ def test_workbook_is_followed_unless_it_is_truncated(node):
     node.export_data(data := encode_workbook(WEEK))
     assert node.export_data(data[: len(data) // 2]) == [700]
     assert node.export_data(encode_workbook(WEEK[:3])) == [700, 500]
+
+
+def test_export_with_a_credited_load_replaces_the_input(node):
+    node.restart_automation(read_options=OPTIONS | {"load_column": "load"})
+    text = "load,date,lane,cost\n1,2027-01-04,SEA-PDX,{}\n2,2027-01-04,SEA-PDX,3000\n"
+    node.export_data(text.format(1800).encode())
+    assert node.export_data(f"{text.format(1900)}2,2027-01-04,SEA-PDX,-3000\n".encode()) == [2400, 1900]
 
 
 def test_missing_file_keeps_the_input(node):

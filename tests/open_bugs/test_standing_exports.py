@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.node.test_standing_next_period import run_exports
 from tests.node.test_standing_replacements import WEEK, FollowingNode
 from tests.open_bugs.support import parametrize_trigger
 
@@ -28,3 +29,8 @@ def test_loads_of_all_exports_count(node, is_cumulative):
 def test_aborted_transfer_keeps_the_input(node, missing_row_count):
     node.export_loads(WEEK)
     assert node.export_loads(WEEK[:-missing_row_count]) == [700]
+
+
+@parametrize_trigger("next_time", "11-01 02", "10-15 02", "an early export looks like a correction")
+def test_next_export_before_its_announcement_keeps_the_input(node, monkeypatch, next_time):
+    assert run_exports(node, monkeypatch, "2026-10", "10-01 09", ["10-01 02", next_time]) == [1000]

@@ -1,12 +1,13 @@
 """Decides which export is a session's automatic input. Every function is pure (journal/standing-files.md).
 
 `decide_export` compares an export with the one that the session has. `find_export_period` assigns a file to
-a period if neither its name nor its rows do.
+a period if neither its name nor its rows do, and `may_be_next_export` tells its corrections from the next
+period's export.
 """
 
 import math
 from collections.abc import Sequence
-from datetime import date
+from datetime import UTC, date, datetime
 from enum import Enum, auto
 from typing import NamedTuple
 
@@ -14,7 +15,7 @@ import msgspec
 
 from peermean.crypto.hashing import compute_digest
 from peermean.files.costs.submissions import ParsedFile
-from peermean.node.automation.export_files import ExportFile, TailLine
+from peermean.node.automation.export_files import ExportFile, ExportOutline, TailLine
 
 DAY_SECONDS = 86_400.0
 IMMEDIATE_VERSION_COUNT = 35
@@ -24,6 +25,13 @@ MIN_EARLIER_EXPORT_AGE_SECONDS = DAY_SECONDS / 2
 """An unused export that precedes an announcement by less than this was made for that session."""
 MAX_JOINT_ANNOUNCEMENT_SECONDS = 3600.0
 """Sessions that are announced within this time and overlap share a file: no export was due between them."""
+MIN_EXPORT_INTERVAL_PERIODS = 0.75
+"""This long after a session's first export, the next period's may be due."""
+MAX_SERIES_GAP_PERIODS = 1 / 3
+MIN_SERIES_VERSION_COUNT = 3
+"""A job that runs several times in a period, such as weekly in a month, makes a series of exports."""
+FINAL_EXPORT_DELAY_SECONDS = DAY_SECONDS / 2
+"""The last export of a series may follow the period's end in UTC by this much, as a nightly job's does."""
 
 
 class Decision(Enum):
@@ -54,6 +62,8 @@ class ExportSummary(msgspec.Struct, frozen=True):
     opening_row_count: int = 0
     first_date: date = date.min
     last_date: date = date.min
+    modified_at: float = 0.0
+    outline: ExportOutline = ExportOutline()
 
 
 class SubmittedExport(msgspec.Struct, frozen=True):
@@ -63,6 +73,7 @@ class SubmittedExport(msgspec.Struct, frozen=True):
     file_version: bytes
     version_count: int
     first_submitted_at: float
+    first_modified_at: float
 
 
 class EarlierSession(NamedTuple):
@@ -88,6 +99,8 @@ def summarize_export(file: ExportFile, parsed: ParsedFile, first_selected_date: 
         opening_row_count=date_counts.get(opening_date, 0),
         first_date=min(date_counts, default=date.min),
         last_date=max(date_counts, default=date.min),
+        modified_at=file.modified_at,
+        outline=file.outline,
     )
 
 
@@ -127,6 +140,35 @@ def compute_next_version_time(submitted: SubmittedExport, final_at: float) -> fl
     if math.isinf(final_at):
         interval_seconds = DAY_SECONDS
     return min(submitted.first_submitted_at + paced_count * interval_seconds, final_at)
+
+
+def may_be_next_export(
+    submitted: SubmittedExport, modified_at: float, dates: tuple[date, date] | None, period_seconds: float
+) -> bool:
+    """Return whether a file without dates may be for a later period than `submitted`, and no correction.
+
+    `dates` are the first and last day of a calendar period. The result depends on no row.
+    """
+    is_due = modified_at - submitted.first_modified_at >= MIN_EXPORT_INTERVAL_PERIODS * period_seconds
+    if not is_due and submitted.version_count < MIN_SERIES_VERSION_COUNT:
+        return False
+    previous_at = max(submitted.summary.modified_at, submitted.first_submitted_at)
+    if is_due and modified_at - previous_at > MAX_SERIES_GAP_PERIODS * period_seconds:
+        return True
+    if dates is None:
+        return False
+    first_count = _count_later_periods(submitted.first_submitted_at, *dates)
+    delay_seconds = 0 if first_count else min(FINAL_EXPORT_DELAY_SECONDS, period_seconds / 10)
+    return _count_later_periods(modified_at - delay_seconds, *dates) > first_count
+
+
+def _count_later_periods(timestamp: float, first_day: date, last_day: date) -> int:
+    """Return how many periods have begun between `last_day` and the Unix time `timestamp`."""
+    day, day_count = datetime.fromtimestamp(timestamp, UTC).date(), (last_day - first_day).days + 1
+    if day_count <= 7:
+        return max(0, (day - first_day).days // day_count)
+    month_count = 12 * (day.year - first_day.year) + day.month - first_day.month
+    return max(0, month_count // (last_day.month - first_day.month + 1))
 
 
 def find_export_period(

@@ -11,6 +11,7 @@ import signal
 import time
 from collections.abc import Container
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
@@ -26,6 +27,8 @@ TRANSFER_BLOCK_BYTES = 4096
 """The buffer sizes of transfer programs and file systems are multiples of this."""
 TAIL_LINE_COUNT = 4
 """An export that deletes fewer final lines is a correction. Few transfers stop so near their end."""
+MIN_COMPARED_LINE_COUNT = 100
+"""Among this many lines, the last one rarely has the only shortest final field."""
 _FIRST_FIELD = re.compile(rb"[^,;\t|]*[,;\t|]?")
 _NETWORK_FILE_SYSTEMS = rb"nfs|cifs|smb"
 
@@ -35,6 +38,14 @@ class TailLine(NamedTuple):
 
     text: bytes
     key_count: int
+
+
+class ExportOutline(NamedTuple):
+    """The first fields of a file's first and final lines. In a table of lanes, every period has the same."""
+
+    first_keys: tuple[bytes, ...] = ()
+    final_keys: tuple[bytes, ...] = ()
+    line_count: int = 0
 
 
 @dataclass(frozen=True)
@@ -53,6 +64,25 @@ class ExportFile:
     def version(self) -> bytes:
         """It differs for each export, even one with unchanged content."""
         return compute_digest("export version", self.digest, repr(self.modified_at))
+
+    @cached_property
+    def outline(self) -> ExportOutline:
+        """It is empty unless those first fields are all different, and so identify their lines."""
+        final_lines = [line.text for line in self.list_tail_lines()]
+        first_lines = self.data.split(b"\n", TAIL_LINE_COUNT + 1)[1 : TAIL_LINE_COUNT + 1]
+        keys = tuple(_FIRST_FIELD.findall(line)[0] for line in (*first_lines, *final_lines))
+        if len(set(keys)) < 2 * TAIL_LINE_COUNT:
+            return ExportOutline()
+        return ExportOutline(keys[:TAIL_LINE_COUNT], keys[TAIL_LINE_COUNT:], self.data.count(b"\n"))
+
+    def is_start_of(self, earlier: ExportOutline) -> bool:
+        """Return whether the file is an unconfirmed part of a table like `earlier`, whatever its values."""
+        return (
+            not self.is_confirmed
+            and self.outline.first_keys == earlier.first_keys
+            and self.outline.line_count < earlier.line_count
+            and not any(b"\n" + key in self.data for key in earlier.final_keys)
+        )
 
     def list_tail_lines(self) -> list[TailLine]:
         """Return the final lines, without the file's first."""
@@ -77,6 +107,17 @@ class ExportFile:
         if self.is_confirmed or is_workbook(self.data):
             return False
         return len(self.data) % TRANSFER_BLOCK_BYTES == 0 and bool(self._get_unterminated_line())
+
+    @cached_property
+    def has_truncated_field(self) -> bool:
+        """Whether the file's unterminated last line ends in a number shorter than all fields above it."""
+        if self.is_confirmed or is_workbook(self.data) or not self._get_unterminated_line():
+            return False
+        delimiter, lines = max(b";\t|,", key=self.data.count), self.data.splitlines()[1:]
+        if len(lines) < MIN_COMPARED_LINE_COUNT or not lines[-1].rstrip(b".")[-1:].isdigit():
+            return False
+        *lengths, last_length = (len(line) - line.rfind(delimiter) for line in lines)
+        return last_length < min(lengths) and lines[-1].count(delimiter) == lines[-2].count(delimiter)
 
     def _get_unterminated_line(self) -> bytes:
         """In UTF-16, a zero byte follows a line break."""

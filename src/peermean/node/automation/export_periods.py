@@ -9,7 +9,12 @@ from peermean.api.config import StandingSubmission
 from peermean.errors import ConflictError, NotFoundError
 from peermean.files.periods import sort_period_indexes
 from peermean.files.readers.dates import parse_period
-from peermean.node.automation.export_decisions import DAY_SECONDS, EarlierSession, find_export_period
+from peermean.node.automation.export_decisions import (
+    DAY_SECONDS,
+    EarlierSession,
+    find_export_period,
+    may_be_next_export,
+)
 from peermean.node.automation.export_files import ExportFile
 from peermean.node.automation.export_store import ExportStore
 from peermean.node.owner.sessions import SessionService
@@ -18,6 +23,7 @@ from peermean.storage.session_table import SessionFilter, SessionRow
 MIN_STATIC_AGE_DAYS = 100
 """Longer than a quarter, for periods whose names show no length. See `find_export_period`."""
 _COMPARED_SESSION_COUNT = 8
+_MIN_ESTIMATED_PERIOD_DAYS, _DEFAULT_PERIOD_DAYS = 7, 28
 
 
 def check_export_period(
@@ -33,15 +39,19 @@ def check_export_period(
     if latest_use := exports.read_latest_use(rule.topic):
         rows = sessions.find_rows(SessionFilter(id_prefix=latest_use.session_id)) + rows
     rows = [row for row in rows if row.normalized_name != own_row.normalized_name]
+    dates = parse_period(own_row.period)
     if submitted := exports.read_export(session_id):
-        later = next((row for row in rows if _is_later_period(row, own_row)), None)
-        if later is not None and submitted.file_version != file.version:
+        if submitted.file_version == file.version:
+            return
+        later = next((f"period {row.period!r}" for row in rows if _is_later_period(row, own_row)), None)
+        if later or may_be_next_export(
+            submitted, file.modified_at, dates, _estimate_period_seconds(own_row, rows)
+        ):
             raise ConflictError(
-                f"an earlier export counts, because the latest may be for period {later.period!r}; "
+                f"an earlier export counts, because the latest may be for {later or 'the next period'}; "
                 "submit it yourself if it is a correction"
             )
     elif not rule.reuse_file:
-        dates = parse_period(own_row.period)
         static_age_seconds = DAY_SECONDS * max(
             MIN_STATIC_AGE_DAYS, (dates[1] - dates[0]).days if dates else 0
         )
@@ -59,6 +69,15 @@ def check_export_period(
                 f"it waits for a new export, because the file was written for period {period!r}; "
                 "if your costs are unchanged, save the file again or set the rule's reuse_file"
             )
+
+
+def _estimate_period_seconds(own_row: SessionRow, rows: list[SessionRow]) -> float:
+    """If the period's name shows no length, use the time since the topic's previous announcement."""
+    if dates := parse_period(own_row.period):
+        return ((dates[1] - dates[0]).days + 1) * DAY_SECONDS
+    intervals = (own_row.announced_at - row.announced_at for row in rows if row.position < own_row.position)
+    interval_seconds = min(intervals, default=_DEFAULT_PERIOD_DAYS * DAY_SECONDS)
+    return max(interval_seconds, _MIN_ESTIMATED_PERIOD_DAYS * DAY_SECONDS)
 
 
 def _is_later_period(row: SessionRow, own_row: SessionRow) -> bool:

@@ -11,6 +11,7 @@ from peermean.crypto.hashing import compute_digest
 from peermean.files.costs.submissions import ParsedFile
 from peermean.files.previews import ReadReport
 from peermean.node.automation.export_decisions import SubmittedExport
+from peermean.node.automation.export_files import ExportOutline
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.submission import Submission
 from peermean.storage.store import Store
@@ -23,6 +24,7 @@ _PENDING_PREFIX = "node/pending-exports/"
 class ExportUse(NamedTuple):
     file_version: bytes
     session_id: str
+    outline: ExportOutline
 
 
 class _PendingExport(NamedTuple):
@@ -37,7 +39,7 @@ class ExportStore:
 
     def save_export(self, topic: str, session_id: str, export: SubmittedExport) -> None:
         self._store.write(_SUBMITTED_PREFIX + session_id, msgspec.msgpack.encode(export))
-        use = ExportUse(export.file_version, session_id)
+        use = ExportUse(export.file_version, session_id, export.summary.outline)
         self._store.write(_get_use_key(topic), msgspec.msgpack.encode(use))
         self._store.delete_prefix(_PENDING_PREFIX + session_id)
 

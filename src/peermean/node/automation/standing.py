@@ -192,12 +192,17 @@ class StandingSubmitter:
             return
         if file.is_truncated_at_block():
             raise ConflictError(f"the file ends inside a row and on a block boundary, {_CONFIRMATION_HINT}")
+        if file.has_truncated_field:
+            raise ConflictError(f"the file ends with an unusually short value, {_CONFIRMATION_HINT}")
         approved = await self._select_terms(follower)
         has_rows = self._exports.read_export(session_id) is not None
         if not has_rows and self._exports.is_export_lost(session_id):
             raise ConflictError("the record of the submitted export is damaged; submit later ones yourself")
         if not (follower.selects_rows or follower.selects_file):
             check_export_period(self._sessions, self._exports, follower.rule, session_id, file)
+        latest_use = None if has_rows else self._exports.read_latest_use(follower.rule.topic)
+        if latest_use and file.is_start_of(latest_use.outline):
+            raise ConflictError(f"the file lacks the last rows of the previous export, {_CONFIRMATION_HINT}")
         try:
             await self._apply_export(follower, approved, file)
         except (InvalidInputError, RepeatedDataError) as error:
@@ -249,10 +254,10 @@ class StandingSubmitter:
         summary: ExportSummary,
         file_version: bytes,
     ) -> None:
-        export, notice = SubmittedExport(summary, file_version, 1, time.time()), ""
+        export, notice = SubmittedExport(summary, file_version, 1, time.time(), summary.modified_at), ""
         if earlier := self._exports.read_export(follower.session_id):
-            export = SubmittedExport(
-                summary, file_version, earlier.version_count + 1, earlier.first_submitted_at
+            export = replace(
+                earlier, summary=summary, file_version=file_version, version_count=earlier.version_count + 1
             )
             are_dates_known = bool(earlier.file_version)  # See `_submit_pending_rows`.
             if are_dates_known and has_dropped_first_rows(earlier.summary, summary):
