@@ -65,6 +65,9 @@ MAX_IN_SLOT_GRACE_SECONDS = 2 * IDLE_ROUND_SECONDS
 MAX_DEFERRAL_SECONDS = 30 * IDLE_ROUND_SECONDS
 """Between two attempts of a session that waits for absent members."""
 
+INPUT_CALL_SECONDS = 20 * IDLE_ROUND_SECONDS
+"""For a manual submission or withdrawal to be committed. No shard waits longer for one after the close."""
+
 # Catch-up and outages
 PROPAGATION_SECONDS = 10 * MIN_ROUND_TRIP_SECONDS
 """For an announcement or result to reach the others. Its cancellation or history waits for this long."""

@@ -70,6 +70,13 @@ class _RecentSubmission(msgspec.Struct, array_like=True):
     """Whether the submission is a standing one without rows."""
 
 
+class Savepoint(msgspec.Struct, array_like=True, frozen=True):
+    """What a member stores about its input to one session."""
+
+    has_input: bool
+    values: dict[str, bytes]
+
+
 class SubmissionStore:
     def __init__(self, host: Host, roster: Roster) -> None:
         self._host = host
@@ -155,6 +162,26 @@ class SubmissionStore:
         if not keeps_lock:
             self.release_lock(record)
         self._host.write(_get_submission_key(record), _WITHDRAWN)
+
+    def create_savepoint(self, record: SessionRecord) -> Savepoint:
+        keys = [_get_submission_key(record), _get_lock_key(record), _get_recent_key(record)]
+        keys += self._host.list_keys(_get_summary_prefix(record))
+        values = {key: value for key in keys if (value := self._host.read(key)) is not None}
+        return Savepoint(record.has_input, values)
+
+    def restore_savepoint(self, record: SessionRecord, savepoint: Savepoint) -> None:
+        """Undo the later requests. The earlier input still counts, so it is charged without any check."""
+        self.release_lock(record)
+        self._host.delete_prefix(_get_submission_key(record))
+        record.has_input, summary = savepoint.has_input, b""
+        for key, value in savepoint.values.items():
+            self._host.write(key, value)
+            if key.startswith(SUMMARY_PREFIX):
+                summary = value
+        if (lock := self._read_lock(_get_lock_key(record))) and lock.charge is not None:
+            assessment = self.exposure.assess_submission(record.topic, summary, None)
+            lock.charge = self.exposure.charge_submission(assessment, is_standing=lock.is_automatic)
+            self._host.write(_get_lock_key(record), encode(lock))
 
     def is_withdrawn(self, record: SessionRecord) -> bool:
         return self._host.read(_get_submission_key(record)) == _WITHDRAWN
