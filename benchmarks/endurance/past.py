@@ -26,12 +26,11 @@ from peermean.protocol.consensus.decision import Decision, compute_value_digest,
 from peermean.protocol.consensus.messages import Phase
 from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.quorum import QuorumCertificate, encode_bitmap
-from peermean.protocol.core.slots import compute_consensus_id
+from peermean.protocol.core.slots import MANIFEST_ROLE, compute_consensus_id
 from peermean.protocol.instance.results import SessionOpening, SessionProgress
 from peermean.protocol.manifest.encoding import encode_manifest
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.manifest.planning import create_retry
-from peermean.protocol.phases.agreement.subject import MANIFEST_ROLE
 from peermean.protocol.phases.certification.messages import ResultCertificate, compute_result_statement
 from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.sessions.announcement import sign_announcement, sign_close

@@ -17,12 +17,16 @@ from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.frames import Finished, encode
 from peermean.protocol.core.host import DeferrableFrame
-from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_consensus_id, find_slot_number
+from peermean.protocol.core.slots import (
+    CONSENSUS_ID_SIZE,
+    MANIFEST_ROLE,
+    compute_consensus_id,
+    find_slot_number,
+)
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS
 from peermean.protocol.instance.context import SCRATCH_PREFIX, Services
 from peermean.protocol.instance.session_part import SessionPart
-from peermean.protocol.phases.agreement.subject import MANIFEST_ROLE
 from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord

@@ -138,7 +138,7 @@ class Consensus(Step, Generic[Value]):
         try:
             self._accept_proposal(proposal, digest)
         except ProtocolViolationError as violation:
-            self._reject_leader(view, violation)
+            self.reject_leader(view, violation)
             return
         context.broadcast(proposal, leader)
         pending = self._pending_certificate
@@ -163,7 +163,7 @@ class Consensus(Step, Generic[Value]):
         self._proposals[proposal.view] = proposal
         self._values[value_digest] = (proposal.value, value)
 
-    def _reject_leader(self, view: int, violation: ProtocolViolationError) -> None:
+    def reject_leader(self, view: int, violation: ProtocolViolationError) -> None:
         description = f"as coordinator of the {self.role} in view {view}: {violation}"
         self.context.record_observation(self.clock.get_leader(view), description)
         self.clock.request_skip(view)
@@ -187,7 +187,7 @@ class Consensus(Step, Generic[Value]):
             value = self._decode_value(digest, proposal.value)
             self.subject.validate_value(value, view, self.clock.leader, on_valid)
         except ProtocolViolationError as violation:
-            self._reject_leader(view, violation)
+            self.reject_leader(view, violation)
 
     def _vote_to_prepare(self, view: int, phase: Phase, value_digest: bytes) -> None:
         if self.clock.is_running and view == self.clock.view:

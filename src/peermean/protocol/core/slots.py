@@ -3,6 +3,8 @@
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.membership.roster import Roster
 
+MANIFEST_ROLE = "manifest"
+"""The role of the consensus that decides a slot."""
 CONSENSUS_ID_SIZE = 24
 INSTANCE_ID_SIZE = CONSENSUS_ID_SIZE + DIGEST_SIZE
 """An instance ID is the consensus ID of its slot, and the digest of its composition."""

@@ -52,6 +52,8 @@ MAX_PREPARATION_SECONDS = 5 * MAX_ROUND_TRIP_SECONDS
 """A member's time to become ready extends its view timeouts. More than this is taken for an outage."""
 
 # Chain
+JOINT_RESULT_ROUND_TRIPS = 2 * FETCH_ROUND_TRIPS
+"""From the first totals of a slot until its sessions are also certified one by one."""
 BATCH_IDLE_SECONDS = 1.5 * MIN_ROUND_TRIP_SECONDS
 """While other sessions are open, a proposer waits this long after the last close."""
 BATCH_WINDOW_SECONDS = 6 * BATCH_IDLE_SECONDS

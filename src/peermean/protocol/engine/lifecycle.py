@@ -186,9 +186,7 @@ class SessionLifecycle(ABC):
                 peer, frame.result_id, is_running=bool(self.chain.find_slot(frame.result_id))
             )
         elif self.chain.needs_decision(frame.result_id):
-            self.catch_up.add_source(
-                peer, frame.result_id, is_running=bool(self.chain.head.exchange.proposals)
-            )
+            self.catch_up.add_source(peer, frame.result_id, is_running=self.chain.has_head_proposal)
 
     def handle_outcome_reply(self, peer: int, frame: OutcomeReply) -> None:
         if not self.catch_up.accept_reply(peer, frame.result_id):

@@ -12,14 +12,13 @@ from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.consensus.replica import Consensus
 from peermean.protocol.consensus.subject import Subject
 from peermean.protocol.core.quorum import MemberMask, QuorumCertificate
+from peermean.protocol.core.slots import MANIFEST_ROLE
 from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
 from peermean.protocol.manifest.encoding import decode_manifest, encode_manifest
 from peermean.protocol.manifest.model import Manifest, Retry
 from peermean.protocol.manifest.planning import create_retry
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from peermean.protocol.phases.agreement.validation import ManifestValidator
-
-MANIFEST_ROLE = "manifest"
 
 
 class ChainRules(Protocol):

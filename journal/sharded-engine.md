@@ -1,0 +1,57 @@
+# Assembling the sharded engine
+
+## Problem
+
+[Entries](entry.md), snapshots and the summation are long-lived components. They need an order of events that follows [the model's rules](model-check.md#rules-for-the-engine), and an owner's API whose success means that an input holds.
+The engine that deals after the close stays the default meanwhile, and the two must share their code.
+
+`ShardedEngine` is selected by class in the simulator, and by `PEERMEAN_TEST_ENGINE=peermean.protocol.sharded.engine:ShardedEngine` in a local cluster.
+
+| Shared | Deals after the close | Sharded |
+|---|---|---|
+| `components/runtime.py`, `engine/base.py` | `engine/engine.py` | `sharded/engine.py`, `pipeline.py` |
+| `engine/lifecycle.py`, `owner_api.py`, `status.py` | `engine/dealing_*.py`, `progress.py`, `guest_check.py` | `sharded/owner_api.py`, `inputs.py` |
+| `chain/base.py`, `eligibility.py`, `refusals.py` | `chain/replica.py`, `slot.py`, `rules.py`, `queue.py`, `grace.py` | `sharded/chain.py`, `slot.py`, `rules.py`, `agreement.py` |
+
+## Decisions
+
+**The admission fixes the histories, not the announcement.** An organizer could otherwise choose its bands, and the announcement would need a new format. The coordinator names the topic's newest histories, and voters check them as before.
+The cost: a session that is announced while its predecessor is open gets the history before that one. The old engine chose at the close.
+
+**Certified snapshots are flooded.** Sending them only to the coordinator is cheaper, but then no voter can tell a silent coordinator from a shard without a quorum, and views would rotate with growing timeouts for as long as a session waits.
+With the flood, a view's timer runs only on a member that could propose itself. The composition phase and retries are gone.
+
+**The record of counted members is the outcomes.** The plan was a replicated record with its hash in the checkpoint, which needs its own fetch, repair and migration.
+A voter already fetches each outcome and each decision with unfinished sessions, and `backfill` already completes one period's sessions. So it reads the counted members from those, and does not vote while it may lack one.
+The two quorums share an honest member, so a hidden fork cannot pass. This covers results of earlier releases too. It has not been model-checked in this form.
+
+**`allow_repeat` is a flag of the signed version.** Otherwise the chain could drop nobody in an exact session, and a lost disk would count a member twice without its consent.
+
+**A request is stored first, and undone if it cannot count.** Storing it only at the commit would let two concurrent requests pass the same period lock or exposure budget. A savepoint restores the earlier submission, its lock and its charge.
+A withdrawal releases its lock only at its commit.
+
+**A batch has one result vote, with a fallback.** A vote per session would cost 40 signatures and verifications per member in a burst. A single vote would let one session that waits for a share hold up its slot.
+So 24 round trips after a slot's first totals, each finished session also gets a vote of its own.
+
+**Each failed proposal halves the next agenda,** in an order that changes with the view. An item that the coordinators can confirm and the voters cannot, such as a history that they lack, then delays the others by a few views instead of blocking the chain.
+
+**`grace_seconds` delays the freeze, by 20 s at most.** No manual request lasts longer, and an absent member with an acknowledged input needs no grace. Too few inputs are refused at once, because a snapshot is final.
+
+## Mistakes
+
+- Two sessions with linked prices can now share a slot. Their votes first named only the slot and the role, and a commit certificate is not validated against the totals, so one session's prices could have been replayed as the other's. Each now has its own role.
+- The old readiness check waits until the last slot that a lost disk had joined is decided. Here a cheater's proposal can make members join a slot that has no work, and stays undecided.
+
+MEASUREMENTS
+
+## Not built
+
+- **Roster amendments as chain entries** (rules 29 and 32 to 37). Each roster version still has its own engine and chain, and the counted members are indexes of that version. Across versions only the member's own locks apply. Nobody is expelled.
+- **The upgrade** (rules 38 to 41). The engine cannot start on a store with a decision of the old one. `SlotValue` has a tag for telling them apart, and `Rank.MIGRATED` is unused.
+- **Light members.** `InputRequests` and the entry's submitter need no holder role.
+- **Fraud proofs in the chain.**
+- **Reading the own register** (rule 8). After a lost or old disk, `input_state` is `pending` until the next request or the outcome. If the witnesses miss a rollback, it can show the older request.
+- **The counted version in the outcome.** After a correction that is still pending at the outcome, the member cannot tell which input counted. It gets no contribution report, and both inputs are charged.
+- **A limit on the total length of open sessions.** Only the 256 unfinished sessions per organizer bound it. Nothing limits how many slots sum at once.
+- `input_state` in the command line, the dashboard and the user docs.
+- The cheater strategies of `testing/cheaters` and `benchmarks.fault_sweep` run only the old engine. `ShardedFaultRun` has no cheaters, forks, clock faults or damaged values.

@@ -1,0 +1,100 @@
+"""The consensus of a slot: which agenda a coordinator proposes, and when a member votes for one."""
+
+import math
+from collections.abc import Callable
+from functools import partial
+
+from peermean.crypto.hashing import compute_digest
+from peermean.protocol.chain.parts import PartLoader
+from peermean.protocol.consensus.decision import Decision
+from peermean.protocol.consensus.replica import Consensus
+from peermean.protocol.consensus.subject import Subject
+from peermean.protocol.core.frames import encode
+from peermean.protocol.core.slots import MANIFEST_ROLE
+from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
+from peermean.protocol.phases.composition.messages import Composition
+from peermean.protocol.sharded.rules import SlotRules
+from peermean.protocol.sharded.values import SlotValue, decode_slot_value
+
+
+class AgendaAgreement(Subject[SlotValue]):
+    role = MANIFEST_ROLE
+
+    def __init__(
+        self,
+        context: Context,
+        rules: SlotRules,
+        parts: PartLoader,
+        on_decision: Callable[[Decision, SlotValue], None],
+    ) -> None:
+        self.context = context
+        self.rules = rules
+        self.consensus = Consensus(context, self, on_decision)
+        self.has_work = False
+        """Whether this member expects a decision, and therefore replaces a silent coordinator."""
+        self.proposed_views: set[int] = set()
+        self._parts = parts
+        self._cancelled_ids: set[bytes] = set()
+        """Those whose cancellation had arrived when the view began. Its coordinator has had it too."""
+        self._propose: Callable[[bytes | None], None] | None = None
+        self._pending_validation: Callback | None = None
+
+    def update_state(self) -> None:
+        """Take every step that has become possible. It is idempotent."""
+        self.has_work = self.consensus.voter.lock is not None or bool(self.rules.list_ready_sessions())
+        if self.has_work:
+            self.consensus.set_ready()
+            self.consensus.start()
+            self._start_proposal()
+        if self._pending_validation is not None:
+            try:
+                self._pending_validation()
+            except ProtocolViolationError as violation:
+                self.consensus.reject_leader(self.consensus.clock.view, violation)
+
+    def decode_value(self, data: bytes) -> SlotValue:
+        value = decode_slot_value(data)
+        self.context.call_soon(self.consensus.start)  # A member also votes on what it would not propose yet.
+        return value
+
+    def handle_view(self, view: int, leader: int) -> None:
+        self._propose = self._pending_validation = None
+        self._cancelled_ids = set(self.rules.list_cancelled_sessions())
+
+    def build_proposal(self, view: int, propose: Callable[[bytes | None], None]) -> None:
+        self._propose = propose
+        self._start_proposal()
+
+    def build_value(self) -> SlotValue | None:
+        """Each failed proposal halves the agenda, so an item that voters cannot confirm blocks no other."""
+        session_ids, context = self.rules.list_ready_sessions(), self.context
+        if self.proposed_views:
+            view = self.consensus.clock.view
+            session_ids.sort(key=partial(compute_digest, "agenda order", context.consensus_id, view))
+            del session_ids[
+                math.ceil(len(session_ids) / 2 ** min(len(self.proposed_views), len(session_ids))) :
+            ]
+        if not session_ids:
+            return None
+        return self.rules.derive_value(context.own_index, self.rules.build_agenda(session_ids))
+
+    def validate_value(self, value: SlotValue, view: int, leader: int, on_valid: Callback) -> None:
+        self.proposed_views.add(view)
+        self._validate_agenda(value, leader, on_valid)
+        if self._pending_validation is not None:
+            self._parts.request_histories(Composition(value.agenda.participants))
+
+    def _start_proposal(self) -> None:
+        if self._propose is not None and (value := self.build_value()):
+            propose, self._propose = self._propose, None
+            propose(encode(value))
+
+    def _validate_agenda(self, value: SlotValue, leader: int, on_valid: Callback) -> None:
+        self._pending_validation = None
+        expected = self.rules.derive_value(leader, value.agenda)
+        if expected is None:
+            self._pending_validation = partial(self._validate_agenda, value, leader, on_valid)
+        elif value != expected:
+            raise ProtocolViolationError("the value does not follow from its agenda and its coordinator")
+        elif self._cancelled_ids.isdisjoint(value.opened_ids):
+            on_valid()

@@ -1,0 +1,197 @@
+"""The chain whose slots admit, cancel and open sessions."""
+
+from functools import partial
+
+from peermean.protocol.chain.base import BaseChain
+from peermean.protocol.chain.parts import PartLoader
+from peermean.protocol.consensus.decision import Decision
+from peermean.protocol.core.quorum import decode_bitmap
+from peermean.protocol.instance.context import Services
+from peermean.protocol.instance.router import FrameRouter
+from peermean.protocol.instance.session_part import SessionPart
+from peermean.protocol.sessions.deadlines import Deadlines
+from peermean.protocol.sessions.history import HistoryStore
+from peermean.protocol.sessions.outcome_store import OutcomeStore
+from peermean.protocol.sessions.registry import Registry, SessionRecord
+from peermean.protocol.sessions.submissions import SubmissionStore
+from peermean.protocol.sharded.admitted_sessions import AdmittedSessions
+from peermean.protocol.sharded.counted_members import CountedMembers
+from peermean.protocol.sharded.inputs import InputRequests
+from peermean.protocol.sharded.pipeline import Pipeline
+from peermean.protocol.sharded.pool import CertificatePool
+from peermean.protocol.sharded.result_run import ResultCallback
+from peermean.protocol.sharded.rules import SlotRules
+from peermean.protocol.sharded.slot import ShardedSlot, SlotServices
+from peermean.protocol.sharded.values import Admission, SlotValue, decode_slot_value
+from peermean.protocol.snapshot.certificates import SnapshotCertificate
+from peermean.statistics.plan import PassTotals
+
+
+class ShardedChain(BaseChain[ShardedSlot]):
+    slot_class = ShardedSlot
+    pipeline_class = Pipeline
+
+    def __init__(
+        self,
+        services: Services,
+        registry: Registry,
+        submissions: SubmissionStore,
+        histories: HistoryStore,
+        outcomes: OutcomeStore,
+        deadlines: Deadlines,
+        router: FrameRouter,
+        on_result: ResultCallback,
+    ) -> None:
+        super().__init__(services, registry, histories, deadlines)
+        self.pipeline = self.pipeline_class(services, self._publish_certificate, self._handle_totals)
+        parts = PartLoader(services.roster, registry, histories)
+        self.sessions = AdmittedSessions(services, registry, parts, self.pipeline, self.queue_update)
+        self.pool = CertificatePool(services, self.sessions, self._handle_certificate)
+        self.inputs = InputRequests(
+            services, registry, submissions, self.pipeline.entry, self.sessions.find_session
+        )
+        self._submissions = submissions
+        self._counted_members = CountedMembers(services.roster, registry, outcomes, self._find_value)
+        self._shared = SlotServices(services, self.sessions, router, self._apply_decision, on_result)
+        self._admissions: tuple[Admission, ...] = ()
+        self._close_times: dict[bytes, float] = {}
+        """Per session that is closed or cancelled, the monotonic time since which this process knows that."""
+
+    @property
+    def is_head_active(self) -> bool:
+        return self.head.agreement.has_work
+
+    @property
+    def is_active(self) -> bool:
+        return super().is_active or bool(self._close_times)
+
+    @property
+    def has_head_proposal(self) -> bool:
+        return bool(self.head.agreement.proposed_views)
+
+    @property
+    def running_instance_count(self) -> int:
+        return sum(bool(slot.runs) for slot in self.slots.values())
+
+    @property
+    def unfinished_slot_number(self) -> int:
+        """A holder acts under the slot of a session's admission until the outcome."""
+        states = (state for key, state in self.sessions.states.items() if key in self._registry.unfinished)
+        return min([super().unfinished_slot_number, *(state.admission.slot_number for state in states)])
+
+    @property
+    def has_reached_lost_slot(self) -> bool:
+        """An undecided slot has no inputs, and without work it stays undecided. So it may be the lost one."""
+        return self.head.number >= self._services.rollback_detector.lost_slot_number
+
+    def start(self) -> None:
+        super().start()
+        self.sessions.start()
+
+    def may_count_lost_input(self, record: SessionRecord) -> bool:
+        if state := self.sessions.states.get(record.session_id):
+            return self._services.rollback_detector.is_state_lost(state.admission.slot_number)
+        return self._services.rollback_detector.lost_slot_number >= 0 and self._lacks_decision(
+            record.session_id
+        )
+
+    def list_missing_sessions(self) -> list[bytes]:
+        consumed_ids = (session_id for slot in self.slots.values() for session_id in slot.session_ids)
+        session_ids = dict.fromkeys([*self.sessions.states, *consumed_ids])
+        return [
+            key
+            for key in session_ids
+            if not (self.sessions.find_session(key) or self._registry.get_record(key))
+        ]
+
+    def get_closed_seconds(self, session_id: bytes) -> float:
+        now_seconds = self._services.host.get_monotonic_seconds()
+        return now_seconds - self._close_times.get(session_id, now_seconds)
+
+    def build_expected_part(self, record: SessionRecord) -> SessionPart:
+        if self.sessions.find_session(record.session_id) is None:
+            return self.sessions.parts.build_latest_part(record)
+        return self.sessions.load_part(self.sessions.states[record.session_id].admission)
+
+    def handle_session_finished(self, session_id: bytes) -> None:
+        self._close_times.pop(session_id, None)
+        self.pool.remove_session(session_id)
+        self.sessions.parts.discard_part(session_id)
+        self.sessions.schedule_deletion(session_id)
+        self.queue_update()
+
+    def _update_slots(self) -> None:
+        host = self._services.host
+        for session_id in self.sessions.open_sessions():
+            self.sessions.parts.discard_part(session_id)
+            self.inputs.advance_request(session_id)
+        self.sessions.close_sessions(self.eligibility)
+        for session_id, record in self._registry.unfinished.items():
+            if not record.is_open:
+                self._close_times.setdefault(session_id, host.get_monotonic_seconds())
+                self._restore_lock_if_counted(record)
+        for slot in list(self.slots.values()):
+            if self._is_slot_finished(slot):
+                self._end_slot_after_lingering(slot)
+            else:
+                host.job_guard.run_job(slot.update_state, slot.context.scope)
+
+    def _restore_lock_if_counted(self, record: SessionRecord) -> None:
+        value = None if record.has_input else self._find_value(record.session_id)
+        if value and (opening := value.find_opening(record.session_id)):
+            is_counted = decode_bitmap(opening.counted, self._services.roster.member_count)
+            if is_counted[self._services.own_index]:
+                self._submissions.restore_lock(record)
+
+    def _add_slot(self, number: int) -> ShardedSlot:
+        rules = SlotRules(
+            self._services.roster,
+            self._registry,
+            self.sessions,
+            self.pool,
+            self._counted_members,
+            self.eligibility,
+            self._admissions,
+        )
+        slot = self.slots[number] = self.slot_class(self._shared, number, rules)
+        self._shared.router.add_endpoint(slot)
+        return slot
+
+    def _adopt_decision(self, number: int, decision: Decision) -> None:
+        self._apply_decision(number, decision, decode_slot_value(decision.value))
+
+    def _apply_decision(self, number: int, decision: Decision, value: SlotValue) -> None:
+        slot = self.slots.get(number) or self._add_slot(number)
+        if slot.decided is not None:
+            return
+        self._store_decision(number, decision)
+        slot.apply_decision(decision, value)
+        if number >= self.head.number:
+            if slot is not self.head:
+                self.slots.pop(self.head.number).stop()
+            self.eligibility = self._create_eligibility(number + 1, value.checkpoint)
+            self._admissions = value.admissions
+            self._add_slot(number + 1)
+        self.sessions.add_admissions([*value.admissions, *(opening.admission for opening in value.openings)])
+        for session_id in value.agenda.closed_ids:
+            self._registry.mark_closed(session_id)
+        self._announce_decision(number)
+        self.queue_update()
+
+    def _find_value(self, session_id: bytes) -> SlotValue | None:
+        return slot.decided if (slot := self.find_slot(session_id)) else None
+
+    def _list_observed_sessions(self, slot: ShardedSlot) -> list[bytes]:
+        return slot.decided.agenda.session_ids if slot.decided else []
+
+    def _publish_certificate(self, certificate: SnapshotCertificate) -> None:
+        self.pool.add_certificate(certificate)
+
+    def _handle_certificate(self, certificate: SnapshotCertificate) -> None:
+        self.pipeline.snapshots.handle_certificate(certificate)
+        self.queue_update()
+
+    def _handle_totals(self, session_id: bytes, totals: PassTotals) -> None:
+        if session_id in self._registry.unfinished and (slot := self.find_slot(session_id)):
+            self.sessions.mark_summed(session_id)
+            slot.context.call_soon(partial(slot.add_totals, session_id, totals))

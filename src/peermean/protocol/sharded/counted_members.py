@@ -1,0 +1,59 @@
+"""The members that earlier slots have counted for a topic and period.
+
+A voter reads them from the outcomes of the period's sessions, or from their decisions while they run. It
+waits while it may lack one of those. A cheating organizer can hide a fork from some voters, but not from
+all: the quorums of the two manifests share an honest member, which had the earlier announcement when it
+voted. If that member has lost its disk since, `backfill` makes it fetch the period's sessions first.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from peermean.membership.roster import Roster
+from peermean.protocol.chain.eligibility import Eligibility
+from peermean.protocol.core.quorum import MemberMask, decode_bitmap
+from peermean.protocol.sessions.outcome import verify_outcome
+from peermean.protocol.sessions.outcome_store import OutcomeStore
+from peermean.protocol.sessions.registry import Registry, SessionRecord
+from peermean.protocol.sharded.values import SlotValue
+
+
+class CountedMembers:
+    """`find_value` returns the decided value that has consumed a session, if this member has it."""
+
+    def __init__(
+        self,
+        roster: Roster,
+        registry: Registry,
+        outcomes: OutcomeStore,
+        find_value: Callable[[bytes], SlotValue | None],
+    ) -> None:
+        self._roster = roster
+        self._registry = registry
+        self._outcomes = outcomes
+        self._find_value = find_value
+
+    def find_counted_mask(self, eligibility: Eligibility, record: SessionRecord) -> MemberMask | None:
+        """Return who is counted for the period of `record`, or None if this member cannot tell yet."""
+        registry, mask = self._registry, np.zeros(self._roster.member_count, np.bool_)
+        if not registry.is_period_checked(record) or any(
+            item.stop > registry.announcement_counts.get(item.organizer, 0)
+            for item in eligibility.checkpoint.consumed_ranges
+        ):
+            return None
+        for session_id in registry.list_period_sessions(record.compute_period_digest()):
+            other = registry.read_required_record(session_id)
+            if session_id == record.session_id or other.refusal is not None:
+                continue
+            if other.finished_at is not None:
+                outcome = self._outcomes.read_outcome(session_id)
+                if outcome is None:
+                    return None
+                mask[list(verify_outcome(self._roster, outcome).contributors)] = True
+            elif value := self._find_value(session_id):
+                if opening := value.find_opening(session_id):
+                    mask |= decode_bitmap(opening.counted, len(mask))
+            elif eligibility.may_be_in_checkpoint(other):
+                return None
+        return mask

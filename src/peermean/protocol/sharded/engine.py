@@ -1,0 +1,45 @@
+"""The assembly of the engine that shares each input at its submission."""
+
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Roster
+from peermean.protocol.core.host import Host
+from peermean.protocol.engine.base import BaseEngine
+from peermean.protocol.engine.lifecycle import SessionLifecycle
+from peermean.protocol.sessions.registry import SessionRecord
+from peermean.protocol.sharded.chain import ShardedChain
+from peermean.protocol.sharded.owner_api import ShardedOwnerApi
+
+
+class ShardedLifecycle(SessionLifecycle):
+    chain_class = ShardedChain
+    chain: ShardedChain
+
+    def _create_chain(self) -> ShardedChain:
+        return self.chain_class(
+            self._services,
+            self.registry,
+            self.submissions,
+            self.histories,
+            self.outcomes,
+            self._deadlines,
+            self.router,
+            self._finish_part,
+        )
+
+    def _settle_input(self, record: SessionRecord) -> None:
+        self.chain.inputs.finish_session(record)
+
+
+class ShardedEngine(BaseEngine):
+    lifecycle_class = ShardedLifecycle
+    owner_class = ShardedOwnerApi
+
+    chain: ShardedChain
+
+    def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
+        super().__init__(roster, identity, host)
+        self.add_components(*self.chain.pipeline.components, self.chain.pool, self.chain.inputs)
+
+    def _create_sessions(self) -> tuple[ShardedLifecycle, ShardedOwnerApi]:
+        lifecycle = self.lifecycle_class(self.services)
+        return lifecycle, self.owner_class(self.services, lifecycle)

@@ -1,0 +1,118 @@
+"""The owner's inputs and a session's status, in the engine that shares each input at its submission."""
+
+from collections.abc import Callable
+from functools import partial
+
+from msgspec.structs import replace
+
+from peermean.protocol.core.timeouts import MAX_LAG_SECONDS
+from peermean.protocol.engine.owner_api import ConfirmationCallback, OwnerApi
+from peermean.protocol.engine.status import (
+    RunningState,
+    build_status,
+    describe_delay,
+    describe_missing_clocks,
+)
+from peermean.protocol.instance.endpoint import Endpoint
+from peermean.protocol.register.attempts import WriteResult
+from peermean.protocol.register.versions import Rank
+from peermean.protocol.register.writer import InputState
+from peermean.protocol.sessions.registry import SessionRecord
+from peermean.protocol.sharded.chain import ShardedChain
+from peermean.protocol.sharded.inputs import create_error
+from peermean.protocol.sharded.transitions import SessionStage
+from peermean.protocol.status import InputStatus, SessionStatus
+from peermean.statistics.repeats.exposure_report import Exposure
+
+UNKNOWN_INPUT_REASON = (
+    "this node may lack its latest submission or withdrawal, which still holds; "
+    "submit or withdraw to replace it"
+)
+
+
+class ShardedOwnerApi(OwnerApi):
+    _chain: ShardedChain
+
+    def needs_confirmation(self, session_id: str) -> bool:
+        return True
+
+    def call_when_input_confirmed(self, session_id: str, callback: ConfirmationCallback) -> None:
+        """Without a live call, as for a repeated request after the close, the stored state is the verdict."""
+        record = self._find_record(session_id)
+        if not self._chain.inputs.add_callback(record.session_id, callback):
+            if self._get_input_status(record) == "pending":
+                callback(create_error(record.session_id, WriteResult.UNDECIDED))
+            elif record.is_counted is not None and record.is_counted != record.has_input:
+                callback(create_error(record.session_id, WriteResult.CLOSED))
+            else:
+                callback(None)
+
+    def _store_submission(
+        self,
+        record: SessionRecord,
+        save: Callable[[], Exposure | None],
+        is_automatic: bool,
+        allows_repeat: bool,
+    ) -> Exposure | None:
+        rank = Rank.STANDING if is_automatic else Rank.MANUAL
+        exposure = self._chain.inputs.add_request(record, save, rank, allows_repeat)
+        self._record_input_change(record, has_input=True)
+        return exposure
+
+    def _store_withdrawal(self, record: SessionRecord) -> None:
+        withdraw = partial(self._submissions.withdraw_submission, record, keeps_lock=True)
+        self._chain.inputs.add_request(record, withdraw, Rank.MANUAL)
+        self._record_input_change(record, has_input=False)
+
+    def _annotate_input(self, record: SessionRecord, status: SessionStatus) -> SessionStatus:
+        if record.finished_at is None and self._chain.inputs.is_input_unknown(record):
+            status = replace(status, reason="; ".join(filter(None, (status.reason, UNKNOWN_INPUT_REASON))))
+        return replace(status, input_state=self._get_input_status(record))
+
+    def _get_input_status(self, record: SessionRecord) -> InputStatus:
+        """A disk that may be old shows `pending`, since the holders can have a later request."""
+        inputs = self._chain.inputs
+        if record.finished_at is not None:
+            return "committed" if record.is_counted else "none"
+        if (
+            not inputs.is_settled(record.session_id)
+            or inputs.is_input_unknown(record)
+            or self._lifecycle.repair.is_input_unchecked(record)
+            or not (self._services.rollback_detector.is_ready or self._submissions.has_owner_request(record))
+        ):
+            return "pending"
+        state = self._chain.pipeline.entry.get_input(record.session_id).state
+        return "committed" if state is InputState.COMMITTED else "none"
+
+    def _describe_progress(self, record: SessionRecord, is_outcome_durable: bool) -> SessionStatus:
+        get_running_state = partial(self._get_running_state, record)
+        return build_status(self._services, record, self._chain, is_outcome_durable, get_running_state)
+
+    def _get_running_state(self, record: SessionRecord) -> RunningState:
+        chain, services, session_id = self._chain, self._services, record.session_id
+        state, slot = chain.sessions.states.get(session_id), chain.find_slot(session_id)
+        if slot is None and record.is_open and record.closes_at:
+            closed_seconds = max(services.host.get_unix_seconds() - record.closes_at, 0.0)
+            reason = describe_missing_clocks(services) if closed_seconds >= MAX_LAG_SECONDS else None
+            return RunningState("queued", reason, closed_seconds, ())
+        stage, closed_seconds = state.stage if state else None, chain.get_closed_seconds(session_id)
+        runs = [run for run in slot.runs if session_id in run.session_ids] if slot else []
+        endpoints: list[Endpoint] = [*runs] if slot else [chain.head]
+        reason = next(filter(None, (endpoint.describe_delay() for endpoint in endpoints)), None)
+        if stage is SessionStage.SUMMING:
+            phase, reason = "mixing", chain.pipeline.summation.describe_delay(session_id)
+        elif slot is not None and runs:
+            phase = "certification" if runs[0].results else "prices"
+        elif stage is SessionStage.FROZEN:
+            phase, reason = "agreement", self._describe_missing_snapshots(session_id) or reason
+        else:
+            phase = "queued"
+        return RunningState(
+            phase, describe_delay(services, reason, closed_seconds), closed_seconds, endpoints
+        )
+
+    def _describe_missing_snapshots(self, session_id: bytes) -> str | None:
+        if missing_count := len(self._chain.pool.list_missing_shards(session_id)):
+            shard_count = len(self._roster.shard_assignment.shards)
+            return f"no quorum: too few holders have reported in {missing_count} of {shard_count} shards"
+        return None

@@ -1,0 +1,175 @@
+"""The transition from one slot's value to the next, which the coordinator computes and every voter repeats.
+
+| Agenda item    | Requires                                              | Effect                          |
+|----------------|-------------------------------------------------------|---------------------------------|
+| Admission      | Not admitted or consumed; the topic's newest history  | Holders accept its inputs       |
+| Cancellation   | Not consumed; the organizer's signature               | Consumed as refused             |
+| Closed session | Admitted earlier; a certified snapshot of every shard | Consumed, as opened or refused  |
+
+A snapshot is final, so a session with too few inputs is refused at once. No item depends on another, except
+that the sessions of one period count each member only in the first that is opened.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from peermean.decoding import ProtocolViolationError
+from peermean.membership.roster import Roster
+from peermean.protocol.chain.eligibility import Eligibility
+from peermean.protocol.chain.refusals import describe_cancellation
+from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
+from peermean.protocol.core.quorum import MemberMask, encode_bitmap
+from peermean.protocol.phases.composition.messages import Composition, Participant
+from peermean.protocol.sessions.registry import Registry
+from peermean.protocol.sharded.admitted_sessions import AdmittedSessions
+from peermean.protocol.sharded.counted_members import CountedMembers
+from peermean.protocol.sharded.pool import CertificatePool
+from peermean.protocol.sharded.values import Admission, Agenda, Opening, SlotValue
+from peermean.statistics.versions import FORMAT_VERSION
+
+
+class SlotRules:
+    """`eligibility` and `admissions` are the state before the slot."""
+
+    def __init__(
+        self,
+        roster: Roster,
+        registry: Registry,
+        sessions: AdmittedSessions,
+        pool: CertificatePool,
+        counted_members: CountedMembers,
+        eligibility: Eligibility,
+        admissions: Sequence[Admission],
+    ) -> None:
+        self.admissions = {admission.session_id: admission for admission in admissions}
+        self._roster = roster
+        self._registry = registry
+        self._sessions = sessions
+        self._pool = pool
+        self._counted_members = counted_members
+        self._eligibility = eligibility
+
+    def list_ready_sessions(self) -> list[bytes]:
+        """Return the sessions that this member would admit, cancel or open now. Admitted ones come first."""
+        eligibility = self._eligibility
+        session_ids = [item.session_id for item in eligibility.list_cancellations(self.admissions)]
+        for session_id, record in self._registry.unfinished.items():
+            if record.signed_cancellation is not None:
+                continue
+            if session_id in self.admissions:
+                is_ready = (
+                    self._pool.is_complete(session_id)
+                    and self._sessions.find_session(session_id) is not None
+                    and self._counted_members.find_counted_mask(eligibility, record) is not None
+                )
+            else:
+                is_ready = eligibility.may_propose(record)
+            if is_ready:
+                session_ids.append(session_id)
+        return sorted(session_ids, key=lambda key: key not in self.admissions)[:MAX_SESSION_COUNT]
+
+    def list_cancelled_sessions(self) -> list[bytes]:
+        return [item.session_id for item in self._eligibility.list_cancellations(self.admissions)]
+
+    def build_agenda(self, ready_ids: Sequence[bytes]) -> Agenda:
+        participants, cancellations, closed_ids = [], [], []
+        for record in map(self._registry.read_required_record, ready_ids):
+            if record.signed_cancellation is not None:
+                cancellations.append(record.signed_cancellation)
+            elif record.session_id in self.admissions:
+                closed_ids.append(record.session_id)
+            else:
+                participants.append(self._sessions.parts.create_participant(record))
+        certificates = self._pool.list_certificates(closed_ids)
+        return Agenda(tuple(participants), tuple(cancellations), tuple(closed_ids), tuple(certificates))
+
+    def derive_value(self, coordinator: int, agenda: Agenda) -> SlotValue | None:
+        """Return None while this member cannot confirm `agenda`. Raise ProtocolViolationError if none can."""
+        self._check_structure(agenda)
+        if not all(map(self._may_admit, agenda.participants)):
+            return None
+        if not self._eligibility.are_cancellations_allowed(self._roster, agenda.cancellations):
+            return None
+        verdicts = self._judge_closed_sessions(agenda)
+        if verdicts is None:
+            return None
+        openings, refusals = verdicts
+        refusals |= {item.session_id: describe_cancellation(item) for item in agenda.cancellations}
+        consumed_ids = [*(opening.admission.session_id for opening in openings), *refusals]
+        checkpoint = self._eligibility.checkpoint.consume_sessions(
+            map(self._registry.read_required_record, consumed_ids)
+        )
+        admissions = [item for key, item in self.admissions.items() if key not in consumed_ids]
+        admissions += [
+            Admission(item, self._eligibility.slot_number, FORMAT_VERSION) for item in agenda.participants
+        ]
+        return SlotValue(
+            coordinator, agenda, tuple(openings), tuple(refusals.items()), checkpoint, tuple(admissions)
+        )
+
+    def _check_structure(self, agenda: Agenda) -> None:
+        session_ids, used_certificates = agenda.session_ids, set[int]()
+        if not 0 < len(session_ids) == len(set(session_ids)):
+            raise ProtocolViolationError("the agenda is empty or repeats a session")
+        if any(len(item.summary_digests) != len(item.history_ids) for item in agenda.participants):
+            raise ProtocolViolationError("an admission lacks the digest of a history")
+        if any(item.session_id in self.admissions for item in agenda.participants):
+            raise ProtocolViolationError("the agenda admits a session that is admitted already")
+        shard_indexes = list(range(len(self._roster.shard_assignment.shards)))
+        for session_id in agenda.closed_ids:
+            if session_id not in self.admissions:
+                raise ProtocolViolationError("the manifest names a session that is consumed or not admitted")
+            certificates = agenda.select_certificates(session_id)
+            if [item.shard_index for item in certificates] != shard_indexes:
+                raise ProtocolViolationError("the manifest does not have one snapshot of every shard")
+            used_certificates.update(map(id, certificates))
+        if len(used_certificates) != len(agenda.certificates):
+            raise ProtocolViolationError("the agenda has a snapshot certificate that no session uses")
+        for certificate in agenda.certificates:
+            self._pool.verify_certificate(certificate)
+
+    def _may_admit(self, participant: Participant) -> bool:
+        record = self._eligibility.find_pending_record(participant.session_id)
+        if record is None or not self._registry.is_period_checked(record):
+            return False
+        return self._sessions.parts.has_sources(
+            Composition((participant,))
+        ) and self._eligibility.is_history_current(record, participant.history_id)
+
+    def _judge_closed_sessions(self, agenda: Agenda) -> tuple[list[Opening], dict[bytes, str]] | None:
+        openings, refusals = [], {}
+        period_masks: dict[bytes, MemberMask] = {}
+        for session_id in agenda.closed_ids:
+            record, terms = self._registry.unfinished.get(session_id), self._sessions.find_terms(session_id)
+            if record is None or terms is None:
+                return None
+            earlier_mask = self._counted_members.find_counted_mask(self._eligibility, record)
+            if earlier_mask is None:
+                return None
+            was_counted = period_masks.setdefault(record.compute_period_digest(), earlier_mask)
+            has_input, allows_repeat = self._merge_snapshots(agenda, session_id)
+            dropped = has_input & was_counted & ~(allows_repeat & terms.is_exact)
+            counted = has_input & ~dropped
+            if (count := int(counted.sum())) < terms.min_input_count:
+                refusals[session_id] = _describe_shortfall(count, terms.min_input_count, int(dropped.sum()))
+            else:
+                was_counted |= counted
+                bitmaps = encode_bitmap(counted), encode_bitmap(dropped)
+                openings.append(Opening(self.admissions[session_id], *bitmaps, terms.needs_price_agreement))
+        return openings, refusals
+
+    def _merge_snapshots(self, agenda: Agenda, session_id: bytes) -> tuple[MemberMask, MemberMask]:
+        """Return the members with an input, and those whose input allows a repeat."""
+        masks = [
+            item.decode_members(self._roster, session_id) for item in agenda.select_certificates(session_id)
+        ]
+        has_input, allows_repeat = np.logical_or.reduce(masks)
+        return has_input, allows_repeat
+
+
+def _describe_shortfall(input_count: int, min_input_count: int, dropped_count: int) -> str:
+    reason = f"too few inputs: {input_count} of the required {min_input_count}"
+    if dropped_count:
+        reason += f"; {dropped_count} more are of members that this topic and period have counted already"
+    return reason

@@ -1,0 +1,97 @@
+"""The value that a slot decides: its coordinator's agenda, and what `rules` derive from it."""
+
+from functools import cached_property
+from typing import Annotated
+
+import msgspec
+
+from peermean.crypto.hashing import compute_digest
+from peermean.decoding import decode_peer_data
+from peermean.protocol.chain.checkpoint import Checkpoint
+from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
+from peermean.protocol.core.frames import Close
+from peermean.protocol.phases.composition.messages import Participant
+from peermean.protocol.snapshot.certificates import SnapshotCertificate
+
+_AGENDA_LIMIT = msgspec.Meta(max_length=MAX_SESSION_COUNT)
+
+
+class Admission(msgspec.Struct, array_like=True, frozen=True):
+    participant: Participant
+    slot_number: int
+    format_version: int
+    """That of the session's outcome. With the specification and the histories, it determines the layout."""
+
+    @property
+    def session_id(self) -> bytes:
+        return self.participant.session_id
+
+    def compute_terms_digest(self) -> bytes:
+        """The session ID binds the roster version and the specification."""
+        return compute_digest("session terms", self)
+
+
+class Agenda(msgspec.Struct, array_like=True, frozen=True):
+    """The coordinator's choices. A session is in at most one of the first three fields."""
+
+    participants: Annotated[tuple[Participant, ...], _AGENDA_LIMIT] = ()
+    """The sessions to admit."""
+    cancellations: Annotated[tuple[Close, ...], _AGENDA_LIMIT] = ()
+    closed_ids: Annotated[tuple[bytes, ...], _AGENDA_LIMIT] = ()
+    certificates: tuple[SnapshotCertificate, ...] = ()
+    """A closed session's manifest is the first certificate of each shard that names it."""
+
+    @property
+    def session_ids(self) -> list[bytes]:
+        admitted_ids = [item.session_id for item in self.participants]
+        return [*admitted_ids, *(item.session_id for item in self.cancellations), *self.closed_ids]
+
+    def select_certificates(self, session_id: bytes) -> tuple[SnapshotCertificate, ...]:
+        """Return the session's manifest, ordered by shard."""
+        selected: dict[int, SnapshotCertificate] = {}
+        for certificate in self.certificates:
+            if session_id in certificate.snapshots:
+                selected.setdefault(certificate.shard_index, certificate)
+        return tuple(selected[shard_index] for shard_index in sorted(selected))
+
+
+class Opening(msgspec.Struct, array_like=True, frozen=True):
+    """A session whose sum the slot opens. `counted` and `dropped` are bitmaps over the members."""
+
+    admission: Admission
+    counted: bytes
+    dropped: bytes
+    """The members with an input in a snapshot whom an earlier session has counted for the period."""
+    needs_price_agreement: bool
+
+
+class SlotValue(msgspec.Struct, array_like=True, frozen=True, dict=True, tag="sharded"):
+    """With it, a member can join the next slot without any earlier decision."""
+
+    coordinator: int
+    agenda: Agenda
+    openings: tuple[Opening, ...]
+    refusals: tuple[tuple[bytes, str], ...]
+    """The sessions that end without a result, each with the reason."""
+    checkpoint: Checkpoint
+    """The sessions that this slot or an earlier one has consumed."""
+    admissions: tuple[Admission, ...]
+    """The admitted sessions that are not consumed."""
+
+    @cached_property
+    def opened_ids(self) -> list[bytes]:
+        return [opening.admission.session_id for opening in self.openings]
+
+    @cached_property
+    def consumed_ids(self) -> list[bytes]:
+        return [*self.opened_ids, *(session_id for session_id, _ in self.refusals)]
+
+    def find_opening(self, session_id: bytes) -> Opening | None:
+        return next((item for item in self.openings if item.admission.session_id == session_id), None)
+
+
+_value_decoder = msgspec.msgpack.Decoder(SlotValue)
+
+
+def decode_slot_value(data: bytes) -> SlotValue:
+    return decode_peer_data(data, _value_decoder, "slot value")

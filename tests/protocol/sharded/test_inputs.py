@@ -1,0 +1,210 @@
+"""The owner's requests in the sharded engine: their answers, `input_state`, the locks and the exposure."""
+
+import pytest
+
+from peermean.errors import ConflictError, UnavailableError
+from peermean.protocol.sessions.exposure import StandingRequest
+from peermean.protocol.sharded.owner_api import UNKNOWN_INPUT_REASON
+from peermean.statistics.repeats.differencing import summarize_submission
+from peermean.testing.sharded_network import ShardedNetwork
+from tests.protocol.sharded.support import (
+    MEMBER,
+    MEMBER_COUNT,
+    MEMBERS,
+    OTHERS,
+    drop_frames,
+    get_input_state,
+    run_on_member,
+)
+
+
+@pytest.fixture
+def network():
+    return ShardedNetwork(MEMBER_COUNT, seed=2)
+
+
+def get_owner(network):
+    return network.get_engine(MEMBER).owner
+
+
+def get_stored_revision(network, session_id):
+    stored = get_owner(network).get_submission(session_id)
+    revisions = [network.get_submission(MEMBER, session_id, revision).to_bytes() for revision in range(3)]
+    return None if stored is None else revisions.index(stored.to_bytes())
+
+
+def wait_for_input_state(network, session_id, expected_state):
+    network.simulation.run_until(lambda: get_input_state(network, session_id) == expected_state)
+
+
+def finish_session(network, session_id):
+    network.close_session(session_id)
+    return network.wait_for_result(session_id)
+
+
+def submit_automatic_input(network, session_id, revision=0):
+    submission = network.get_submission(MEMBER, session_id, revision)
+    standing = StandingRequest(
+        summarize_submission(get_owner(network).get_spec(session_id), submission), None
+    )
+    run_on_member(
+        network,
+        MEMBER,
+        lambda engine: engine.owner.submit_input(session_id, submission, False, standing=standing),
+    )
+    return submission
+
+
+def test_input_state_follows_a_submission_a_correction_and_a_withdrawal(network):
+    session_id = network.open_session(OTHERS)
+    states = [get_input_state(network, session_id)]
+    for request in (network.submit_input, network.withdraw_input, network.submit_input):
+        call = request(MEMBER, session_id)
+        states.append(get_input_state(network, session_id))
+        network.wait_for_acknowledgement(call)
+        states.append(get_input_state(network, session_id))
+    assert states == ["none", "pending", "committed", "pending", "none", "pending", "committed"]
+    network.wait_for_acknowledgement(network.submit_input(MEMBER, session_id, revision=1))
+    assert finish_session(network, session_id) == MEMBERS
+
+
+@pytest.mark.parametrize("interval_seconds", [0, 0.015, 0.03, 0.045])
+def test_overlapping_requests_are_all_acknowledged_and_the_last_counts(network, interval_seconds):
+    session_id, calls = network.open_session(OTHERS), []
+    for revision in range(3):
+        calls.append(network.submit_input(MEMBER, session_id, revision))
+        network.simulation.run_for(interval_seconds)
+    for call in calls:
+        network.wait_for_acknowledgement(call)
+    assert finish_session(network, session_id) == MEMBERS
+
+
+@pytest.mark.parametrize("is_withdrawal", [False, True])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_request_that_reaches_no_holder_is_undone(network, is_withdrawal, is_restarted):
+    session_id = network.open_session(mode="protected")
+    exposure = get_owner(network).build_exposure_report()
+    network.simulation.partition([MEMBER], OTHERS)
+    call = (
+        network.withdraw_input(MEMBER, session_id)
+        if is_withdrawal
+        else network.submit_input(MEMBER, session_id, revision=1)
+    )
+    network.simulation.run_for(1)
+    assert get_stored_revision(network, session_id) == (None if is_withdrawal else 1)
+    if is_restarted:
+        network.simulation.restart(MEMBER)
+    else:
+        with pytest.raises(UnavailableError, match="is unchanged"):
+            network.wait_for_acknowledgement(call)
+    network.simulation.heal()
+    wait_for_input_state(network, session_id, "committed")
+    assert get_stored_revision(network, session_id) == 0
+    assert get_owner(network).build_exposure_report() == exposure
+    assert finish_session(network, session_id) == MEMBERS
+    assert MEMBER in network.history.sessions[session_id].report_digests
+
+
+def test_failed_first_submission_releases_its_period_and_its_exposure(network):
+    session_id = network.open_session(OTHERS, period="may", mode="protected")
+    exposure = get_owner(network).build_exposure_report()
+    network.simulation.partition([MEMBER], OTHERS)
+    with pytest.raises(UnavailableError, match="is unchanged"):
+        network.commit_inputs(session_id, [MEMBER])
+    network.simulation.heal()
+    assert (get_input_state(network, session_id), network.get_status(MEMBER, session_id).has_input) == (
+        "none",
+        False,
+    )
+    assert get_owner(network).build_exposure_report() == exposure
+    network.open_session([MEMBER], period="may", mode="protected")
+    assert finish_session(network, session_id) == OTHERS
+
+
+def test_pending_withdrawal_keeps_its_lock_until_it_commits_in_the_background(network):
+    session_id, other_id = network.open_session(period="may"), network.open_session([], period="may")
+    stop_dropping = drop_frames(network, "Register", MEMBER)
+    with pytest.raises(UnavailableError, match="is pending"):
+        network.wait_for_acknowledgement(network.withdraw_input(MEMBER, session_id))
+    network.simulation.restart(MEMBER)
+    with pytest.raises(ConflictError, match="already have a submission"):
+        network.commit_inputs(other_id, [MEMBER])
+    assert get_input_state(network, session_id) == "pending"
+    stop_dropping()
+    wait_for_input_state(network, session_id, "none")
+    network.commit_inputs(other_id, [MEMBER])
+    assert finish_session(network, session_id) == OTHERS
+
+
+def test_correction_that_is_pending_at_the_outcome_gives_no_contribution_report(network):
+    session_id = network.open_session(mode="protected")
+    drop_frames(network, "Register", MEMBER)
+    call = network.submit_input(MEMBER, session_id, revision=1)
+    network.simulation.run_for(1)
+    assert finish_session(network, session_id) == MEMBERS
+    assert "is pending" in str(call.error)
+    with pytest.raises(ConflictError, match="cannot tell which submission"):
+        get_owner(network).prepare_contribution_report(session_id)()
+
+
+def test_only_the_committed_request_can_be_repeated_after_the_close(network):
+    session_id = network.open_session()
+    assert finish_session(network, session_id) == MEMBERS
+    network.commit_inputs(session_id, [MEMBER])
+    with pytest.raises(ConflictError, match="is closed"):
+        network.wait_for_acknowledgement(network.submit_input(MEMBER, session_id, revision=1))
+
+
+def test_member_that_missed_the_result_gets_no_acknowledgement(network):
+    session_id = network.open_session(OTHERS)
+    network.simulation.partition([MEMBER], OTHERS)
+    network.close_session(session_id)
+    network.simulation.wait_until_final(session_id, OTHERS)
+    call = network.submit_input(MEMBER, session_id)
+    network.simulation.heal()
+    with pytest.raises(ConflictError, match="closed before the request was shared"):
+        network.wait_for_acknowledgement(call)
+    assert network.wait_for_result(session_id) == OTHERS
+    assert not network.get_status(MEMBER, session_id).has_input
+
+
+def test_automatic_input_survives_a_restart_before_it_is_shared(network):
+    session_id = network.open_session(OTHERS, mode="protected")
+    network.simulation.partition([MEMBER], OTHERS)
+    network.history.record_submission(MEMBER, session_id, submit_automatic_input(network, session_id))
+    network.simulation.run_for(30)
+    network.simulation.restart(MEMBER)
+    network.simulation.heal()
+    wait_for_input_state(network, session_id, "committed")
+    assert finish_session(network, session_id) == MEMBERS
+
+
+def test_automatic_input_from_an_empty_disk_does_not_undo_a_withdrawal(network):
+    session_id = network.open_session(mode="protected")
+    network.wait_for_acknowledgement(network.withdraw_input(MEMBER, session_id))
+    network.replace_disk(MEMBER, {})
+    network.wait_until_known(session_id, [MEMBER])
+    submit_automatic_input(network, session_id)
+    network.simulation.run_until(lambda: not network.get_status(MEMBER, session_id).has_input)
+    assert finish_session(network, session_id) == OTHERS
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_replaced_disk_shows_pending_until_the_next_request(network, is_empty):
+    session_id = network.open_session()
+    disk = {} if is_empty else dict(network.simulation.nodes[MEMBER].disk)
+    network.wait_for_acknowledgement(network.submit_input(MEMBER, session_id, revision=1))
+    network.replace_disk(MEMBER, disk)
+    states = set()
+    for _ in range(500):
+        network.simulation.run_for(0.002)
+        if network.simulation.get_status(MEMBER, session_id):
+            states.add(get_input_state(network, session_id))
+    assert states == {"pending"}
+    assert network.get_status(MEMBER, session_id).reason == UNKNOWN_INPUT_REASON
+    network.wait_for_acknowledgement(network.withdraw_input(MEMBER, session_id))
+    assert (get_input_state(network, session_id), network.get_status(MEMBER, session_id).reason) == (
+        "none",
+        None,
+    )
+    assert finish_session(network, session_id) == OTHERS
