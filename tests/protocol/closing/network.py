@@ -7,12 +7,12 @@ from peermean.crypto.field import encode_vector
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.opening import ShareDecoder, sum_shares
 from peermean.crypto.sharing.parameters import READ_QUORUM, ROW_COUNT
-from peermean.protocol.core.frames import encode
 from peermean.protocol.repair.component import RepairComponent
 from peermean.protocol.snapshot.certificates import verify_certificate
 from peermean.protocol.snapshot.component import SnapshotComponent
 from peermean.testing import entry_network
 from peermean.testing.entry_network import EntryEngine, EntryNetwork
+from tests.protocol.entry.support import alter_type
 
 FLOOD_SECONDS = 0.01
 LANE_MASKS = "lane masks"
@@ -64,17 +64,21 @@ class ClosingNetwork(EntryNetwork):
     def send_frame(self, sender, recipient, frame):
         self.run_on_engines(lambda engine: engine.services.send_frame(recipient, frame), [sender])
 
-    def rewrite_frames(self, rewrite):
-        """Replace each frame in transit by `rewrite(sender, recipient, frame)`, or drop it for None."""
-        transmit, decode = self.simulation.transmit, self.get_engine(0).decode_frame
+    def alter_frames(self, members, frame_type, alter):
+        """Apply `alter_type` to `members`. Return a function that counts the changed and dropped frames."""
+        altered = [alter_type(self, member, frame_type, alter) for member in members]
+        return lambda: sum(map(len, altered))
 
-        def transmit_rewritten(sender, recipient, data):
-            frame = rewrite(sender, recipient, decode(data))
-            if frame is not None:
-                transmit(sender, recipient, encode(frame))
+    def drop_frames(self, members, frame_type):
+        return self.alter_frames(members, frame_type, lambda peer, frame: None)
 
-        self.simulation.transmit = transmit_rewritten
-        return lambda: setattr(self.simulation, "transmit", transmit)
+    def record_frames(self, frame_type, members=None):
+        """Return a list that receives each such frame of `members`, before its encryption."""
+        frames = []
+        self.alter_frames(
+            members or self.members, frame_type, lambda peer, frame: frames.append(frame) or frame
+        )
+        return frames
 
     def open_session(self):
         session_id = super().open_session(members=())

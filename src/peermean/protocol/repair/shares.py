@@ -166,7 +166,7 @@ class ShareRepair:
         return [role for role, index in shard_indexes.items() if self._exchange.is_holder(holder, index)]
 
     def _handle_registered_entry(self, shard_index: int, entry: Entry) -> None:
-        self._fetch_entry_offsets(entry, SOURCE_ROUND_TRIPS)  # The issuer's frame may still be in transit.
+        self._fetch_entry_offsets(entry, SOURCE_ROUND_TRIPS)  # The dealer's frame may await a channel key.
 
     def _fetch_entry_offsets(self, entry: Entry, delay_round_trips: float = 0) -> None:
         if entry.signed.is_withdrawal:

@@ -186,7 +186,9 @@ class SnapshotComponent(Component):
 
     def _handle_offer(self, peer: int, frame: SnapshotOffer) -> None:
         if self._admit_frame(peer, frame.shard_index, len(frame.proposal.sessions)):
-            self.shards[frame.shard_index].signer.handle_offer(peer, frame)
+            roles = self.shards[frame.shard_index]
+            if any(map(roles.proposer.needs_certificate, frame.proposal.sessions)):
+                roles.signer.handle_offer(peer, frame)
 
     def _handle_signature(self, peer: int, frame: SnapshotSignature) -> None:
         if self._admit_frame(peer, frame.shard_index, 1):

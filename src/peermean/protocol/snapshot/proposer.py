@@ -6,7 +6,8 @@ from dataclasses import dataclass
 from itertools import chain
 
 from peermean.decoding import ProtocolViolationError
-from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS, VIEW_ROUND_TRIPS
+from peermean.protocol.core.frames import encode
+from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS, STALL_ROUND_TRIPS, VIEW_ROUND_TRIPS
 from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.entry.certificates import SignatureCollector
 from peermean.protocol.entry.component import EntryComponent
@@ -22,6 +23,8 @@ from peermean.protocol.snapshot.tables import ClosedTables
 
 FIRST_GROUP_COUNT = 2
 """The groups that get an offer at once. After a timeout, the whole shard gets it."""
+MAX_OFFER_BYTES = 2**22
+"""For several sessions. Reports of old tables have long deltas, which could otherwise exceed a frame."""
 
 
 @dataclass
@@ -107,12 +110,13 @@ class Proposer:
             if not offer.backoff.consume_expiry():
                 continue
             self._services.counters["snapshot_signer_timeouts"] += 1
-            if len(offer.snapshots) > 1 and offer.backoff.elapsed_round_trips > 2 * REQUEST_ROUND_TRIPS:
-                # The signers may have finished, or not yet closed, one of the sessions.
-                self._services.counters["snapshot_split_offers"] += 1
+            session_ids = list(filter(self.needs_certificate, offer.snapshots))
+            if len(session_ids) < len(offer.snapshots):  # The signers may have finished the other sessions.
                 del self._offers[statement]
-                for session_id in filter(self.needs_certificate, offer.snapshots):
-                    self._send_offer([session_id])
+                self._send_offer(session_ids)
+            elif len(session_ids) > 1 and offer.backoff.elapsed_round_trips > STALL_ROUND_TRIPS:
+                del self._offers[statement]
+                self._split_offer(session_ids)
             else:
                 signers = sorted(self._shard.share_indexes.keys() - offer.collector.signatures.keys())
                 self._services.multicast_frame(signers, offer.frame)
@@ -148,12 +152,21 @@ class Proposer:
             lane_masks.update(dict(zip(digests[session_id], selection, strict=True)))
             snapshots[session_id], _ = summarize_snapshot(roster, shard_index, table, digests[session_id])
         frame = SnapshotOffer(shard_index, proposal, digests, tuple(lane_masks.values()))
+        if len(session_ids) > 1 and len(encode(frame)) > MAX_OFFER_BYTES:
+            self._split_offer(session_ids)
+            return
         statement = compute_snapshot_statement(roster, shard_index, snapshots)
         collector = SignatureCollector(roster, shard_index, statement)
         backoff = Backoff(self._services.clock, REQUEST_ROUND_TRIPS)
         self._offers[statement] = _PendingOffer(frame, snapshots, collector, backoff)
         self._services.multicast_frame(self._select_signers(session_ids[0]), frame)
         self._services.clock.set_active(True)
+
+    def _split_offer(self, session_ids: Sequence[bytes]) -> None:
+        """Offer each half. Single sessions would each repeat the reports, and so add to an overload."""
+        self._services.counters["snapshot_split_offers"] += 1
+        self._send_offer(session_ids[::2])
+        self._send_offer(session_ids[1::2])
 
     def _select_signers(self, session_id: bytes) -> list[int]:
         """Return the members of the groups with the most reports."""
