@@ -10,6 +10,7 @@ import pkgutil
 import signal
 import time
 from collections.abc import Callable, Mapping
+from enum import Enum
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -20,6 +21,7 @@ from peermean.cluster.launcher import DEFAULT_ENGINE, ENGINE_VARIABLE
 from peermean.cluster.nodes import ClusterNode
 from peermean.protocol.core.frames import decode_frame
 from peermean.protocol.core.step import Message
+from peermean.protocol.instance.state_machine import Instance
 
 DUMP_SIGNAL = signal.SIGUSR2
 DUMP_TIMEOUT_SECONDS = 60.0
@@ -72,13 +74,17 @@ class _Tracer:
 
     def __init__(self) -> None:
         self.trace = Trace()
+        self.decode_frame: Callable[[bytes], object] = decode_frame
         self._settings = TraceSettings()
 
     def wrap_sender(self, send_frame: Callable[[int, bytes], None]) -> Callable[[int, bytes], None]:
         loop = asyncio.get_running_loop()
 
         def send_traced_frame(peer: int, data: bytes) -> None:
-            key = _get_type_name(data), round(time.time() / self._settings.resolution_seconds)
+            key = (
+                _get_type_name(self.decode_frame(data)),
+                round(time.time() / self._settings.resolution_seconds),
+            )
             totals = self.trace.traffic.setdefault(key, [0, 0])
             totals[0] += 1
             totals[1] += len(data)
@@ -100,8 +106,7 @@ class _Tracer:
         self.trace = Trace()
 
 
-def _get_type_name(data: bytes) -> str:
-    frame = decode_frame(data)
+def _get_type_name(frame: object) -> str:
     body = getattr(frame, "body", None)
     # A message is a MessagePack array whose first element is its tag.
     return type(frame).__name__ if body is None else _get_message_name(type(frame), memoryview(body)[1])
@@ -120,7 +125,7 @@ _tracer = _Tracer()
 _base_engine: Any = pkgutil.resolve_name(os.environ.get(_BASE_ENGINE_VARIABLE, DEFAULT_ENGINE))
 
 
-class _TracingInstance(_base_engine.instance_class):
+class _TracingInstance(getattr(_base_engine, "instance_class", Instance)):
     def __setattr__(self, name: str, value: object) -> None:
         super().__setattr__(name, value)
         if name == "phase":
@@ -135,3 +140,12 @@ class TracingEngine(_base_engine):
         host.send_frame = _tracer.wrap_sender(host.send_frame)
         asyncio.get_running_loop().add_signal_handler(DUMP_SIGNAL, _tracer.dump_trace, identity.name)
         super().__init__(roster, identity, host, *arguments, **keywords)
+        _tracer.decode_frame = self.decode_frame
+        if sessions := getattr(self.chain, "sessions", None):
+            sessions.stage_listeners.append(_record_stage)
+
+
+def _record_stage(stage: Enum) -> None:
+    """The sessions of the sharded engine have no common instance, so the timeline pools them."""
+    if stage.name != "OPEN":
+        _tracer.trace.phases.append(("each session", stage.name.lower(), time.time()))

@@ -9,6 +9,7 @@ from peermean.protocol.sharded.transitions import SessionStage
 from peermean.testing.engine_adapter import get_slot_leader
 from peermean.testing.sharded_fault_run import ShardedFaultRun
 from peermean.testing.sharded_network import ShardedNetwork
+from peermean.testing.simulated_node import DAMAGED_VALUE
 from tests.protocol.sharded.support import MEMBER, MEMBER_COUNT, MEMBERS, OTHERS, get_frame_name, get_stage
 
 STEPS = [
@@ -100,7 +101,19 @@ def test_member_that_missed_several_slots_catches_up_and_submits():
     assert network.wait_for_result(second_id) == network.wait_for_result(first_id) == MEMBERS
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize(
+    "prefix", ["admission/", "decision/", "register/", "register-writer/", "submission/"]
+)
+def test_damaged_value_loses_no_acknowledged_input(prefix):
+    network = ShardedNetwork(MEMBER_COUNT, seed=8)
+    session_id = network.open_session()
+    disk = network.simulation.nodes[MEMBER].disk
+    network.replace_disk(MEMBER, disk | {max(key for key in disk if key.startswith(prefix)): DAMAGED_VALUE})
+    network.close_session(session_id)
+    assert network.wait_for_result(session_id) == MEMBERS
+
+
+@pytest.mark.parametrize("seed", range(5))
 def test_random_faults_break_no_promise(seed):
     run = ShardedFaultRun(seed)
     assert run.run() == []

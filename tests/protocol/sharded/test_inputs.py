@@ -168,13 +168,14 @@ def test_member_that_missed_the_result_gets_no_acknowledgement(network):
     assert not network.get_status(MEMBER, session_id).has_input
 
 
-def test_automatic_input_survives_a_restart_before_it_is_shared(network):
+@pytest.mark.parametrize("lost_frame_name", ["Receipt", "Signature"])
+def test_automatic_input_survives_a_restart_before_its_certificate(network, lost_frame_name):
     session_id = network.open_session(OTHERS, mode="protected")
-    network.simulation.partition([MEMBER], OTHERS)
+    stop_dropping = drop_frames(network, lost_frame_name)
     network.history.record_submission(MEMBER, session_id, submit_automatic_input(network, session_id))
-    network.simulation.run_for(30)
+    network.simulation.run_for(2)
     network.simulation.restart(MEMBER)
-    network.simulation.heal()
+    stop_dropping()
     wait_for_input_state(network, session_id, "committed")
     assert finish_session(network, session_id) == MEMBERS
 

@@ -1,8 +1,11 @@
 """The chain counts a member once per topic and period, also if the member's own locks are lost."""
 
 import pytest
+from msgspec.structs import replace
 
+from peermean.protocol.sessions.announcement import sign_announcement
 from peermean.protocol.sharded.slot import REPEAT_REASON
+from peermean.statistics.spec import encode_spec
 from peermean.testing.sharded_network import ShardedNetwork
 from tests.protocol.sharded.support import (
     MEMBER,
@@ -10,6 +13,7 @@ from tests.protocol.sharded.support import (
     close_without_decision,
     drop_frames,
     get_slot_number,
+    run_on_member,
 )
 
 FIRST_MEMBERS, SECOND_MEMBERS = list(range(6)), list(range(5, 12))
@@ -68,3 +72,38 @@ def test_refused_session_counts_nobody():
     close_without_decision(network, first_id, second_id)()
     assert network.wait_for_result(first_id) == []
     assert network.wait_for_result(second_id) == SECOND_MEMBERS
+
+
+def test_forks_with_one_sequence_number_and_period_count_a_member_once():
+    network = ShardedNetwork(len(MEMBERS), seed=3)
+    first_id = network.open_session(FIRST_MEMBERS, period="may", mode="protected")
+    network.replace_disk(MEMBER, {})
+    spec = replace(network.history.sessions[first_id].spec, period="MAY")
+    fork = sign_announcement(network.roster, network.simulation.identities[0], 0, encode_spec(spec))
+    fork_id = fork.compute_session_id(network.roster).hex()
+    run_on_member(network, 0, lambda engine: engine.lifecycle.add_announcement(fork, spec))
+    network.history.record_session(fork_id, spec)
+    network.markets[fork_id] = network.markets[first_id]
+    network.commit_inputs(fork_id, SECOND_MEMBERS)
+    for session_id, expected_members in ((fork_id, SECOND_MEMBERS), (first_id, FIRST_MEMBERS[:-1])):
+        network.close_session(session_id)
+        assert network.wait_for_result(session_id) == expected_members
+    assert network.get_engine(1).chain.eligibility.checkpoint.consumed_forks == (bytes.fromhex(first_id),)
+
+
+@pytest.mark.parametrize("missing_source", ["outcome", "announcement"])
+def test_voter_that_may_lack_a_counted_member_derives_no_value(missing_source, monkeypatch):
+    network, first_id, second_id = open_overlapping_sessions()
+    network.close_session(first_id)
+    network.wait_for_result(first_id)
+    close_without_decision(network, second_id)
+    engine = network.get_engine(1)
+    rules = engine.chain.head.agreement.rules
+    agenda = rules.build_agenda([bytes.fromhex(second_id)])
+    assert rules.derive_value(0, agenda) is not None
+    if missing_source == "outcome":
+        monkeypatch.setattr(engine.lifecycle.outcomes, "read_outcome", lambda _: None)
+    else:
+        monkeypatch.setattr(engine.lifecycle.registry, "announcement_counts", {})
+    assert rules.derive_value(0, agenda) is None
+    assert rules.list_ready_sessions() == []

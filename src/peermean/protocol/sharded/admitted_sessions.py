@@ -4,7 +4,7 @@ A session's admission stays stored until the components have deleted its shares,
 leaves none behind.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
@@ -71,6 +71,7 @@ class AdmittedSessions:
     ) -> None:
         self.parts = parts
         self.states: dict[bytes, SessionState] = {}
+        self.stage_listeners: list[Callable[[SessionStage], None]] = []
         self._services = services
         self._host = services.host
         self._registry = registry
@@ -222,3 +223,5 @@ class AdmittedSessions:
             self._services.counters[counter_name] += round(1000 * self.get_stage_seconds(session_id))
         state.stage = get_next_stage(SESSION_TRANSITIONS, state.stage, event)
         state.stage_started_at_seconds = self._host.get_monotonic_seconds()
+        for listener in self.stage_listeners:
+            listener(state.stage)

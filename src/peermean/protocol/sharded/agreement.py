@@ -41,7 +41,7 @@ class AgendaAgreement(Subject[SlotValue]):
 
     def update_state(self) -> None:
         """Take every step that has become possible. It is idempotent."""
-        self.has_work = self.consensus.voter.lock is not None or bool(self.rules.list_ready_sessions())
+        self.has_work = self.consensus.voter.lock is not None or self.rules.has_ready_session()
         if self.has_work:
             self.consensus.set_ready()
             self.consensus.start()

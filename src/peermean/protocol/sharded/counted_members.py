@@ -44,7 +44,8 @@ class CountedMembers:
             return None
         for session_id in registry.list_period_sessions(record.compute_period_digest()):
             other = registry.read_required_record(session_id)
-            if session_id == record.session_id or other.refusal is not None:
+            is_later = other.slot_number is not None and other.slot_number >= eligibility.slot_number
+            if session_id == record.session_id or other.refusal is not None or is_later:
                 continue
             if other.finished_at is not None:
                 outcome = self._outcomes.read_outcome(session_id)

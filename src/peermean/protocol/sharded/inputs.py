@@ -95,7 +95,8 @@ class InputRequests(Component):
         for session_id, request in list(self._requests.items()):
             if request.stage is RequestStage.UNCONFIRMED:
                 continue
-            if request.rank is Rank.MANUAL or self._can_count(session_id):
+            is_committed = self._can_count(session_id) and not self._is_pending(session_id)
+            if request.rank is Rank.MANUAL or is_committed:
                 self._conclude_request(session_id)
             else:
                 self._calls[session_id] = _Call()

@@ -10,7 +10,7 @@ A snapshot is final, so a session with too few inputs is refused at once. No ite
 that the sessions of one period count each member only in the first that is opened.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
@@ -21,7 +21,7 @@ from peermean.protocol.chain.refusals import describe_cancellation
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.quorum import MemberMask, encode_bitmap
 from peermean.protocol.phases.composition.messages import Composition, Participant
-from peermean.protocol.sessions.registry import Registry
+from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sharded.admitted_sessions import AdmittedSessions
 from peermean.protocol.sharded.counted_members import CountedMembers
 from peermean.protocol.sharded.pool import CertificatePool
@@ -50,24 +50,14 @@ class SlotRules:
         self._counted_members = counted_members
         self._eligibility = eligibility
 
+    def has_ready_session(self) -> bool:
+        return any(self._iterate_ready_sessions())
+
     def list_ready_sessions(self) -> list[bytes]:
         """Return the sessions that this member would admit, cancel or open now. Admitted ones come first."""
-        eligibility = self._eligibility
-        session_ids = [item.session_id for item in eligibility.list_cancellations(self.admissions)]
-        for session_id, record in self._registry.unfinished.items():
-            if record.signed_cancellation is not None:
-                continue
-            if session_id in self.admissions:
-                is_ready = (
-                    self._pool.is_complete(session_id)
-                    and self._sessions.find_session(session_id) is not None
-                    and self._counted_members.find_counted_mask(eligibility, record) is not None
-                )
-            else:
-                is_ready = eligibility.may_propose(record)
-            if is_ready:
-                session_ids.append(session_id)
-        return sorted(session_ids, key=lambda key: key not in self.admissions)[:MAX_SESSION_COUNT]
+        return sorted(self._iterate_ready_sessions(), key=lambda key: key not in self.admissions)[
+            :MAX_SESSION_COUNT
+        ]
 
     def list_cancelled_sessions(self) -> list[bytes]:
         return [item.session_id for item in self._eligibility.list_cancellations(self.admissions)]
@@ -106,6 +96,19 @@ class SlotRules:
         ]
         return SlotValue(
             coordinator, agenda, tuple(openings), tuple(refusals.items()), checkpoint, tuple(admissions)
+        )
+
+    def _iterate_ready_sessions(self) -> Iterator[bytes]:
+        yield from self.list_cancelled_sessions()
+        for session_id, record in self._registry.unfinished.items():
+            is_ready = self._may_open if session_id in self.admissions else self._eligibility.may_propose
+            if record.signed_cancellation is None and is_ready(record):
+                yield session_id
+
+    def _may_open(self, record: SessionRecord) -> bool:
+        return (
+            self._pool.is_complete(record.session_id)
+            and self._counted_members.find_counted_mask(self._eligibility, record) is not None
         )
 
     def _check_structure(self, agenda: Agenda) -> None:
