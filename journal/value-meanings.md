@@ -19,7 +19,7 @@ Three of the nine files now read correctly as they are, and six are refused. 185
 
 - **A void row with an amount is not skipped by default.** A ledger may keep it together with a negative reversal, and a cancelled load may have a fee. The first version stored 75 for 1,875 with `Void=skip` and a counted reversal; that is now an error.
 - **A positive discount is not negated by default.** The amounts beside it may already be net of it.
-- **Rows without any label are still added** if all but one are under half of the highest, because exports with several cost columns continue a load that way. A replaced invoice of under half of the amount, without a status, is therefore added.
+- **Rows without any label are added only if each fills other cost columns.** The first version added any under half of the highest, and so a replaced invoice of 800 to its successor of 1,900.
 - **A new entry extends the saved ones.** If it replaced them, as a filter does, each new status would need the whole list again.
 - **Headers are split into words** at capitals and before a unit, so `RatePerTruckDay` has one. Added columns with different stated units are an error at any size of the amounts.
 - **Two open cases became errors:** a cost merged over rows of one lane without load numbers, and an adjacent lane followed by an amount of a load's size.
@@ -40,6 +40,8 @@ The price is refusals. Of 122 harmless columns, 23 needed `COLUMN:*=count`, and 
 (30 before flags were questioned, and none in 0.4.0). The list was extended again, but expect that share for names it has not seen.
 Sparing columns whose values are all frequent was rejected: half of a file's quotes can be lost.
 
+Five other checks by size were disabled in turn, to see whether they had become redundant. Without each of them, a wrong file was accepted.
+
 ## Cost
 
 The tests for random load codes, the count of main charges and the separate check for compound units are gone, but the reader grew by about 670 lines. The expectation that it would shrink was wrong:
@@ -52,3 +54,10 @@ Labels are cached by column and text. CPU seconds of `parse_file` for 60,000 CSV
 | `lane,cost` | 1.45, 1.59, 2.02 | 1.18, 1.83, 1.86 |
 | 10 columns with customers and statuses | 2.53, 2.42, 3.27 | 2.21, 2.78, 3.03 |
 | Two charges per load | 1.89, 1.82, 2.82 | 2.12, 2.15, 2.69 |
+
+With `load_column` and 12 columns, including free notes, the labels cost more. CPU seconds and peak memory, on a busier host:
+
+| File | 0.4.0 | Now |
+|---|---|---|
+| 150,000 rows of CSV | 10.3, 11.0, 10.8 at 165 MiB | 12.6, 12.7, 12.5 at 191 MiB |
+| 40,000 rows of xlsx | 11.9, 13.4, 12.3 at 73 MiB | 12.4, 13.2, 12.1 at 84 MiB |

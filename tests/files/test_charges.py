@@ -47,7 +47,6 @@ def test_one_cost_column_is_never_added_twice():
     ("header", "rows", "message"),
     [
         ("ref,item", "7,Freight,1200 7,Fuel Surcharge,200", "200 is marked as a partial charge"),
-        ("load no,note", "7,A,1200 7,A,200", "200 and 1200 are charges of load '7'"),
         ("ref,note", "7,A,1500 7,B,(100)", "-100.0 is negative, as in a credit note"),
     ],
 )
@@ -56,6 +55,17 @@ def test_rows_of_one_load_are_an_error_until_load_column_is_set(header, rows, me
     with pytest.raises(InvalidInputError, match=f"^row 3, .*{message}; set load_column"):
         read_loads(text)
     assert read_loads(text, load_column=header.split(",")[0]) == [(1250, 2)]
+
+
+def test_unlabelled_rows_of_one_load_are_added_only_with_load_amounts():
+    text = "lane,load no,note,cost\nSEA-PDX,7,A,1200\nSEA-PDX,7,A,200\nSEA-PDX,8,Freight,1100\n"
+    with pytest.raises(
+        InvalidInputError, match=r"^row 3, .*200 and 1200 are charges of load '7'; set load_column"
+    ):
+        read_loads(text)
+    with pytest.raises(InvalidInputError, match="may repeat or replace each other; set load_amounts"):
+        read_loads(text, load_column="load no")
+    assert read_loads(text, load_column="load no", load_amounts="add") == [(1250, 2)]
 
 
 def test_load_that_was_credited_in_full_does_not_count():

@@ -112,6 +112,11 @@ def test_rebill_with_a_suffix_is_no_further_load(options):
     check_remedy(text, "'4821'", declare_meanings("Load:4821=skip"), **options)
 
 
+def test_unknown_description_of_small_amounts_needs_a_meaning():
+    text = "Lane,Description,Cost|A-B,Paper,1800|A-B,Floater,520|A-B,Paper,2100"
+    check_remedy(text, "'Floater'", declare_meanings("Floater=skip", "Description:*=count"))
+
+
 def test_meaning_of_a_number_applies_only_to_its_column():
     text = "Lane,Stops,Cost|A-B,0,1800|A-B,2,0"
     with pytest.raises(InvalidInputError, match="'cost:0=skip'"):

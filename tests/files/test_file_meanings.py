@@ -107,7 +107,7 @@ CASES = {
     "split_label": create_split_case("101,CHI-ATL,400,Fuel lump sum", 1500, ONLY_LINEHAUL),
     "split_fuel": create_split_case("101,CHI-ATL,400,Fuel", 1900, BY_BOOKING),
     "split_customer_total": create_split_case(
-        "101,CHI-ATL,400,Total", 1900, BY_BOOKING, "Total", total_rows="keep"
+        "101,CHI-ATL,400,Total", 1900, BY_BOOKING, "Total", total_rows="keep", load_amounts="add"
     ),
     "split_equal_amounts": create_split_case(
         "101,CHI-ATL,1500,Total", 3000, BY_BOOKING, "Total", total_rows="keep", load_amounts="add"

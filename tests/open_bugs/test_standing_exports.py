@@ -34,3 +34,12 @@ def test_aborted_transfer_keeps_the_input(node, missing_row_count):
 @parametrize_trigger("next_time", "11-01 02", "10-15 02", "an early export looks like a correction")
 def test_next_export_before_its_announcement_keeps_the_input(node, monkeypatch, next_time):
     assert run_exports(node, monkeypatch, "2026-10", "10-01 09", ["10-01 02", next_time]) == [1000]
+
+
+@parametrize_trigger(
+    "has_earlier_export", True, False, "a topic's first export has nothing to be compared with"
+)
+def test_transfer_that_aborts_at_a_row_boundary_does_not_count(node, has_earlier_export):
+    if has_earlier_export:
+        node.export_loads(WEEK)
+    assert 500 not in node.export_loads(WEEK[:3])

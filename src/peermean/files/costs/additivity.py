@@ -55,7 +55,7 @@ def find_amount_problem(records: list[Record], options: ReadOptions) -> str | No
 def are_additive(records: list[Record]) -> bool:
     """Whether the unreversed amounts of one load are different charges, of which one is the main charge.
 
-    Rows without any type of charge must have equal labels, and all but one must be under half of the highest.
+    A row without any type of charge must have its own cost columns, or a note that names its surcharge.
     """
     charges = _list_unreversed_charges(records)
     if len(charges) < 2:
@@ -65,11 +65,11 @@ def are_additive(records: list[Record]) -> bool:
     if not names[0] and highest.cost == sum(record.cost for record in others):
         return False
     if not any(names):
-        return all(
-            2 * record.cost < highest.cost
-            and (record.marks.labels == highest.marks.labels or "surcharge" in record.marks.kinds)
-            for record in others
-        )
+        columns = zip(*(record.cost_parts for record in charges), strict=True)
+        if highest.cost_parts and all(sum(map(bool, amounts)) <= 1 for amounts in columns):
+            return True
+        # A note such as `Detention` may also be on a whole load.
+        return all("surcharge" in record.marks.kinds and 2 * record.cost < highest.cost for record in others)
     main_count = sum(
         not name or not record.marks.surcharge_words or "main_charge" in record.marks.kinds
         for name, record in zip(names, charges, strict=True)
