@@ -308,3 +308,42 @@ def test_two_issuers_that_go_down_in_turn_do_not_block_the_owner(network, sessio
     network.check_committed(network.submit_input(OWNER, session_id))
     assert set(paused) == set(cheaters)
     assert network.sum_counter("entry_attempts") <= 5
+
+
+def test_self_issued_mask_without_its_signature_is_not_certified(network, session_id):
+    class UnsignedDealing(InputDealing):
+        def share_input(self, offer, *arguments):
+            (mask,) = network.get_component(OWNER).issuer._masks.values()
+            mask.offer = replace(offer, signature=bytes(64))
+            super().share_input(mask.offer, *arguments)
+
+    submitter = network.get_component(OWNER).submitter
+    submitter.dealing_class, submitter._issuers.select_issuer = UnsignedDealing, lambda session_ids: OWNER
+    assert network.wait_for_results([network.submit_input(OWNER, session_id)]) == [WriteResult.UNDECIDED]
+    assert list_reasons(network) == {"the header lacks the issuer's signature of the mask"}
+
+
+def test_challenge_for_another_mask_or_foreign_verifiers_is_rejected(network, session_id):
+    class OtherMaskDealing(InputDealing):
+        def share_input(self, offer, *arguments):
+            super().share_input(replace(offer, mask_digest=bytes(32)), *arguments)
+
+    network.get_component(OWNER).submitter.dealing_class = OtherMaskDealing
+    alter_type(network, 2, frames.Challenge, lambda peer, frame: replace(frame, verifiers=(20,)))
+    network.wait_for_results([network.submit_input(member, session_id) for member in (OWNER, 2)])
+    assert "the header does not match the issued mask" in list_reasons(network)
+    assert "a verifier is not in the owner's home shard" in list_reasons(network, 2)
+
+
+def test_pushed_share_with_other_terms_is_not_stored(network, session_id):
+    def push_share(peer, share):
+        return frames.OffsetReply(share.header, share.role, share.commitment, share.offsets)
+
+    entry, pushed = network.get_component(OWNER), alter_type(network, OWNER, frames.Share, push_share)
+    entry.context._compute_terms_digest = lambda session_ids: bytes(32)
+    entry.submitter._issuers.select_issuer = lambda session_ids: OWNER
+    network.submit_input(OWNER, session_id)
+    network.simulation.run_for(1)
+    assert list_reasons(network) == {"terms_digest does not match the admitted sessions"}
+    stored = network.collect_shares(session_id, SharingId(pushed[0].header.digest, Role.INPUT))
+    assert tuple(stored) == network.assignment.get_home_shard(OWNER).share_indexes.get(OWNER, ())

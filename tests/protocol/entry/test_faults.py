@@ -169,7 +169,8 @@ def test_certified_entry_is_registered_after_a_restart():
     session_id = open_ready_session(network)
     dropped = drop_type(network, OWNER, frames.Register)
     network.submit_input(OWNER, session_id)
-    network.simulation.run_until(lambda: dropped)
+    network.simulation.nodes[OWNER].max_commit_seconds = 0.2
+    network.simulation.run_until(lambda: dropped, step_seconds=0.0005)
     network.simulation.restart(OWNER)
     assert get_state(network, session_id) is InputState.PENDING
     network.simulation.run_until(lambda: get_state(network, session_id) is InputState.COMMITTED)
@@ -296,3 +297,30 @@ def run_random_faults(seed, member_count, step_count=40):
 @pytest.mark.parametrize("seed", range(10))
 def test_random_faults(seed):
     run_random_faults(seed, (9, 20)[seed % 2])
+
+
+def test_receipts_are_repeated_after_a_loss_that_only_one_end_sees():
+    network = EntryNetwork(9)
+    session_id, lost = open_ready_session(network), []
+    decode_frame = network.simulation.nodes[0].engine.decode_frame
+
+    def lose_first_receipt(source, destination, data):
+        if destination != OWNER or source in lost or not isinstance(decode_frame(data), frames.Receipt):
+            return False
+        lost.append(source)
+        network.get_component(source).handle_link_loss(OWNER)
+        return True
+
+    network.simulation.drop_frames(lose_first_receipt)
+    network.check_committed(network.submit_input(OWNER, session_id))
+    assert len(lost) == 8
+
+
+def test_correction_becomes_pending_behind_a_call_without_a_write_quorum():
+    network = EntryNetwork(9)
+    session_id, registers = open_ready_session(network), record_type(network, OWNER, frames.Register)
+    for holder in (2, 3, 4, 5):
+        drop_type(network, holder, frames.RegisterReply)
+    first, _ = network.submit_input(OWNER, session_id), network.submit_input(OWNER, session_id)
+    assert network.wait_for_results([first]) == [WriteResult.UNDECIDED]
+    network.simulation.run_until(lambda: registers[-1][1].entry.signed.number == 2)
