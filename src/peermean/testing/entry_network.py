@@ -67,6 +67,7 @@ class EntryNetwork:
         lane_count: int = 3,
         outbound_only_share: float = 0.0,
         layout: Layout | None = None,
+        uplink_bits_per_second: float | None = None,
     ) -> None:
         self.sessions: dict[bytes, AdmittedSession] = {}
         self._session_count = 0
@@ -78,7 +79,9 @@ class EntryNetwork:
             member: partial(EntryEngine, (cheaters or {}).get(member, EntryComponent), self.sessions)
             for member in range(member_count)
         }
-        resources = Resources(outbound_only_share=outbound_only_share)
+        resources = Resources(
+            outbound_only_share=outbound_only_share, uplink_bits_per_second=uplink_bits_per_second
+        )
         self.simulation = Simulation(member_count, seed, cheaters=engines, resources=resources)
         self.roster = self.simulation.roster
         self.assignment = self.roster.shard_assignment

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from peermean.crypto.sharing.commitment import Role
-from peermean.crypto.sharing.parameters import SHARE_COUNT, WRITE_QUORUM
+from peermean.crypto.sharing.parameters import GROUP_SIZE, SHARE_COUNT, WRITE_QUORUM
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.entry.store import apply_writes
@@ -324,3 +324,16 @@ def test_correction_becomes_pending_behind_a_call_without_a_write_quorum():
     first, _ = network.submit_input(OWNER, session_id), network.submit_input(OWNER, session_id)
     assert network.wait_for_results([first]) == [WriteResult.UNDECIDED]
     network.simulation.run_until(lambda: registers[-1][1].entry.signed.number == 2)
+
+
+def test_slowest_supported_uplinks_cause_no_further_dealers_or_attempts(monkeypatch):
+    bytes_per_second = 50_000
+    monkeypatch.setattr("peermean.protocol.core.timeouts.MIN_UPLINK_BYTES_PER_SECOND", bytes_per_second)
+    network = EntryNetwork(40, lane_count=1000, uplink_bits_per_second=8 * bytes_per_second)
+    session_id = network.open_session()
+    network.simulation.run_for(20)
+    assert network.sum_counter("entry_dealt_lane_masks") <= GROUP_SIZE * len(network.assignment.shards)
+    network.simulation.run_until(lambda: network.has_lane_masks(session_id))
+    network.simulation.run_for(20)
+    network.check_committed(*(network.submit_input(member, session_id) for member in range(12)))
+    assert network.sum_counter("entry_failed_issuers") == 0

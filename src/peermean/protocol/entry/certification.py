@@ -21,7 +21,7 @@ class Certification:
         roster, scope = context.roster, header.scope
         statement = compute_certificate_statement(roster, header.digest, scope.is_lane_mask)
         self.collector = SignatureCollector(roster, scope.get_verifier_shard_index(roster), statement)
-        self.backoff = Backoff(context.services.clock, DOWN_ROUND_TRIPS)
+        self._backoff = Backoff(context.services.clock, DOWN_ROUND_TRIPS)
         self._context = context
         self._scope = scope
         self._shard = context.get_verifier_shard(scope)
@@ -38,9 +38,12 @@ class Certification:
 
     def widen_if_due(self) -> bool:
         """Add verifiers if the timeout has passed, and return whether it has."""
-        if not self.backoff.consume_expiry():
+        if self._context.count_round_trips_since_evidence() < 0 or not self._backoff.consume_expiry():
             return False
         self._verifiers.update(*self._rank_groups()[: self._group_count])
+        if self._group_count == 1:  # Further groups would only delay an issuer that is still uploading.
+            upload_round_trips = self._context.estimate_upload_round_trips(sum(self._scope.aligned_lengths))
+            self._backoff = Backoff(self._context.services.clock, DOWN_ROUND_TRIPS + upload_round_trips)
         self._group_count = min(2 * self._group_count, GROUPS_PER_SHARD)
         self._context.services.counters["entry_verifier_timeouts"] += 1
         return True

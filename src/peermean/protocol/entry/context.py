@@ -2,14 +2,15 @@
 
 from collections.abc import Iterable, Sequence
 
+from peermean.crypto.field import ELEMENT_SIZE
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.layout import BatchCircuit
-from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD, SHARE_COUNT
+from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD, ROW_COUNT, SHARE_COUNT
 from peermean.decoding import ProtocolViolationError
 from peermean.membership.shards import Shard
 from peermean.protocol.components.session import AdmittedSession
-from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS
+from peermean.protocol.core import timeouts
 from peermean.protocol.entry.channel import EncryptedChannel
 from peermean.protocol.entry.frames import Cause
 from peermean.protocol.entry.header import Scope
@@ -20,6 +21,13 @@ MAX_BATCH_LENGTH = 2**18
 """The elements of a header with several sessions. A dealer then holds 13 MB of offsets."""
 MAX_CACHED_LENGTH = 2 * MAX_BATCH_LENGTH
 MAX_CACHED_BATCH_COUNT = 128
+CONCURRENT_SHARING_COUNT = 5
+"""Timeouts allow for a dealer that uploads this many sharings at once."""
+
+
+def estimate_upload_seconds(byte_count: float) -> float:
+    """Return the time for `byte_count` bytes on the slowest supported uplink."""
+    return byte_count / timeouts.MIN_UPLINK_BYTES_PER_SECOND
 
 
 class RefusalError(Exception):
@@ -38,6 +46,8 @@ class EntryContext:
         self.sessions: dict[bytes, AdmittedSession] = {}
         self.silent_holders: dict[int, float] = {}
         """For each holder that owes a receipt, the clock's round trip count at the first unanswered share."""
+        self._evidence_sent_at_seconds = 0.0
+        """The clock's time by which this member's proofs and offsets have left a slow uplink."""
         self._aligned_lengths: dict[bytes, int] = {}
         self._batches: dict[tuple[bytes, ...], BatchCircuit] = {}
         """The least recently used comes first."""
@@ -126,13 +136,33 @@ class EntryContext:
         state = self.services.failure_detector.peers.get(peer)
         return not self.services.can_reach(peer) or (state is not None and state.is_down)
 
+    def estimate_upload_round_trips(self, length: int) -> float:
+        """Return the time for a packed sharing of `length` elements on the slowest supported uplink."""
+        seconds = estimate_upload_seconds(SHARE_COUNT * ELEMENT_SIZE * length / ROW_COUNT)
+        return seconds / self.services.clock.round_trip_seconds
+
+    def record_evidence_bytes(self, byte_count: int) -> None:
+        start_seconds = max(self._evidence_sent_at_seconds, self.services.clock.get_seconds())
+        self._evidence_sent_at_seconds = start_seconds + estimate_upload_seconds(byte_count)
+
+    def end_evidence_upload(self) -> None:
+        """Note that verifiers have answered. On a fast uplink, the estimates would otherwise accumulate."""
+        self._evidence_sent_at_seconds = min(
+            self._evidence_sent_at_seconds, self.services.clock.get_seconds()
+        )
+
+    def count_round_trips_since_evidence(self) -> float:
+        """Return a negative number while this member's proofs and offsets may still be uploading."""
+        clock = self.services.clock
+        return (clock.get_seconds() - self._evidence_sent_at_seconds) / clock.round_trip_seconds
+
     def generate_seed(self) -> bytes:
         return self.services.host.generate_random_bytes(DIGEST_SIZE)
 
     def is_absent(self, holder: int) -> bool:
         """Return whether a receipt of `holder` is unlikely."""
         now = self.services.clock.count_round_trips()
-        return now - self.silent_holders.get(holder, now) > DOWN_ROUND_TRIPS or self.is_down(holder)
+        return now - self.silent_holders.get(holder, now) > timeouts.DOWN_ROUND_TRIPS or self.is_down(holder)
 
     def _compute_terms_digest(self, session_ids: Sequence[bytes]) -> bytes:
         return compute_digest("entry terms", [self.sessions[key].terms_digest for key in session_ids])

@@ -15,7 +15,7 @@ from peermean.crypto.sharing.receipts import RECEIPT_SIZE, extract_tag
 from peermean.crypto.sharing.verifier import Evidence
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, MIN_ROUND_TRIP_SECONDS
-from peermean.protocol.entry.context import EntryContext
+from peermean.protocol.entry.context import CONCURRENT_SHARING_COUNT, EntryContext, estimate_upload_seconds
 from peermean.protocol.entry.frames import Cause, Certify, EvidenceRequest, Receipt, Rejection, Share
 from peermean.protocol.entry.header import Header, SharingId
 
@@ -53,6 +53,7 @@ class Distribution:
         self._on_complete = on_complete
         self._fingerprints = dealer.compute_joint_fingerprints(header.create_statement(context.roster))
         self._offset_indexes = {index for index, offset in dealer.offsets.items() if offset.parts}
+        self._offset_bytes = ELEMENT_SIZE * sum(dealer.context.column_counts)
         self._awaited_holders = set(filterfalse(context.is_absent, self.shard.share_indexes))
         self._share_loss_counts: dict[int, int] = {}
         self._verifiers: dict[int, _VerifierState] = {}
@@ -93,7 +94,9 @@ class Distribution:
         elif not had_quorum:
             clock = self._context.services.clock
             wait_seconds = clock.get_seconds() - self._started_at_seconds
-            wait_seconds = min(max(wait_seconds, MIN_RECEIPT_WAIT_SECONDS), clock.round_trip_seconds)
+            upload_seconds = estimate_upload_seconds(SHARE_COUNT * self._offset_bytes)
+            max_seconds = clock.round_trip_seconds + CONCURRENT_SHARING_COUNT * upload_seconds
+            wait_seconds = min(max(wait_seconds, MIN_RECEIPT_WAIT_SECONDS), max_seconds)
             clock.call_later(wait_seconds, self._complete_receipts)
 
     def handle_evidence_request(self, verifier: int, request: EvidenceRequest) -> None:
@@ -129,8 +132,7 @@ class Distribution:
         verifier_index = self._context.get_verifier_shard(self.header.scope).share_indexes[verifier][0]
         tags = {index: extract_tag(receipt, verifier_index) for index, receipt in self.receipts.items()}
         indexes = self._offset_indexes - self.receipts.keys() - state.sent_indexes | state.requested_indexes
-        offset_bytes = ELEMENT_SIZE * sum(self._dealer.context.column_counts)
-        max_count = max(MAX_OFFSET_BYTES_PER_FRAME // offset_bytes, 1)
+        max_count = max(MAX_OFFSET_BYTES_PER_FRAME // self._offset_bytes, 1)
         offsets = {index: self._dealer.offsets[index] for index in sorted(indexes)[:max_count]}
         frame = Certify(
             self.header,
@@ -139,6 +141,8 @@ class Distribution:
             Evidence(self._fingerprints, tags, offsets),
             b"" if state.has_proof else self.proof,
         )
+        if not state.has_proof and not state.request_count:  # A cheater's requests must delay no timeout.
+            self._context.record_evidence_bytes(len(frame.proof) + len(offsets) * self._offset_bytes)
         state.sent_indexes.update(offsets)
         state.requested_indexes, state.has_proof = set(), True
         state.loss_count = self._context.channel.loss_counts[verifier]

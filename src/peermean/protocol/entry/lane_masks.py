@@ -158,8 +158,7 @@ class LaneMasks:
         for shard_index, state in self._shards.items():
             if state.dealing or not state.incomplete_sessions:
                 continue
-            position = state.holders.index(own_index)
-            delay = 0 if position < LANE_MASK_COUNT else (position - 1) * TURN_ROUND_TRIPS
+            delay = self._compute_delay_round_trips(state)
             due_ids = [
                 session_id
                 for session_id, opened_at in state.incomplete_sessions.items()
@@ -170,6 +169,14 @@ class LaneMasks:
                 state.dealing = self.dealing_class(self._context, self._distributions, scope)
                 self._services.counters["entry_dealt_lane_masks"] += 1
                 self._services.clock.set_active(True)
+
+    def _compute_delay_round_trips(self, state: _ShardState) -> float:
+        """The fourth dealer starts soon. Each later one also waits for a slow upload of its predecessor."""
+        turn = state.holders.index(self._services.own_index) - LANE_MASK_COUNT
+        if turn < 0:
+            return 0.0
+        length = (1 + ROW_COUNT) * sum(map(self._context.get_aligned_length, state.incomplete_sessions))
+        return (turn + 2) * TURN_ROUND_TRIPS + turn * self._context.estimate_upload_round_trips(length)
 
     def _end_dealing(self, state: _ShardState) -> None:
         if state.dealing is not None:

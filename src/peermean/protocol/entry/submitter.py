@@ -20,7 +20,7 @@ from peermean.protocol.core.timeouts import (
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.entry.calls import Call, CallQueue
-from peermean.protocol.entry.context import MAX_BATCH_LENGTH, EntryContext
+from peermean.protocol.entry.context import CONCURRENT_SHARING_COUNT, MAX_BATCH_LENGTH, EntryContext
 from peermean.protocol.entry.distribution import Distributions
 from peermean.protocol.entry.frames import Cause
 from peermean.protocol.entry.header import KEY_GENERATION, create_register_shard
@@ -126,6 +126,7 @@ class Submitter:
             if certificate := certification.collector.certificate:
                 operation.dealing.release_secrets()
                 operation.dealing = None
+                self._context.end_evidence_upload()
                 self._apply_effects(self.writer.register_entry(operation.attempt, certificate))
                 self._begin_stage(operation)
                 self._schedule_attempts()
@@ -249,18 +250,23 @@ class Submitter:
             for call in calls:  # Without a write quorum, a later call can still become pending.
                 if len(self._calls.list_calls(call.session_id)) > 1:
                     self._finish_call(call, WriteResult.UNDECIDED)
-        if not calls or dealing is None or dealing.scope.issuer == self._services.own_index:
-            return
-        timeout = {Stage.NUMBERED: OFFER_ROUND_TRIPS, Stage.CERTIFYING: CERTIFICATE_ROUND_TRIPS}.get(
-            attempt.stage
-        )
-        if timeout is None:
-            return  # The home shard lacks a quorum, which no other issuer would change.
-        is_down = self._services.failure_detector.watch_peer(dealing.scope.issuer).is_down
-        if is_down and attempt.stage is Stage.NUMBERED:
-            self._issuers.record_outage(dealing.scope)
+        # In the first phase, the attempt waits for the home shard, which no other issuer would change.
+        awaits_issuer = dealing and dealing.scope.issuer != self._services.own_index
+        if calls and dealing and awaits_issuer and attempt.stage is not Stage.PREPARING:
+            self._check_issuer(operation, dealing)
+
+    def _check_issuer(self, operation: _Operation, dealing: InputDealing) -> None:
+        context, scope = self._context, dealing.scope
+        has_offered = operation.attempt.stage is not Stage.NUMBERED
+        timeout = CERTIFICATE_ROUND_TRIPS if has_offered else OFFER_ROUND_TRIPS
+        timeout *= 2 ** len(self._issuers.find_failed_issuers(scope.session_ids))
+        age = min(operation.backoff.elapsed_round_trips, context.count_round_trips_since_evidence())
+        age -= CONCURRENT_SHARING_COUNT * context.estimate_upload_round_trips(sum(scope.aligned_lengths))
+        is_down = self._services.failure_detector.watch_peer(scope.issuer).is_down
+        if is_down and not has_offered:
+            self._issuers.record_outage(scope)
             self._remove_operation(operation)
-        elif is_down or age > timeout * 2 ** len(self._issuers.find_failed_issuers(attempt.session_ids)):
+        elif age > (0 if is_down else timeout):
             self._replace_issuer(operation, dealing, Cause.INVALID)
 
     def _replace_issuer(self, operation: _Operation, dealing: InputDealing, cause: Cause) -> None:

@@ -1,0 +1,89 @@
+# From a submission to its acknowledgement
+
+An input must count even if its node is off at the close. `protocol/entry/` joins the [sharing](sharing.md) and the [register](register.md) under the [engine's rules](model-check.md),
+in the measured [wire format](wire-format.md). Its `__init__.py` lists the frames. A model wrote it, and nobody else has reviewed it.
+
+## Cost
+
+`python -m benchmarks.entry [--paused 15]`: 300 simulated members, 2,000 lanes with a history, medians of 7 entries in one run. The figures are those of all members together, which is the mean per node if everybody submits.
+CPU is thread time on a shared host. **It has no TLS, sockets, disk or wakeups,** which the [replay](wire-format.md) measures.
+
+| | Hops | Frames | KB | CPU, ms |
+|---|---|---|---|---|
+| One session | 9 | 408 | 1,062 | 213 |
+| The same, first entry of a process | 11 | 664 | 1,072 | 210 |
+| The same with 5% paused: first; later | 13; 9 | 789; 501 | 1,144; 1,059 | 254; 231 |
+| 40 sessions together | 9 | 408 | 16,148 | 748 |
+| The same with 5% paused: first; later | 13; 9 | 796; 501 | 17,780; 15,881 | 1,034; 862 |
+| Withdrawal from one session | 4 | 256 | 28 | 41 |
+| Lane masks of 4 shards, once: one session; 40 | 5; 9 | 4,011; 8,022 | 12,843; 367,103 | 2,283; 16,673 |
+
+Hops include waits. The holders' background records for their witnesses add up to 512 frames and 77 KB per write, and are in the CPU column. Writes within one second share them.
+
+- **A lone session misses both goals** of 190 ms and 1.1 MB, with 213 ms and 1.14 MB before the close. The profile is flat: the holders' share checks take 18%, and signatures 17%.
+- **Each of 40 takes 19 ms and 0.40 MB,** against goals of 60 ms and 0.6 MB for the whole session.
+- Each of a shard's three lane-mask dealers sends 31 MB for 40 sessions. With 5% paused, all shards had their masks after about 2.5 s.
+
+## Decisions
+
+| Question | Decision | Reason |
+|---|---|---|
+| Exchange keys and shards in the header | None. Each role takes them from the roster | A dealer cannot name others, and the commitment's digest binds them |
+| Ephemeral keys | One per process, fetched on first use. Whole frames are encrypted | Only a first entry pays for the exchange. The repair uses the same channel |
+| Resending | Shares, offsets and proofs only after a loss or on request | A timeout would multiply an overload. Each end's count of link losses travels with its key, since a full queue is reported only to the sender |
+| Timers | Only at the owner | A repeated `Challenge` or `Certify` makes its receiver repeat its own step |
+| Verifiers | 6 that gave receipts; after each timeout 1, 2, 4 and 8 whole groups | Two more verifiers cost 160 KB |
+| MACs per receipt | 64, against the wire format's 16 | That costs 104 KB, but no choice of groups can force a new dealing |
+| A false mask seed | Three rejections in one group replace the issuer | `InputDealer.check_mask` would need a further frame, and is unused |
+| Calls of one session | One after the other | Each gets its own acknowledgement, and a migrated write precedes a manual one |
+| Batching | Calls accumulate while an attempt deals, up to 64 sessions or 2^18 elements | A lone call waits for nothing |
+| Joining a session | Witnessed at the admission, by any group of witnesses | No entry waits for it. With a quarter absent, 11% of the holders lack five live neighbors (computed) |
+| Missing shares | Each signer offers their IDs, and the holder requests them | Six unasked copies would fill the link of a paused holder |
+
+**One stored value per session,** although the [holders' log](holder-log.md) advises one per entry. An outcome can then delete its shares without rewriting those of 39 other sessions, and a sum reads only its own.
+The value is the share itself, from which a fraud proof recomputes the offset. For a holder's 333 sharings of 40 sessions on the real store, in one run:
+
+| Values | CPU of the writes, ms | File, MB | Reading one session; each of 40 in turn, ms |
+|---|---|---|---|
+| **Per session** | 880 | 148 | 7.7; 310 |
+| Per entry | 196 | 96 | 25; 1,000, or 25 if all are read together |
+
+## Bounds against a flood
+
+| Resource | Bound |
+|---|---|
+| Shares, a verifier's offsets, issued masks | 80 per owner and session. Requested repairs and withdrawals are exempt. The issuer's count is not stored |
+| An issuer's masks in memory | 4 per neighbor, for 2 minutes after their last use |
+| Unpaired evidence at a verifier | 48 MB. The owner with the most loses its oldest |
+| Invalid requests | Each gets a `Rejection` with its reason. After 32, the peer's requests are ignored for up to 10 s |
+| Frames that wait for a key | 16 per peer, for 30 s |
+| Served offsets | About 1 MB per share index and clock round |
+
+Valid duplicates and withdrawals are limited only by the transport's rates.
+
+## What failed
+
+- **Two cheating issuers blocked their neighbor forever.** An issuer was skipped only while it was down, so they went down in turn. One that goes down after its offer is now dropped for the session, and two earlier outages move one back in the order.
+- **Slow uplinks caused a collapse.** Timeouts counted only round trips, so further members dealt lane masks, and late receipts became offsets for ever more verifiers. Timeouts now allow for the upload at 20 Mbit/s.
+  For 40 sessions on 72 simulated members with such uplinks:
+
+  | Timeouts that allow for the upload | Lane masks | One member's entry | 24 members at once |
+  |---|---|---|---|
+  | None | The run was stopped unfinished | | |
+  | Those of further dealers, groups and issuers | 53 s, 4,120 MB | 6.9 s, 35 MB | Not measured |
+  | Also the wait for receipts, and the own evidence | 25 s, 704 MB | 3.4 s, 16 MB | 9.1 s, 440 MB |
+
+  The price is paid on fast links (computed): an issuer that fails after its offer delays a lone entry by up to about 4 s, and 40 sessions by about 20 s. Each absent lane-mask dealer after the first delays 40 sessions' masks by 15 s.
+
+The tests failed for each of 13 checks and waits that were removed in turn.
+
+## Not built
+
+- Key generations above 0, stable member IDs and removed share indexes, which all need amendments in the chain.
+- Light members. `Submitter` needs no holder's role, but takes its index from the roster's full members. Nothing relays between two outbound-only members.
+- A restart between `Certify` and the certificate leaves the input pending, although it can no longer count. Only a new call replaces it. Holders do not forward a pending entry.
+- Reading 36 holders before an old disk shows `none` or `committed` (rule 8).
+- Refusing the later sharings of a dealer with a fraud proof.
+- Standing links to the shards, without which a first entry pays for its handshakes.
+- Splitting a `Share`. With 8 share indexes per member, a lane mask above about 500,000 elements exceeds a frame.
+- A limit on the total length of the open sessions, which belongs to their admission.
