@@ -5,7 +5,6 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from peermean.statistics.grids import compute_relative_grid
-from peermean.statistics.protected.shapes import SHAPE_OFFSETS, SHAPE_STEPS
 from peermean.statistics.submission import Submission
 
 # The absolute slope of each curve at a relative distance from its minimizer. It is about 1 at 0.3.
@@ -70,16 +69,16 @@ def generate_market(shape, ratio, spread=0.15, lane_count=60, center=190_000, se
 
 @dataclass(frozen=True)
 class CurveLiar:
-    """Claims `costs` with the largest weight, and is flat on the side of `direction`."""
+    """Claims `costs` with the largest weight, and a slope at the cap that leads in `direction`."""
 
     costs: np.ndarray | float
     direction: int
 
     def create_levels(self, layout):
         all_levels = layout.create_levels(self.costs)
-        for levels in all_levels:
-            if len(levels.slopes):
-                levels.slopes[:] = SHAPE_STEPS * (self.direction * SHAPE_OFFSETS < 0)
+        for levels, extreme in zip(all_levels, layout.create_levels(self.direction * np.inf), strict=True):
+            for kind in levels.table.keys() & {"slope", "excess"}:
+                levels.table[kind] = extreme.table[kind]
         return all_levels
 
     def __call__(self, layout):

@@ -8,6 +8,7 @@ from dataclasses import astuple, dataclass, replace
 
 import numpy as np
 
+from peermean.statistics.pricing.piecewise import interpolate_values
 from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.protected.opening import merge_columns
 from peermean.testing.topic import Topic
@@ -42,9 +43,19 @@ def read_observations(session, references):
             (np.diff(np.maximum(knots, x), axis=0) * sums.segments).sum(axis=0) for x in (0.7, 1, 1.3, 1.7)
         ]
         rows += [sums.total_weights * (sums.weighted_means - sums.means) / lane_references]
-        return np.stack(rows)
+        return np.stack(rows + read_price_sums(item, lane_references))
 
     return merge_columns(layout.open_classes(totals.total, totals.opened_groups), read_class)
+
+
+def read_price_sums(item, references):
+    """Return the histogram of volumes, or a price table's survey and its slopes around `references`."""
+    if (table := item.table) is None:
+        return [item.read_sums("volume knot").sum(axis=0)] if len(item.encoding.volume_knots) > 1 else []
+    prices = np.outer([0.4, 0.7, 0.85, 0.95, 1, 1.05, 1.2, 1.4, 2.5], references)
+    slopes = interpolate_values(table.parameters.points, table.slopes, prices)
+    deviations = table.survey.minimizers.counts * (table.parameters.minimizer_knots / references - 1)
+    return [*slopes, *(slopes * table.survey.counts / np.ptp(slopes, axis=0).clip(1)), deviations.sum(axis=0)]
 
 
 def predict_held_out(features, targets):

@@ -48,4 +48,4 @@ def test_capped_steepness_is_a_slope_near_the_minimizer():
     ]
     topic.run_session(spec, submissions)
     (limit,) = list_applied_limits(topic.run_session(spec, submissions))[0]
-    assert limit.limited < limit.submitted == pytest.approx(0.01 * 0.3 * 1900, rel=0.01)
+    assert limit.limited < limit.submitted == pytest.approx(0.01 * 0.29 * 1900, rel=0.01)

@@ -1,4 +1,4 @@
-"""Protected prices of two distant groups of curves, whose optimum depends on slopes that are not sent."""
+"""Protected prices of two distant groups of curves, whose optimum depends on the slopes that the cap cuts."""
 
 import msgspec
 import numpy as np
@@ -24,7 +24,6 @@ from tests.statistics.test_distant_corners import (
 MARKETS = {
     "ambiguous curves and floors": (AMBIGUOUS_CURVE, FLOOR, 5),
     "flat curves and floors": (([0.3], [-0.01, 0.01]), FLOOR, 5),
-    "rising bottoms and floors": (([0.3, 1], [-1, 0.01, 1]), FLOOR, 5),
     "rising ceilings and floors": (([1], [0.1, 1.1]), FLOOR, 5),
     "mostly rising ceilings": (([1], [0.01, 1.01]), FLOOR, 7),
     "mostly rising": (([1], [0.1, 1]), SYMMETRIC, 8),
@@ -73,12 +72,12 @@ def test_price_of_conflicting_curves_is_withheld_with_a_reason(market, repeat_co
         (([1], [-1, -0.02]), SYMMETRIC, 9),
     ],
 )
-def test_tolerance_covers_the_optimum_of_a_distant_steeper_group(market, repeat_count):
+def test_margin_covers_the_optimum_of_a_distant_steeper_group(market, repeat_count):
     for session in run_periods(market, repeat_count):
-        prices, tolerances = (
-            session.get_column(name).reshape(-1, LANE_COUNT) for name in ("price", "price_tolerance")
+        prices, margins = (
+            session.get_column(name).reshape(-1, LANE_COUNT) for name in ("price", "price_margin")
         )
-        assert np.mean(np.abs(prices - find_nearest_optima(market, prices)) <= tolerances) >= 0.95
+        assert np.mean(np.abs(prices - find_nearest_optima(market, prices)) <= margins) >= 0.95
 
 
 @pytest.mark.parametrize("market", [*MARKETS.values(), EQUAL_HALVES], ids=[*MARKETS, "equal halves"])
@@ -88,18 +87,21 @@ def test_one_liar_does_not_steer_the_price_of_conflicting_curves(market):
     honest = np.array([session.get_column("price") for session in run_sessions(submissions)])
     for liar in list_liars(190_000):
         sessions = run_sessions(submissions, [liar])
-        prices, tolerances = (
-            np.array([session.get_column(name) for session in sessions])
-            for name in ("price", "price_tolerance")
+        prices, margins = (
+            np.array([session.get_column(name) for session in sessions]) for name in ("price", "price_margin")
         )
         optima = find_nearest_optima(market, prices)
         assert np.mean(np.abs(prices / np.where(np.isnan(honest), optima, honest) - 1) > 0.055) <= 0.1
-        assert not np.any(np.abs(prices - optima) > tolerances)
+        assert not np.any(np.abs(prices - optima) > margins)
 
 
-def test_one_liar_barely_moves_the_published_prices_of_flat_bottoms_that_meet():
-    submissions = create_submissions((([0.27, 1], [-1, 0, 1]), ([1, 2.6], [-1, 0, 1]), 5))
+@pytest.mark.parametrize(
+    "market", [(([0.27, 1], [-1, 0, 1]), ([1, 2.6], [-1, 0, 1]), 5), (([0.3, 1], [-1, 0.01, 1]), FLOOR, 5)]
+)
+def test_one_liar_barely_moves_the_published_prices_of_flat_bottoms_that_meet(market):
+    submissions = create_submissions(market)
     honest = [session.get_column("price") for session in run_sessions(submissions)]
+    assert np.mean(np.abs(honest / find_nearest_optima(market, np.array(honest)) - 1) <= 0.2) >= 0.95
     for liar in list_liars(190_000):
         for session, prices in zip(run_sessions(submissions, [liar]), honest, strict=True):
             assert np.median(compute_errors(session.get_column("price"), prices)) <= 5.5

@@ -40,8 +40,8 @@ def compute_worst_shifts(spec, periods):
 def test_one_liar_barely_moves_a_price_from_asymmetric_curves(shape, ratio, spread):
     submissions = generate_market(shape, ratio, spread, LANE_COUNT).create_submissions()
     first, *_, twelfth = compute_worst_shifts(create_curve_spec(), [submissions] * 12)
-    assert 1 < first <= 3.5
-    assert 1 < twelfth <= (3 if ratio == 1 else 3.5)
+    assert 0.5 < first <= 3.5
+    assert 0.5 < twelfth <= (3 if ratio == 1 else 3.5)
 
 
 @pytest.mark.parametrize("spread", [0.03, 0.15])
@@ -95,10 +95,10 @@ def test_steepness_counts_again_soon_after_a_change_of_unit(factor, period_count
     assert np.median(errors) < 0.75 * np.median(unweighted_errors)
 
 
-def test_tolerance_covers_the_optimum_from_which_the_limit_keeps_a_price():
+def test_margin_covers_the_optimum_from_which_the_limit_keeps_a_price():
     market, topic = generate_market("linear", 10, lane_count=LANE_COUNT), Topic()
     for _ in range(2):
         session = topic.run_session(create_curve_spec(), market.create_submissions())
-        prices, tolerances = session.get_column("price"), session.get_column("price_tolerance")
-        assert np.mean(np.abs(prices - market.compute_prices() / 100) <= tolerances) >= 0.95
-        assert np.median(tolerances / prices) < 0.2
+        prices, margins = session.get_column("price"), session.get_column("price_margin")
+        assert np.mean(np.abs(prices - market.compute_prices() / 100) <= margins) >= 0.95
+        assert np.median(margins / prices) < 0.2

@@ -103,12 +103,12 @@ def test_price_is_near_the_optimum_and_one_liar_barely_moves_it(market):
         (([0.7, 1, 1.4], [-1, -0.01, 0.01, 1]), FLOOR, 10),
     ],
 )
-def test_tolerance_covers_the_optimum_of_the_true_curves(market):
+def test_margin_covers_the_optimum_of_the_true_curves(market):
     is_covered = []
     for session in run_sessions(create_submissions(market)):
         prices = session.get_column("price")
         is_covered.append(
-            np.abs(prices - find_nearest_optima(market, prices)) <= session.get_column("price_tolerance")
+            np.abs(prices - find_nearest_optima(market, prices)) <= session.get_column("price_margin")
         )
     assert np.mean(is_covered) >= 0.95
 
@@ -145,12 +145,18 @@ def test_tolerance_of_linked_lanes_covers_the_price_of_the_contributions(name):
         assert np.all(np.abs(prices - expected) <= session.get_column("price_tolerance") + 1e-6)
 
 
-def test_sums_do_not_single_out_the_only_member_with_a_distant_corner():
-    curve = [1], [-1, 0.2]
-    ordinary, *others = create_submissions((curve, curve, 0))
-    special = create_submissions((([1, 2], [-1, 0.2, 1]), curve, 1))[0]
-    for first, second in zip(*(run_sessions([item, *others]) for item in (ordinary, special)), strict=True):
-        assert np.array_equal(first.totals.total, second.totals.total)
+def test_sums_locate_the_only_distant_corner_no_better_than_a_coarse_step():
+    """Corners that are 5% apart often give the same table. Like a cost, each also has its member's noise."""
+    curve, topic = ([1], [-1, 0.2]), Topic()
+    submissions = create_submissions((curve, curve, 0))
+    topic.run_session(create_curve_spec(), submissions)
+    tables = []
+    for corner in (2, 2.1):
+        submissions[0] = create_submissions((([1, corner], [-1, 0.2, 1]), curve, 1))[0]
+        session = replace(topic).run_session(create_curve_spec(), submissions)
+        (opened,) = session.plan.layout.open_classes(session.totals.total, session.totals.opened_groups)
+        tables.append(opened.table.slopes)
+    assert np.mean(np.equal(*tables).all(axis=0)) >= 0.3
 
 
 @pytest.mark.parametrize(

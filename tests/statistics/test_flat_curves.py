@@ -51,11 +51,7 @@ def compute_price_errors(lows, highs, slopes=0):
     [
         (np.where(HAS_FLOOR, COSTS, 400), np.where(HAS_FLOOR, 6000, COSTS)),
         (COSTS, np.where(HAS_FLOOR, np.minimum(2.4 * COSTS, 5900), COSTS)),
-        pytest.param(
-            COSTS,
-            np.minimum(2 * COSTS, 5900),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one corner is sent"),
-        ),
+        (COSTS, np.minimum(2 * COSTS, 5900)),
         (0.9 * COSTS, 1.1 * COSTS),
     ],
     ids=["floors and ceilings", "half with a wide bottom", "wide bottom", "narrow bottom"],

@@ -70,35 +70,33 @@ def solve_linear_program(curves, constraints):
 
 
 def run_periods(curves, constraints):
-    """Return the prices and the tolerances, with a row per period."""
+    """Return the prices and the margins, with a row per period."""
     spec, topic = create_curve_spec(constraints=tuple(constraints)), Topic()
     points = (dict(zip(spec.lane_names, map(list_points, curves, costs), strict=True)) for costs in COSTS)
     submissions = list(map(partial(tabulate_curves, spec), points))
     sessions = [topic.run_session(spec, submissions) for _ in range(3)]
-    return np.array([[item.get_column(name) for item in sessions] for name in ("price", "price_tolerance")])
+    return np.array([[item.get_column(name) for item in sessions] for name in ("price", "price_margin")])
 
 
 @pytest.mark.parametrize("constraints", CONSTRAINTS.values(), ids=CONSTRAINTS)
-def test_tolerance_covers_the_optimum_of_lanes_with_different_curves(constraints):
+def test_margin_covers_the_optimum_of_lanes_with_different_curves(constraints):
     curves = [CURVES[lane % len(CURVES)] for lane in ALL_LANES]
-    prices, tolerances = run_periods(curves, constraints)
-    assert np.mean(np.abs(prices - solve_linear_program(curves, constraints)) <= tolerances) >= 0.95
+    prices, margins = run_periods(curves, constraints)
+    assert np.mean(np.abs(prices - solve_linear_program(curves, constraints)) <= margins) >= 0.95
 
 
 @pytest.mark.parametrize(
     "lane_sets", [[ALL_LANES], [ALL_LANES, range(10)]], ids=["one row", "overlapping rows"]
 )
-def test_budgets_that_do_not_bind_leave_the_tolerance_narrow(lane_sets):
-    prices, tolerances = run_periods(
-        [SYMMETRIC] * LANE_COUNT, [create_budget(item, 1.5) for item in lane_sets]
-    )
-    assert np.median(tolerances / prices, axis=1).max() < 0.25
+def test_budgets_that_do_not_bind_leave_the_margin_narrow(lane_sets):
+    prices, margins = run_periods([SYMMETRIC] * LANE_COUNT, [create_budget(item, 1.5) for item in lane_sets])
+    assert np.median(margins / prices, axis=1).max() < 0.25
 
 
 def test_overlapping_equalities_near_the_free_prices_do_not_give_the_whole_range():
     rows = [Constraint({"L0": 0.5, f"L{lane}": 0.5, f"L{lane + 1}": -1}, 0, 0) for lane in (1, 3)]
-    prices, tolerances = run_periods([SYMMETRIC] * LANE_COUNT, rows)[..., :5]
-    assert np.all(prices + tolerances < MAX_PRICE - 1000)
+    prices, margins = run_periods([SYMMETRIC] * LANE_COUNT, rows)[..., :5]
+    assert np.all(prices + margins < MAX_PRICE - 1000)
 
 
 def check_prices_under_half_budget(curve):
@@ -121,6 +119,6 @@ def test_tight_budget_gives_the_optimum_of_piecewise_linear_curves():
 def test_maximum_on_one_lane_does_not_give_its_cluster_the_whole_range():
     rows = [Constraint({f"L{lane}": 1, f"L{lane + 1}": -2}, max=0) for lane in range(4)]
     rows += [Constraint({"L0": 1}, max=1400), Constraint({"L1": 1, "L3": -1.2}, max=0)]
-    prices, tolerances = run_periods([SYMMETRIC] * LANE_COUNT, rows)[..., :5]
-    assert np.all(prices + tolerances < MAX_PRICE - 1000)
-    assert np.all(np.abs(prices - solve_linear_program([SYMMETRIC] * LANE_COUNT, rows)[:5]) <= tolerances)
+    prices, margins = run_periods([SYMMETRIC] * LANE_COUNT, rows)[..., :5]
+    assert np.all(prices + margins < MAX_PRICE - 1000)
+    assert np.all(np.abs(prices - solve_linear_program([SYMMETRIC] * LANE_COUNT, rows)[:5]) <= margins)

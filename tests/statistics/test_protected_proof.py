@@ -43,7 +43,7 @@ def create_plan(member_count, lane_count, has_history, carrier_count=9, **fields
     ],
 )
 def test_only_one_level_of_a_counted_member_satisfies_the_constraints(steps, core, is_folded):
-    lane_format = LaneFormat(steps, core, 48, (), False, is_folded)
+    lane_format = LaneFormat(steps, core, 48, (), is_folded)
     lane_class = LaneClass(lane_format, np.arange(1), None, None, np.full(1, MIN_MAGNITUDE))
     vector = ClassVector(lane_class, 48, 0)
     circuit = Circuit(vector.build_blocks(), vector.end)
@@ -69,8 +69,7 @@ def test_no_digit_can_be_forged_or_set_without_the_count(has_history):
     for witness, forged_digit in ((layout.create_extreme_witness(), 2), (layout.circuit.create_witness(), 1)):
         for index, row in enumerate(witness.blocks[0]):
             digit, row[0] = row[0], forged_digit
-            is_valid = index in derived_rows or (index, forged_digit) == (0, 1)
-            assert layout.circuit.is_satisfied(witness) == is_valid
+            assert layout.circuit.is_satisfied(witness) == (index in derived_rows)
             row[0] = digit
     witness.blocks[0][1, 0] = 1
     assert not is_verified(layout.circuit, witness)

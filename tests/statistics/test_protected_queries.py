@@ -1,7 +1,7 @@
 """What an organizer's choice of range and its colluders gain in a protected session."""
 
 import math
-from dataclasses import replace
+from dataclasses import asdict, replace
 
 import numpy as np
 import pytest
@@ -151,7 +151,7 @@ def test_the_table_of_a_curve_depends_on_neither_the_range_nor_the_grid_size():
         )
         submission = tabulate_curves(spec, {"L0": [(1000, 900), (1900, 0), (2100, 50), (3000, 1100)]})
         inputs.append(MemberInputs.from_submission(spec, submission, b"secret", 0.04))
-    np.testing.assert_equal(*map(vars, inputs))
+    np.testing.assert_equal(*map(asdict, inputs))
 
 
 def test_a_negative_range_does_not_change_the_slopes_around_a_kink():
@@ -161,7 +161,7 @@ def test_a_negative_range_does_not_change_the_slopes_around_a_kink():
         spec = create_spec([(minimum, 90_000)], mode="protected", objective=Objective("curve", max_slope=9))
         submission = tabulate_curves(spec, {"L0": [(1000, 1000), (2000, 0), (3000, 1000)]})
         inputs = MemberInputs.from_submission(spec, submission, b"secret", 0.04)
-        slopes.append(inputs.evaluate_curves(np.arange(1), prices))
+        slopes.append(inputs.curves.evaluate_slopes(prices))
     assert np.ptp(slopes, axis=0).max() == 0
 
 
@@ -171,7 +171,7 @@ def test_a_curve_with_its_minimum_at_zero_is_tabulated_across_a_negative_range()
     validate_submission(spec, submission)
     inputs = MemberInputs.from_submission(spec, submission, b"secret", 0)
     prices = np.array([[-70_000.0], [-900], [20_000]])
-    slopes = inputs.evaluate_curves(np.arange(1), prices) * inputs.weights["steepness"]
+    slopes = inputs.curves.evaluate_slopes(prices) * inputs.weights["steepness"]
     assert slopes == pytest.approx(2 * prices / spec.scale)
 
 
@@ -195,7 +195,7 @@ def test_a_function_may_be_undefined_or_concave_outside_the_range(function, expe
     assert submission.costs.item() / 100 == pytest.approx(expected, abs=0.01)
     plain, noisy = (MemberInputs.from_submission(spec, submission, b"other", noise) for noise in (0, 0.04))
     assert (noisy.costs == submission.costs) == (expected in (1000, 2300))
-    slope = plain.evaluate_curves(np.arange(1), np.array([[110_000.0]])) * plain.weights["steepness"]
+    slope = plain.curves.evaluate_slopes(np.array([[110_000.0]])) * plain.weights["steepness"]
     assert slope.item() == pytest.approx(function(1100.5) - function(1099.5), rel=0.01)
 
 
@@ -210,6 +210,8 @@ def test_functions_of_one_shape_with_the_same_noisy_minimum_give_the_same_slopes
 
     noisy = compute_curve_inputs(2000, 0.04)
     plain = compute_curve_inputs(noisy.costs.item() / 100, 0)
-    arguments = np.arange(1), np.linspace(120_000, 280_000, 9)[:, np.newaxis]
+    prices = np.linspace(120_000, 280_000, 9)[:, np.newaxis]
     assert abs(noisy.costs.item() - 200_000) > 2000
-    assert noisy.evaluate_curves(*arguments) == pytest.approx(plain.evaluate_curves(*arguments), abs=1e-3)
+    assert noisy.curves.evaluate_slopes(prices) == pytest.approx(
+        plain.curves.evaluate_slopes(prices), abs=1e-3
+    )

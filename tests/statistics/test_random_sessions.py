@@ -82,7 +82,7 @@ def create_slope_function(spec, contributions):
         np.array([getattr(item, name) for item in contributions]) for name in ("counts", "costs", "volumes")
     )
     counts *= [item.present for item in contributions]
-    if spec.needs_curves:
+    if spec.objective.is_tabulated:
         tables = [
             (contributions[0].slope_prices[lane], column @ [item.slopes[lane] for item in contributions])
             for lane, column in enumerate(counts.T)
@@ -90,27 +90,38 @@ def create_slope_function(spec, contributions):
         return lambda prices: np.array(
             [np.interp(price, *table) for price, table in zip(prices, tables, strict=True)]
         )
-    penalty = spec.objective.below_cost_penalty
-    return lambda prices: (counts * volumes * (prices - costs) * np.where(prices < costs, penalty, 1)).sum(
-        axis=0
-    )
+    return lambda prices: (counts * volumes * (prices - costs)).sum(axis=0)
 
 
 def compute_contributed_prices(session, contributions):
     """The first two lanes may share a budget."""
     spec, layout = session.plan.spec, session.plan.layout
-    compute_slopes = create_slope_function(spec, contributions)
-    prices = find_roots(compute_slopes, *spec.bounds.astype(float))
+    sum_slopes, units = create_slope_function(spec, contributions), np.ones(spec.lane_count)
+    window, outer_slopes = spec.bounds.astype(float), np.zeros(spec.lane_count)
+    for item in layout.open_classes(session.totals.total, session.totals.opened_groups):
+        if item.table is not None:
+            units[item.lanes] = item.table.caps / item.table.parameters.caps
+            window[:, item.lanes], outer_slopes[item.lanes] = item.table.window, 0.05 * item.table.caps
+        elif not item.encoding.has_band:
+            units[item.lanes] = item.compute_weight_units("volume")
+
+    def compute_slopes(prices):
+        slopes = units * sum_slopes(prices)
+        slopes = np.where(prices < window[0], np.minimum(slopes, -outer_slopes), slopes)
+        return np.where(prices > window[1], np.maximum(slopes, outer_slopes), slopes)
+
+    # Of several minimizers, the one nearest to the published price counts.
+    published, errors = session.get_column("price") * spec.scale, np.outer([1e-9, -1e-9], outer_slopes)
+    roots = [
+        find_roots(lambda x, row=row: compute_slopes(x) + row, *spec.bounds.astype(float)) for row in errors
+    ]
+    prices = np.clip(published, *roots)
     if spec.objective.constraints and prices[:2].sum() > (
         budget := spec.objective.constraints[0].max * spec.scale
     ):
-        units = np.ones(spec.lane_count)
-        for item in layout.open_classes(session.totals.total, session.totals.opened_groups):
-            if not item.encoding.has_band:
-                units[item.lanes] = item.compute_weight_units("steepness" if spec.needs_curves else "volume")
 
         def compute_gradient(price):
-            return (units * compute_slopes(np.array([price, budget - price, *prices[2:]])))[:2] @ (1, -1)
+            return compute_slopes(np.array([price, budget - price, *prices[2:]]))[:2] @ (1, -1)
 
         prices[0] = brentq(compute_gradient, spec.minimums[0], budget - spec.minimums[1])
         prices[1] = budget - prices[0]

@@ -114,7 +114,8 @@ def test_the_longest_vectors_fit_into_a_frame_with_their_proof(
         np.ones(lane_count),
     )
     validate_spec(spec, 16_384)
-    bands = Bands(1e6 * ones, band_count * ones, 255 * ones, {"volume": ones, "steepness": ones}, ones)
+    caps = dict.fromkeys(("volume", "curve_unit", "penalty_unit", "magnitude"), ones)
+    bands = Bands(1e6 * ones, band_count * ones, 255 * ones, caps, ones)
     for item in (bands, bands.mark_provisional(ones > 0)):
         layout = ProtectedLayout(spec, 16_384, 5, item, 0.04)
         assert 4 * layout.length + layout.circuit.parameters.proof_size <= 12 * 2**20

@@ -39,10 +39,12 @@ if TYPE_CHECKING:
     from peermean.membership.roster import Roster
     from peermean.protocol.sessions.outcome import VerifiedOutcome
 
-_BOUND_SUFFIXES = ("_influence", "_lower", "_upper", "_tolerance")
+_BOUND_SUFFIXES = ("_influence", "_lower", "_upper", "_tolerance", "_window_min", "_window_max", "_slope_cap")
 _LEADING_COLUMNS = (
     "lane",
     "count",
+    "price",
+    "price_margin",
     "mean",
     "margin",
     "honest_lower",
@@ -51,6 +53,8 @@ _LEADING_COLUMNS = (
     "outside_count",
 )
 _COLUMN_DESCRIPTIONS = {
+    "price_margin": "price_margin: without liars, the optimum of the members' true costs is this close in "
+    "about 95% of cases.",
     "margin": "margin: without liars, the plain mean of the true costs is this close in about 95% of cases.",
     "honest_lower": "honest_lower, honest_upper: with up to two liars on the lane, the mean of the honest "
     "contributors' true costs is certainly between them.",

@@ -20,8 +20,8 @@ class Contribution:
     `costs` are in units of 10^-decimals, after noise and rounding. `counts` is 0 where the member omitted
     itself from the lane, and otherwise 1. `slopes` has, by catalog index, the slopes of the member's curve at
     `slope_prices`. `volume_caps` is NaN on a lane without a band, and `volumes` is 1 there. `levels` tell
-    apart the knots of a protected session that the range gives equal costs. Such a session
-    sends a curve as a column of `shapes` and, on a lane with a band, a `steepness` in caps.
+    apart the knots of a protected session that the range gives equal costs. With a price table, the slopes
+    are capped, and `minimizers` has the knots of its survey.
     """
 
     present: BooleanArray
@@ -32,8 +32,7 @@ class Contribution:
     slope_prices: FloatArray | dict[int, FloatArray] | None = None
     volume_caps: FloatArray | None = None
     levels: FloatArray | None = None
-    shapes: FloatArray | None = None
-    steepness: FloatArray | None = None
+    minimizers: FloatArray | None = None
 
 
 class Limit(msgspec.Struct, frozen=True, gc=False):

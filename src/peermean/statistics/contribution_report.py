@@ -10,6 +10,8 @@ class ContributedLane(msgspec.Struct, frozen=True, omit_defaults=True, gc=False)
 
     `count` and `weight` are 0 if the node omitted itself from the lane at random, and otherwise 1. A `cost`
     beyond the band counts in full only if many others are there too. Without a band, `center` is 0.
+    A protected price from curves or with a penalty has the capped `slopes` at `slope_prices`. They include
+    the volume, and on a lane without history they are scaled to a steepness of 1.
     """
 
     lane: str

@@ -18,7 +18,11 @@ from peermean.statistics.exact.means import Average, MeanSums
 from peermean.statistics.exact.ranks import BucketCounts
 from peermean.statistics.exact.slopes import SlopeSums
 from peermean.statistics.grids import compute_grid
-from peermean.statistics.pricing.constraints import PriceConstraints, find_exposing_couplings
+from peermean.statistics.pricing.constraints import (
+    PriceConstraints,
+    find_exposing_couplings,
+    list_binding_constraints,
+)
 from peermean.statistics.pricing.joint_problem import decode_solution
 from peermean.statistics.pricing.prices import QuadraticCost, SummedCost, TabulatedCost
 from peermean.statistics.results import LaneResult
@@ -144,6 +148,15 @@ class Layout(ABC):
         multipliers = decode_solution(self._constraints, prices).farkas_multipliers if prices else None
         return self._read_cost(total, opened_groups).get_problem(multipliers).constraints
 
+    def read_binding_constraints(
+        self, total: FieldVector, opened_groups: BooleanArray, prices: bytes
+    ) -> list[str]:
+        """Return the constraints that are at a limit. A withheld lane counts at the solver's price for it."""
+        values = self._compute_prices(self._read_cost(total, opened_groups), prices)
+        if prices:
+            values[self._constraints.lanes] = decode_solution(self._constraints, prices).prices
+        return list_binding_constraints(self.spec, values)
+
     def propose_prices(self, total: FieldVector, opened_groups: BooleanArray) -> bytes:
         """Solve for the linked lanes' prices. The result may differ between machines."""
         return self.prepare_solver(total, opened_groups)()
@@ -175,6 +188,12 @@ class Layout(ABC):
     @cached_property
     def _constraints(self) -> PriceConstraints:
         return PriceConstraints(self.spec, self.previous_prices)
+
+    def _list_solver_failures(self, prices: bytes) -> NDArray[np.object_]:
+        """Return `solver_failed` on the linked lanes if there are no agreed `prices`, or else None."""
+        is_unsolved = self.needs_price_agreement and not prices
+        lanes = self._constraints.is_linked if is_unsolved else np.zeros(self.spec.lane_count, bool)
+        return np.where(lanes, "solver_failed", np.array(None))
 
     def _compute_price_columns(
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes
@@ -255,7 +274,7 @@ class ExactLayout(Layout):
             columns["liar_bound"] = np.abs(interval - mean.compute_values()).max(axis=0) / self.spec.scale
             columns["margin"] = 2 * self.spec.noise_amplitudes / np.sqrt(3 * totals.counts) / self.spec.scale
         reasons = np.where(counts < self._contributor_threshold, "too_few_contributors", "exposing_coupling")
-        reasons = np.where(totals.is_published, np.array(None), reasons)
+        reasons = np.where(totals.is_published, self._list_solver_failures(prices), reasons)
         return LaneColumns(counts, totals.is_published, columns, reasons.tolist())
 
     def read_prices(self, total: FieldVector, opened_groups: BooleanArray, prices: bytes) -> FloatArray:

@@ -62,14 +62,21 @@ class Plan:
             has_random_weights=is_protected,
             has_volume_caps=is_protected and bool(list_weight_ranges(self.spec)),
         )
-        if not self.layout.needs_price_agreement:
+        arguments = totals.total, totals.opened_groups, prices
+        if self.layout.needs_price_agreement:
+            constraints = self.layout.read_constraints(*arguments)
+            protections = msgspec.structs.replace(
+                protections,
+                unapplied_constraints=constraints.list_unapplied_rows(),
+                substitute_prices=constraints.describe_substitutes(),
+            )
+        if self.spec.objective is None or not self.spec.objective.constraints:
             return protections
-        constraints = self.layout.read_constraints(totals.total, totals.opened_groups, prices)
-        return msgspec.structs.replace(
-            protections,
-            unapplied_constraints=constraints.list_unapplied_rows(),
-            substitute_prices=constraints.describe_substitutes(),
+        unapplied = set(protections.unapplied_constraints)
+        labels = tuple(
+            label for label in self.layout.read_binding_constraints(*arguments) if label not in unapplied
         )
+        return msgspec.structs.replace(protections, binding_constraints=labels)
 
     def summarize_history(
         self,

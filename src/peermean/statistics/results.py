@@ -26,6 +26,8 @@ WithheldReason = Literal[
     "invalid_totals",
     "coarse_grid",
     "conflicting_curves",
+    "outside_table",
+    "solver_failed",
 ]
 WITHHELD_DESCRIPTIONS: dict[WithheldReason, str] = {
     "too_few_contributors": "too few contributors",
@@ -36,6 +38,8 @@ WITHHELD_DESCRIPTIONS: dict[WithheldReason, str] = {
     "invalid_totals": "no valid inputs give its totals",
     "coarse_grid": "its range is too wide for the first session of so large a catalog",
     "conflicting_curves": "two groups of curves are too far apart to give a price",
+    "outside_table": "most curves have their minimum beyond the prices at which they were sent",
+    "solver_failed": "the solver found no prices for the linked lanes within its time and memory",
 }
 
 
@@ -87,13 +91,19 @@ class LaneResult(msgspec.Struct, frozen=True, gc=False):
     outside_count: int | UnsetType | None = UNSET
     """The number of contributors whose costs were limited. An exact session does not have it."""
     withheld_reason: WithheldReason | UnsetType | None = UNSET
-    """None on a published lane. `conflicting_curves` withholds only the fields of `price`."""
+    """None on a published lane. The last three reasons withhold only the fields of `price`."""
     honest_lower: Figure = UNSET
     honest_upper: Figure = UNSET
     """With up to 2 liars on the lane, these two enclose the mean of the honest contributors' true costs.
 
     Only protected sessions have them, from outcome format 5.
     """
+    price_margin: Figure = UNSET
+    """Like `margin`, for the optimum of the members' true costs. Outcome formats 1 to 4 do not have it."""
+    price_window_min: Figure = UNSET
+    price_window_max: Figure = UNSET
+    price_slope_cap: Figure = UNSET
+    """With the window, it defines the objective of a protected price from curves or with a penalty."""
 
 
 class Protections(msgspec.Struct, frozen=True):
@@ -112,6 +122,8 @@ class Protections(msgspec.Struct, frozen=True):
 
     It is UNSET unless constraints link lanes, and in the results of outcome format 2.
     """
+    binding_constraints: tuple[str, ...] | UnsetType = UNSET
+    """The constraints that the prices meet at a limit. UNSET without constraints, and in formats 1 to 4."""
 
 
 class SessionResult(msgspec.Struct, frozen=True):

@@ -1,7 +1,7 @@
 """Checks a result against what the counted members contributed, without the code that decodes sums.
 
 This covers both modes, with or without noise. Of a protected layout it takes only the public knots, and
-what the weight tiers of a lane without history give.
+what the weight tiers of a lane without history give, and the median and the window of a price table.
 """
 
 from collections.abc import Iterator, Sequence
@@ -14,11 +14,12 @@ from peermean.statistics.contribution import Contribution
 from peermean.statistics.layout import Layout
 from peermean.statistics.plan import PassTotals
 from peermean.statistics.pricing.constraints import PriceConstraints
-from peermean.statistics.protected.knots import LaneClass, LaneFormat
+from peermean.statistics.protected.knots import LaneFormat
 from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.spec import FloatArray, SessionSpec
 from peermean.testing.lane_checks import ROUNDING_TOLERANCE, Failure, find_published_lanes
 from peermean.testing.levels import estimate_levels
+from peermean.testing.price_table import LaneTable
 from peermean.testing.winsorizing import WinsorizedLane, find_root
 
 _QUANTILES = {"first_quartile": 0.25, "median": 0.5, "third_quartile": 0.75}
@@ -34,16 +35,24 @@ class LaneContributions:
     volume_cap: float
     slope_prices: FloatArray | None
     slopes: FloatArray
-    shapes: FloatArray
-    steepness: FloatArray
+    minimizers: FloatArray
     bounds: FloatArray
     knots: FloatArray
     min_magnitude: float
     format: LaneFormat | None
-    table_prices: FloatArray | None = None
     weight_unit: float = 1
     volume_shift: float = 0
-    steepness_shift: float = 0
+    slope_cap: float = 1
+    table_parameters: tuple[float, float, float, bool] = (1, 0, 0, False)
+    """The last fields of `LaneTable`."""
+
+    @property
+    def table(self) -> LaneTable | None:
+        """The price table of a protected session with curves or a penalty."""
+        if self.format is None or self.slope_prices is None:
+            return None
+        slopes = self.slopes / self.slope_cap
+        return LaneTable(self.slope_prices, slopes, self.minimizers, *self.table_parameters)
 
     def compute_figures(self, spec: SessionSpec) -> dict[str, float]:
         """Return every statistic without constraints in fixed-point units, and the lane's `weight`."""
@@ -66,22 +75,15 @@ class LaneContributions:
             knot_levels = np.cumsum((0, *self.format.steps))
             costs = np.where(levels == self.levels, costs, np.interp(levels, knot_levels, self.knots))
             lane = WinsorizedLane(
-                self.knots, self.min_magnitude, self.format.core, costs, volumes, self.volume_cap, penalty
+                self.knots, self.min_magnitude, self.format.core, costs, volumes, self.volume_cap
             )
-            price = lane.weighted_mean
-            if penalty != 1 and self.table_prices is not None:
-                price = lane.compute_penalty_price(self.table_prices)
-            if self.slope_prices is not None:
-                price = lane.compute_curve_price(self.slope_prices, self.shapes, self.steepness)
-                price = np.nan if lane.has_conflict(self.shapes, *self.bounds) else price
             figures |= {
                 "mean": lane.mean,
                 "weighted_mean": np.clip(
                     lane.weighted_mean + self.volume_shift, self.knots[0], self.knots[-1]
                 ),
                 "weight": lane.weight * self.weight_unit,
-                "winsorized_price": price
-                + (self.steepness_shift if spec.needs_curves else self.volume_shift),
+                "winsorized_price": lane.weighted_mean + self.volume_shift,
             }
         if spec.needs_buckets:
             ranked = np.sort(np.clip(costs, self.knots[0], self.knots[-1]))
@@ -104,18 +106,18 @@ def split_contributions(
     classes = (
         layout.open_classes(totals.total, totals.opened_groups) if isinstance(layout, ProtectedLayout) else ()
     )
-    max_knot_count = max((len(item.sums.lane_class.prices) for item in classes), default=0)
     for item in classes:
         lane_class, units = (
             item.encoding.lane_class,
             1 if item.encoding.has_band else item.compute_weight_units("volume"),
         )
-        shifts = (
-            item.sums.get_shifts("volume"),
-            item.sums.get_shifts("steepness"),
-        )
-        magnitudes, *weights = np.broadcast_arrays(lane_class.min_magnitudes, units, *shifts)
-        columns = magnitudes, _extend_knots(lane_class, max_knot_count).T, *weights
+        values: list[Any] = [lane_class.min_magnitudes, units, item.sums.get_shifts("volume")]
+        columns: list[Any] = list(np.broadcast_arrays(*values))
+        if (table := item.table) is not None:
+            parameters = np.broadcast(
+                table.min_magnitudes, table.median_prices, table.shifts, table.find_flat_lanes()
+            )
+            columns += [table.parameters.caps, parameters]
         for index, knots, magnitude, *values in zip(item.lanes, lane_class.knots.T, *columns, strict=True):
             scales[index] = knots, magnitude, lane_class.format, *values
     lanes = []
@@ -127,8 +129,7 @@ def split_contributions(
         rows = (contributions[member].levels for member in members.tolist())
         levels = [int(row[index]) for row in rows if row is not None]
         items = [contributions[member] for member in members.tolist()]
-        shapes = np.array([item.shapes[:, index] for item in items if item.shapes is not None])
-        steepness = np.array([item.steepness[index] for item in items if item.steepness is not None])
+        minimizers = np.array([item.minimizers[index] for item in items if item.minimizers is not None])
         lanes.append(
             LaneContributions(
                 costs[members, index],
@@ -137,20 +138,12 @@ def split_contributions(
                 cap,
                 prices,
                 slopes,
-                shapes,
-                steepness,
+                minimizers,
                 spec.bounds[:, index].astype(np.float64),
                 *scales[index],
             )
         )
     return lanes
-
-
-def _extend_knots(lane_class: LaneClass, max_knot_count: int) -> FloatArray:
-    """Return the knots with the adjacent price of the slope table at each end."""
-    knots, (minimums, maximums) = lane_class.prices, lane_class.bounds
-    steps = (np.maximum(maximums - knots[-1], 0) + 1) / (max_knot_count - len(knots) + 1)
-    return np.vstack([np.minimum(knots[0], minimums) - 1, knots, knots[-1] + steps])
 
 
 def check_contributions(
@@ -172,11 +165,21 @@ def check_contributions(
         if count:
             figures = contributions[index].compute_figures(spec)
             expected |= {name: figures[name] / spec.scale for name in sorted(names)}
-            if np.isnan(figures.get("winsorized_price", 0)):
-                if (lane.get("price"), lane.get("withheld_reason")) != (None, "conflicting_curves"):
-                    yield "exactness", f"price is not withheld as conflicting_curves in {lane}"
+            bounds = constraints.min_prices[index], constraints.max_prices[index]
+            if (table := contributions[index].table) is not None:
+                yield from _check_withholding(lane, table)
+                if (
+                    lane["price"] is not None
+                    and lane["withheld_reason"] is None
+                    and not constraints.is_linked[index]
+                ):
+                    price, *window = (
+                        lane[f"price{name}"] * spec.scale for name in ("", "_window_min", "_window_max")
+                    )
+                    prices = table.find_nearest_root(price), table.compute_price()
+                    expected["price"], price = np.clip(np.clip(prices, *window), *bounds) / spec.scale
+                    checks.append(("price", price, 0.0))
             elif spec.objective is not None and not constraints.is_linked[index]:
-                bounds = constraints.min_prices[index], constraints.max_prices[index]
                 if contributions[index].volumes.any():
                     expected["price"] = np.clip(figures["price"], *bounds) / spec.scale
                 if spec.mode == "protected":
@@ -186,3 +189,15 @@ def check_contributions(
         for name, value, tolerance in checks:
             if lane.get(name) is None or not abs(lane[name] - value) <= tolerance + margin:
                 yield "exactness", f"{name} is not {value}, that of the contributions, in {lane}"
+
+
+def _check_withholding(lane: dict[str, Any], table: LaneTable) -> Iterator[Failure]:
+    reason = lane["withheld_reason"]
+    if (reason is None) != (lane["price"] is not None):
+        yield "exactness", f"the lane needs either a price or a withheld_reason: {lane}"
+    elif not (
+        table.is_outside()
+        if reason == "outside_table"
+        else table.has_conflict() == (reason == "conflicting_curves")
+    ):
+        yield "exactness", f"withheld_reason does not follow from the contributions in {lane}"

@@ -20,7 +20,7 @@ class ComparedLane(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """One lane in one period. A figure is None if it is withheld or one of its operands is missing.
 
     `difference` is `own_cost` minus `benchmark`. A change is relative to the topic's previous period.
-    `margin` and `withheld_reason` are those of the result, and only the mean has a margin.
+    `margin` and `withheld_reason` are those of the result, and only the mean and the price have a margin.
     """
 
     period: str

@@ -78,6 +78,8 @@ def describe_protections(document: ResultDocument) -> list[str]:
         sentences.append(f"Each member added random noise of up to {100 * noise:g}% of a lane's range.")
     if names := ", ".join(protections.get("unapplied_constraints", ())):
         sentences.append(f"The prices ignore {names}, which depend on a withheld lane.")
+    if binding_names := protections.get("binding_constraints"):
+        sentences.append(f"The prices are at the limit of {_abbreviate_list(binding_names)}.")
     if prices := protections.get("substitute_prices"):
         lanes = _abbreviate_list([f"{lane} at {price:.8g}" for lane, price in prices.items()])
         sentences.append(f"Withheld lanes entered the constraints at their last or default price: {lanes}.")
@@ -95,6 +97,8 @@ def label_protections(document: ResultDocument) -> str:
     # Only the results of version 0.2.0 lack `substitute_prices`, and their exports must still verify.
     if "unapplied_constraints" in labels and "substitute_prices" in protections:
         labels["unapplied_constraints"] += f": {_abbreviate_list(protections['unapplied_constraints'])}"
+    if names := protections.get("binding_constraints"):
+        labels["binding_constraints"] = f"binding constraints: {_abbreviate_list(names)}"
     return "; ".join(labels.values())
 
 
@@ -131,6 +135,8 @@ def _tabulate_result(document: ResultDocument) -> dict[str, Table]:
         tables["Protections"] = _tabulate_notes(describe_protections(document))
     if prices := document.get("protections", {}).get("substitute_prices"):
         tables["Substitute prices"] = [["lane", "price"], *prices.items()]
+    if names := document.get("protections", {}).get("binding_constraints"):
+        tables["Binding constraints"] = [["constraint"], *([name] for name in names)]
     return tables
 
 

@@ -183,7 +183,7 @@ def _compare_lanes(
     previous_benchmarks, previous_costs = (
         previous.select_costs(previous.find_lanes(names), statistic) if previous else costs * math.nan
     )
-    margins = figures.read_column("margin")[indexes] * (1 if statistic == "mean" else math.nan)
+    margins = figures.read_margins(statistic)[indexes]
     decimals = spec.decimals + EXTRA_DECIMALS
     with np.errstate(all="ignore"):
         columns: dict[str, Iterable[Any]] = {

@@ -56,6 +56,11 @@ class ResultFigures(msgspec.Struct, frozen=True):
         """`name` is `margin` or one of `statistics`. A withheld figure is NaN."""
         return np.frombuffer(self.columns[name], "<f8")
 
+    def read_margins(self, statistic: str) -> FloatArray:
+        """Return NaN for a `statistic` that has no margin in this result."""
+        name = "margin" if statistic == "mean" else f"{statistic}_margin"
+        return self.read_column(name) if name in self.columns else self.read_column("margin") * np.nan
+
     def list_counts(self, indexes: IntegerArray) -> list[int]:
         counts: list[int] = np.frombuffer(self.counts, "<i4")[indexes].tolist()
         return counts
@@ -152,7 +157,7 @@ def extract_figures(result: SessionResult, spec: SessionSpec) -> ResultFigures:
         name: np.array([lane.get(name) for lane in lanes], float)
         for name in ("margin", *_list_requested_statistics(spec))
     }
-    for name in _IMPLIED_STATISTICS:
+    for name in (*_IMPLIED_STATISTICS, "price_margin"):
         if any(lane.get(name) is not None for lane in lanes):
             columns[name] = np.array([lane.get(name) for lane in lanes], float)
     counts, reasons = ([lane.get(name) for lane in lanes] for name in ("count", "withheld_reason"))
@@ -176,7 +181,7 @@ def _encode_figures(spec: SessionSpec, lanes: LaneColumns, document: ResultDocum
         name: np.where(lanes.is_published, lanes.columns.get(name, np.nan) + 0.0, np.nan)
         .astype("<f8")
         .tobytes()
-        for name in ("margin", *statistics)
+        for name in ("margin", *statistics, *lanes.columns.keys() & {"price_margin"})
     }
     counts, reason_indexes = (
         lanes.counts.astype("<i4").tobytes(),

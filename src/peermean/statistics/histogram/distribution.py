@@ -33,7 +33,7 @@ class Distribution:
         widths = np.maximum(np.diff(self._edges, axis=0), 1e-12)
         return self.compute_average(np.clip((locations - self._edges[:-1]) / widths, 0, 1))
 
-    def compute_quantile(self, share: float) -> FloatArray:
+    def compute_quantile(self, share: FloatArray | float) -> FloatArray:
         """Return the location with `share` of the members below it, or the middle of an interval of those."""
         missing_counts = share * self.totals - (self._cumulative_counts - self.counts)
         fills = (1 + np.sign(missing_counts)) / 2

@@ -8,8 +8,8 @@ fixed at a public substitute price. A row does not apply if that price is missin
 """
 
 import copy
+import math
 from functools import cached_property
-from graphlib import CycleError, TopologicalSorter
 from itertools import compress
 from typing import Self
 
@@ -19,7 +19,6 @@ from peermean.statistics.pricing.coupling_closure import CouplingClosure
 from peermean.statistics.spec import (
     BooleanArray,
     Constraint,
-    Coupling,
     FloatArray,
     IntegerArray,
     Objective,
@@ -30,6 +29,8 @@ MAX_VIOLATION = 1e-8
 """Relative to the largest magnitude of a row's terms."""
 MIN_PROVEN_VIOLATION = MAX_VIOLATION / 4
 """Far above rounding errors, and below the solver's relaxation."""
+# An interior-point solver stops a little before a limit.
+_MAX_BINDING_SLACK = 10 * MAX_VIOLATION
 
 
 class PriceConstraints:
@@ -40,15 +41,11 @@ class PriceConstraints:
     `previous_prices`, the topic's last published ones, and `substitute_prices`. Those two may have NaN.
     """
 
-    def __init__(
-        self, spec: SessionSpec, previous_prices: FloatArray | None = None, is_legacy: bool = False
-    ) -> None:
+    def __init__(self, spec: SessionSpec, previous_prices: FloatArray | None = None) -> None:
         objective = spec.objective or Objective("quadratic")
         self._spec = spec
         self._couplings = objective.couplings
         self._previous_prices = previous_prices
-        self._is_legacy = is_legacy or previous_prices is None
-        """Outcome formats 2 and 3 resolve the couplings in one pass."""
         self.substitute_prices: FloatArray = np.broadcast_to(np.nan, spec.lane_count)
         self.min_prices = spec.minimums.astype(np.float64)
         self.max_prices = spec.maximums.astype(np.float64)
@@ -95,14 +92,8 @@ class PriceConstraints:
         resolved.min_prices = np.where(is_substituted, prices, self.min_prices)
         resolved.max_prices = np.where(is_substituted, prices, self.max_prices)
         is_feasible = ~(self._find_rows(is_substituted) & (resolved._find_infeasible_rows() | is_conflicting))
-        is_known = is_published | is_substituted
-        if self._is_legacy:
-            for row, coupling in self._sorted_couplings:
-                if is_feasible[row] and self._has_known_terms(coupling, is_known):
-                    is_known[self._spec.lane_indexes[coupling.lane]] = True
-        else:
-            couplings = list(compress(self._couplings, is_feasible))
-            is_known = CouplingClosure(self._spec, couplings, is_known).is_known
+        couplings = list(compress(self._couplings, is_feasible))
+        is_known = CouplingClosure(self._spec, couplings, is_published | is_substituted).is_known
         resolved._is_applied = is_feasible & ~self._find_rows(~is_known)
         resolved.lower_limits = np.where(resolved._is_applied, self.lower_limits, -np.inf)
         resolved.upper_limits = np.where(resolved._is_applied, self.upper_limits, np.inf)
@@ -159,22 +150,6 @@ class PriceConstraints:
         labels = self._label_components(np.ones(len(self.rows), np.bool_))
         return labels[: len(self.lanes)], labels[len(self.lanes) :]
 
-    @cached_property
-    def _sorted_couplings(self) -> list[tuple[int, Coupling]]:
-        """Each coupling with its row, after those that define its terms, unless there is a cycle."""
-        couplings = list(enumerate(self._couplings))
-        # Outcome format 2 has no `previous_prices`, and its final results depend on the listed order.
-        if self._previous_prices is None:
-            return couplings
-        sorter: TopologicalSorter[str] = TopologicalSorter()
-        for coupling in self._couplings:
-            sorter.add(coupling.lane, *coupling.terms)
-        try:
-            ranks = {lane: rank for rank, lane in enumerate(sorter.static_order())}
-        except CycleError:
-            return couplings
-        return sorted(couplings, key=lambda item: ranks[item[1].lane])
-
     def _label_components(self, is_edge: BooleanArray) -> IntegerArray:
         """Return the component of each linked lane and then each row. `is_edge` selects the terms."""
         from scipy.sparse import coo_array
@@ -193,19 +168,8 @@ class PriceConstraints:
         if self._previous_prices is not None:
             prices = np.where(np.isnan(self._previous_prices), prices, self._previous_prices)
         is_substituted = self.is_linked & ~is_published & ~np.isnan(prices)
-        is_known = is_published | is_substituted
-        if not self._is_legacy:
-            is_substituted = CouplingClosure(spec, self._couplings, is_published).add_needed_lanes(
-                is_substituted
-            )
-        for _, coupling in self._sorted_couplings if self._is_legacy else ():
-            if self._has_known_terms(coupling, is_known):
-                index = spec.lane_indexes[coupling.lane]
-                is_known[index], is_substituted[index] = True, False
+        is_substituted = CouplingClosure(spec, self._couplings, is_published).add_needed_lanes(is_substituted)
         return np.where(is_substituted, np.clip(prices, self.min_prices, self.max_prices), np.nan)
-
-    def _has_known_terms(self, coupling: Coupling, is_known: BooleanArray) -> bool:
-        return all(is_known[self._spec.lane_indexes[name]] for name in coupling.terms)
 
     def _find_rows(self, is_selected: BooleanArray) -> BooleanArray:
         """Return the rows that have a term for a selected lane."""
@@ -229,6 +193,24 @@ class PriceConstraints:
         lower, upper = limits if coefficient > 0 else limits[::-1]
         self.min_prices[index] = max(self.min_prices[index], lower)
         self.max_prices[index] = min(self.max_prices[index], upper)
+
+
+def list_binding_constraints(spec: SessionSpec, prices: FloatArray) -> list[str]:
+    """Return the labels of the constraints that are at a limit under `prices`, which may have NaN."""
+    labels = []
+    magnitudes = np.abs(spec.bounds).max(axis=0) + 1
+    for index, constraint in enumerate(spec.objective.constraints if spec.objective else ()):
+        lanes = [spec.lane_indexes[name] for name in constraint.terms]
+        coefficients = np.array(list(constraint.terms.values()), np.float64)
+        value, scale = (
+            math.fsum(coefficients * prices[lanes]),
+            math.fsum(np.abs(coefficients) * magnitudes[lanes]),
+        )
+        if any(
+            abs(value - limit) <= _MAX_BINDING_SLACK * scale for limit in _get_limits(constraint, spec.scale)
+        ):
+            labels.append(f"constraints[{index}]")
+    return labels
 
 
 def find_exposing_couplings(spec: SessionSpec, counts: IntegerArray, contributor_threshold: int) -> list[int]:

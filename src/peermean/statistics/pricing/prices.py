@@ -5,7 +5,6 @@ from an agreed Solution.
 """
 
 from abc import ABC, abstractmethod
-from dataclasses import replace
 from functools import cached_property
 from typing import Protocol
 
@@ -13,6 +12,7 @@ import numpy as np
 
 from peermean.statistics.pricing.constraints import PriceConstraints
 from peermean.statistics.pricing.joint_problem import JointProblem, Solution
+from peermean.statistics.pricing.linked_margins import LaneErrors, estimate_linked_margins
 from peermean.statistics.pricing.slope_table import SlopeTable
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.vector.columns import Columns, Interval, describe_statistic
@@ -69,7 +69,7 @@ class SummedCost(ABC):
         return np.where(self._totals.is_published, prices, np.nan)
 
     def compute_columns(self, solution: Solution | None, byzantine_bound: int) -> Columns:
-        """Return the `price` columns. Without a `solution`, they are NaN on the linked lanes."""
+        """Return the `price` columns. All are NaN where `compute_prices` is."""
         bounds = self._constraints.min_prices, self._constraints.max_prices
         prices = self.compute_prices(solution)
         margins = ROUNDING_TOLERANCE * np.maximum(np.abs(self._spec.minimums), np.abs(self._spec.maximums))
@@ -81,8 +81,12 @@ class SummedCost(ABC):
             return np.clip(lower - margins, *bounds), np.clip(upper + margins, *bounds)
 
         columns = describe_statistic("price", prices, compute_interval, self._totals.counts, byzantine_bound)
-        is_unsolved = self._constraints.is_linked & (solution is None)
-        return {name: np.where(is_unsolved, np.nan, column) for name, column in columns.items()}
+        columns["price_margin"] = self._compute_margins(solution, columns)
+        return {name: np.where(np.isnan(prices), np.nan, column) for name, column in columns.items()}
+
+    def _compute_margins(self, solution: Solution | None, columns: Columns) -> FloatArray:
+        """The members' costs entered the sums as they are, so the tolerance is the whole error."""
+        return columns["price_tolerance"]
 
     @cached_property
     def _problem(self) -> JointProblem:
@@ -111,6 +115,38 @@ class SummedCost(ABC):
     @abstractmethod
     def _bound_linked(self, solution: Solution, liar_counts: IntegerArray) -> Interval:
         """Bound the honest members' constrained minimizer on the linked lanes."""
+
+
+class EstimatedCost(SummedCost):
+    """A sum of costs after noise and caps. Its margin estimates the distance to the true costs' optimum."""
+
+    def _compute_margins(self, solution: Solution | None, columns: Columns) -> FloatArray:
+        prices, ends = columns["price"], self._estimate_optimum()
+        if solution is not None:
+            (knots, slopes), minimizers = self._tabulate_slopes(), self.estimate_minimizers()
+            errors = LaneErrors(
+                knots[:, self._linked],
+                self._select_linked(slopes),
+                self._select_linked(self._restore_slopes(knots, slopes)),
+                np.where(self._totals.is_published[self._linked], minimizers[self._linked], solution.prices),
+                self._select_linked(np.abs(ends - minimizers).max(axis=0)),
+                self._totals.counts[self._linked].astype(np.float64),
+            )
+            distances = estimate_linked_margins(
+                self.get_problem(solution.farkas_multipliers), solution, errors
+            )
+            ends[:, self._linked] = solution.prices - distances, solution.prices + distances
+        ends = np.clip(ends, self._constraints.min_prices, self._constraints.max_prices)
+        margins: FloatArray = np.abs(ends - prices).max(axis=0)
+        return margins
+
+    @abstractmethod
+    def _estimate_optimum(self) -> FloatArray:
+        """Return two rows that enclose the true costs' unconstrained minimizer on about 95% of lanes."""
+
+    @abstractmethod
+    def _restore_slopes(self, knots: FloatArray, slopes: FloatArray) -> FloatArray:
+        """Estimate what the result of `_tabulate_slopes` would be without the caps."""
 
 
 class QuadraticCost(SummedCost):
@@ -206,24 +242,3 @@ class TabulatedCost(SummedCost):
         is_consistent = lower <= upper
         lower, upper = np.clip(lower, minimums, maximums), np.clip(upper, minimums, maximums)
         return np.where(is_consistent, lower, minimums), np.where(is_consistent, upper, maximums)
-
-
-class BoundedSlopeCost(TabulatedCost):
-    """A liar's slopes are bounded at each price, so its effect follows from the same interpolation."""
-
-    def _bound_minimizers(self, liar_counts: IntegerArray) -> Interval:
-        if not liar_counts.any():
-            return super()._bound_minimizers(liar_counts)
-        table = self._table
-        lower, upper = (
-            replace(table, slopes=np.maximum.accumulate(table.slopes - liar_counts * slopes))
-            for slopes in (table.min_member_slopes, table.max_member_slopes)
-        )
-        return lower.estimate_minimizers(), upper.estimate_minimizers()
-
-    def estimate_minimizers(self) -> FloatArray:
-        return self._table.estimate_minimizers()
-
-    @cached_property
-    def _root_bounds(self) -> Interval:
-        return self._table.prices[0], self._table.prices[-1]

@@ -9,6 +9,7 @@ from functools import cached_property
 
 import numpy as np
 
+from peermean.statistics.pricing.piecewise import get_rows
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
 from peermean.statistics.vector.columns import Interval
 
@@ -37,7 +38,7 @@ class SlopeTable:
     def evaluate_slopes(self, prices: FloatArray) -> FloatArray:
         """Return the slope at `prices`, which have a column per lane and are clamped to the grid."""
         cells = (prices[:, np.newaxis] >= self.prices[1:-1]).sum(axis=1)
-        starts, stops = _get_cells(self.prices, cells), _get_cells(self.prices, cells + 1)
+        starts, stops = get_rows(self.prices, cells), get_rows(self.prices, cells + 1)
         return self.interpolate_slopes(
             cells, np.clip((prices - starts) / np.maximum(stops - starts, 1e-9), 0, 1)
         )
@@ -50,15 +51,8 @@ class SlopeTable:
             middle = (lower + upper) / 2
             is_descending = _evaluate_cubic(coefficients, middle) < 0
             lower, upper = np.where(is_descending, middle, lower), np.where(is_descending, upper, middle)
-        starts, stops = _get_cells(self.prices, cells), _get_cells(self.prices, cells + 1)
+        starts, stops = get_rows(self.prices, cells), get_rows(self.prices, cells + 1)
         return np.where(upper == 1, stops, starts + lower * (stops - starts))
-
-    def find_linear_roots(self) -> FloatArray:
-        """Return the minimizers if the slopes are linear between the grid prices."""
-        rows = np.array(self.find_bracket())
-        (starts, stops), (first, last) = _get_cells(self.prices, rows), _get_cells(self.slopes, rows)
-        roots: FloatArray = starts + (stops - starts) * first / np.where(first < last, first - last, 1)
-        return roots
 
     def bound_slopes(self, liar_counts: IntegerArray) -> Interval:
         """Bound the honest members' exact summed slope at each grid price."""
@@ -70,13 +64,13 @@ class SlopeTable:
     def bound_minimizers(self, liar_counts: IntegerArray) -> Interval:
         lowest_slopes, highest_slopes = self.bound_slopes(liar_counts)
         below, above = self._find_rows(highest_slopes < 0, lowest_slopes > 0)
-        return _get_cells(self.prices, below), _get_cells(self.prices, above)
+        return get_rows(self.prices, below), get_rows(self.prices, above)
 
     def bound_root(self, is_concave: bool) -> Interval:
         """Bound the root of a slope that is a concave (or else convex) function of the price."""
         below, _ = self.find_bracket()
         rows = below + np.arange(-1, 3)[:, np.newaxis]
-        prices, slopes = _get_cells(self.prices, rows), _get_cells(self.slopes, rows)
+        prices, slopes = get_rows(self.prices, rows), get_rows(self.slopes, rows)
         if is_concave:
             return _bound_concave_root(prices, slopes, self.rounding_errors)
         lower, upper = _bound_concave_root(-prices[::-1], -slopes[::-1], self.rounding_errors)
@@ -94,10 +88,10 @@ class SlopeTable:
 
     def _get_coefficients(self, cells: IntegerArray) -> list[FloatArray]:
         """Return the Hermite cubic of `cells` as a polynomial in the fraction, highest power first."""
-        widths = _get_cells(self.prices, cells + 1) - _get_cells(self.prices, cells)
-        first_slopes = _get_cells(self.slopes, cells)
-        rises = _get_cells(self.slopes, cells + 1) - first_slopes
-        first, last = (widths * _get_cells(self._curvatures, rows) for rows in (cells, cells + 1))
+        widths = get_rows(self.prices, cells + 1) - get_rows(self.prices, cells)
+        first_slopes = get_rows(self.slopes, cells)
+        rises = get_rows(self.slopes, cells + 1) - first_slopes
+        first, last = (widths * get_rows(self._curvatures, rows) for rows in (cells, cells + 1))
         return [first + last - 2 * rises, 3 * rises - 2 * first - last, first, first_slopes]
 
     def _find_rows(self, is_below: BooleanArray, is_above: BooleanArray) -> tuple[IntegerArray, IntegerArray]:
@@ -115,12 +109,6 @@ def create_table(prices: FloatArray, slopes: FloatArray) -> SlopeTable:
 def interpolate_slopes(grid: FloatArray, slopes: FloatArray, prices: FloatArray) -> FloatArray:
     """Return the slopes at `prices` of the curves that have `slopes` at `grid`."""
     return create_table(grid, slopes).evaluate_slopes(prices)
-
-
-def _get_cells(table: FloatArray, rows: IntegerArray) -> FloatArray:
-    """Return each lane's entry in `rows`, or in the nearest row that exists."""
-    cells: FloatArray = table[np.clip(rows, 0, len(table) - 1), np.arange(table.shape[1])]
-    return cells
 
 
 def _evaluate_cubic(coefficients: list[FloatArray], fractions: FloatArray) -> FloatArray:

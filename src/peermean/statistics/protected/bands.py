@@ -9,8 +9,9 @@ from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
 
 # What weighs a member on a lane: its volume, or the steepness of its cost curve.
 WeightName = Literal["volume", "steepness"]
-# What a history stores for each lane: the cap of a weight, or the ratio that the lane's last grid showed.
-CapName = Literal["volume", "steepness", "magnitude"]
+# What a history stores for each lane: the cap of a weight, the ratio that the lane's last grid showed, or a
+# hint for the price table. Only the histories of release 0.4.0 and earlier have `steepness`.
+CapName = Literal["volume", "steepness", "magnitude", "curve_unit", "penalty_unit", "stretch"]
 
 # A band's upper half-width relative to its center. A thin lane's center is uncertain, and a busy lane can
 # afford a wider band.
@@ -99,14 +100,20 @@ def count_tiers(weight_range: tuple[float, float], is_folded: bool) -> int:
     return -(-int(weight_range[1] / weight_range[0]).bit_length() * 5 // (18 if is_folded else 12))
 
 
-def list_weight_ranges(spec: SessionSpec, is_legacy: bool = False) -> dict[WeightName, tuple[float, float]]:
+def list_weight_ranges(spec: SessionSpec) -> dict[WeightName, tuple[float, float]]:
     """Return the smallest and largest value of each kind of weight that `spec` uses."""
     ranges: dict[WeightName, tuple[float, float]] = {}
     if spec.needs_volumes:
         ranges["volume"] = 1, spec.max_volume or 1
     if spec.objective is not None and spec.objective.max_slope is not None:
-        ranges["steepness"] = (
-            spec.objective.max_slope / 2 ** (20 if is_legacy else 35),
-            spec.objective.max_slope,
-        )
+        ranges["steepness"] = spec.objective.max_slope / 2**35, spec.objective.max_slope
     return ranges
+
+
+def has_price_table(spec: SessionSpec) -> bool:
+    return spec.objective is not None and spec.objective.is_tabulated
+
+
+def get_unit_name(spec: SessionSpec) -> CapName:
+    """Curves and penalties have unrelated units of slope, and one topic can have sessions of both."""
+    return "curve_unit" if spec.needs_curves else "penalty_unit"

@@ -1,20 +1,16 @@
 """How a member turns its inputs into levels on one class of lanes: fresh noise, omissions and rounding."""
 
-from functools import cached_property
-
 import numpy as np
 
+from peermean.statistics.price_table.encoding import compute_table_levels, create_table_levels
+from peermean.statistics.price_table.statement import TableLevels
+from peermean.statistics.pricing.hidden_weights import round_weights
 from peermean.statistics.protected.bands import Bands, WeightName, compute_powers, list_weight_ranges
 from peermean.statistics.protected.inputs import MemberInputs
 from peermean.statistics.protected.knots import LaneClass
-from peermean.statistics.protected.packing import SLOPE_STEPS, Levels
-from peermean.statistics.protected.shapes import (
-    SHAPE_OFFSETS,
-    SHAPE_SLOPES,
-    SHAPE_STEPS,
-    locate_shapes,
-    sum_slopes,
-)
+from peermean.statistics.protected.packing import Levels
+from peermean.statistics.protected.table_hints import place_table
+from peermean.statistics.protected.volume_survey import place_volume_knots
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.vector.randomness import LaneRandomness
 
@@ -22,14 +18,12 @@ from peermean.statistics.vector.randomness import LaneRandomness
 _LANE_VARIANCE, _MAX_MEMBER_VARIANCE = 0.0144, 0.0016
 # Each member's variance on a divided grid, whose histogram is finer than any other.
 _DIVIDED_GRID_VARIANCE = 0.0025
-# Stands in for the count of a lane without history in outcome format 3.
-_LEGACY_GRID_COUNT = 16.0
 # The least variance that rounding adds to noise of over one step, in squared steps.
 _MIN_ROUNDING_VARIANCE = 0.15
 
 # Omitting a cost near the center hides who serves the lane as well as any other, and barely moves the mean.
 _OMISSION_WINDOW, _DISTANT_OMISSION_SHARE = 0.1, 0.125
-# An unfolded band has more outer segments, which locate a distant cost better.
+# The outer segments of an unfolded band, or a price table, locate a distant cost better.
 _UNFOLDED_OMISSION_FACTOR = 2
 _OMITTED_COUNT = 3.2
 _MIN_OMISSION_RATE, _MAX_OMISSION_RATE = 0.008, 0.22
@@ -50,32 +44,41 @@ class ClassEncoding:
         self.spec, self.lane_class = spec, lane_class
         self.has_band = bool(lane_class.format.core)
         lanes = lane_class.lanes
-        # Without `has_band`, these lanes have provisional bands.
-        self.has_history = bool(bands.has_band[lanes].all())
+        # Without `has_band`, these lanes have provisional bands. With a price table, those are plain grids.
+        self.has_history = bool(bands.has_band[lanes].all()) and (
+            self.has_band or not lane_class.format.table
+        )
         self.centers = bands.centers[lanes] * self.has_history
-        self.weight_ranges = list_weight_ranges(spec, lane_class.format.is_legacy)
+        self.weight_ranges = list_weight_ranges(spec)
         self.caps = {
             name: np.clip(bands.get_caps(name)[lanes], *ends) for name, ends in self.weight_ranges.items()
         }
-        grid_count = _LEGACY_GRID_COUNT if lane_class.format.is_legacy else 1.0
-        self._counts = bands.counts[lanes] if self.has_history else np.full(len(lanes), grid_count)
-        noise_counts = self._counts if self.has_band else np.full(len(lanes), grid_count)
+        self._counts = bands.counts[lanes] if self.has_history else np.ones(len(lanes))
+        noise_counts = self._counts if self.has_band else np.ones(len(lanes))
         max_variance = _DIVIDED_GRID_VARIANCE if lane_class.format.fine_rows else _MAX_MEMBER_VARIANCE
-        self._variances = np.minimum(_LANE_VARIANCE / noise_counts, max_variance)
+        self._variances: FloatArray = np.minimum(_LANE_VARIANCE / noise_counts, max_variance)
         self.contributor_threshold = contributor_threshold
+        self.table = place_table(spec, lane_class, bands)
+        first_knots = self.caps["volume"] if self.has_band and "volume" in self.caps else np.ones(len(lanes))
+        self.volume_knots = place_volume_knots(spec, lane_class.format.volume_knot_count, first_knots)
 
     @property
     def distant_omission_factor(self) -> float:
         if self.has_history and not self.has_band:  # Liars may have moved the center away from all costs.
             return 1 / _DISTANT_OMISSION_SHARE
         lane_format = self.lane_class.format
-        is_unfolded = self.has_band and not (lane_format.is_folded or lane_format.is_legacy)
+        is_unfolded = self.has_band and (not lane_format.is_folded or lane_format.table is not None)
         return _UNFOLDED_OMISSION_FACTOR if is_unfolded else 1
 
     @property
     def max_noise_amplitudes(self) -> FloatArray:
         """The largest fraction by which a fresh factor changes any cost."""
-        return self._legacy_amplitudes if self.lane_class.format.is_legacy else np.sqrt(3 * self._variances)
+        return np.sqrt(3 * self._variances)
+
+    def compute_factor_variances(self, persistent_noise: float) -> FloatArray:
+        """Return the variance of the product of a member's persistent factor and its fresh one."""
+        variances: FloatArray = persistent_noise * persistent_noise + self._variances
+        return variances
 
     def compute_noise_amplitudes(self, costs: FloatArray) -> FloatArray:
         """Return the largest fraction by which a fresh factor changes `costs`.
@@ -84,8 +87,6 @@ class ClassEncoding:
         finest step that the noise can reach.
         """
         lane_class, variances, magnitudes = self.lane_class, self._variances, np.maximum(np.abs(costs), 1)
-        if lane_class.format.is_legacy:
-            return self._legacy_amplitudes
         knots, reaches = lane_class.knots, self.max_noise_amplitudes * magnitudes
         is_reached = (
             (knots[:-1] <= costs + reaches) & (knots[1:] >= costs - reaches) & (lane_class.widths > 0)
@@ -102,15 +103,6 @@ class ClassEncoding:
         np.multiply(step_counts, sizes, out=amplitudes, where=is_needed & (step_counts <= 1))
         return np.where(is_needed, amplitudes, 0)
 
-    @cached_property
-    def _legacy_amplitudes(self) -> FloatArray:
-        lane_class = self.lane_class
-        row = len(lane_class.steps) // 2 if self.has_band else len(lane_class.steps) - 2
-        start, stop = lane_class.prices[row : row + 2]
-        steps = (stop - start) / (lane_class.steps[row] * lane_class.compute_magnitudes((start + stop) / 2))
-        amplitudes: FloatArray = np.sqrt(3 * np.maximum(self._variances - np.square(steps) / 6, 0))
-        return amplitudes
-
     def compute_levels(self, inputs: MemberInputs, randomness: LaneRandomness) -> Levels:
         lane_class, lanes = self.lane_class, self.lane_class.lanes
 
@@ -119,17 +111,13 @@ class ClassEncoding:
 
         costs = inputs.costs[lanes]
         shifts = costs * self.compute_noise_amplitudes(costs) * randomness.draw_offsets("cost")[lanes]
-        shifts += np.broadcast_to(randomness.draw_cost_noise(), self.spec.lane_count)[lanes]
+        cost_noise = np.broadcast_to(randomness.draw_cost_noise(), self.spec.lane_count)[lanes]
+        shifts += cost_noise
         is_omitted = randomness.draw_fractions("omission")[lanes] < self._compute_omission_rates(costs)
-        weights = {name: self._scale_weights(name, values[lanes]) for name, values in inputs.weights.items()}
-        slopes = np.zeros((0, len(lanes)), np.int64)
-        if lane_class.format.has_shapes:
-            prices = costs + SHAPE_OFFSETS * lane_class.compute_magnitudes(costs)
-            slopes = round_values("slope", locate_shapes(inputs.evaluate_curves(lanes, prices)))
-        elif lane_class.format.has_slopes:
-            curves = np.clip(inputs.evaluate_curves(lanes, lane_class.prices - shifts), -1, 1)
-            curves *= weights["steepness"] if self.has_band else 1
-            slopes = round_values("slope", (curves + 1) / 2 * SLOPE_STEPS)
+        weights = {
+            name: self._scale_weights(name, inputs.weights[name][lanes])
+            for name, _ in lane_class.format.cap_counts
+        }
         weight_levels = {
             name: round_values(name, values * lane_class.format.weight_steps)
             for name, values in weights.items()
@@ -140,42 +128,51 @@ class ClassEncoding:
             factors = 1 + self.max_noise_amplitudes * randomness.draw_offsets("tail")[lanes]
             tails = lane_class.count_exceeded_tails((costs + shifts) * factors)
         cost_levels = round_values("cost", lane_class.locate_costs(costs + shifts))
-        return Levels(is_counted, cost_levels, weight_levels, slopes, tails)
+        volume_knots, table = np.zeros(len(lanes), np.int64), TableLevels()
+        if len(self.volume_knots) > 1:
+            fractions = randomness.draw_fractions("volume knot rounding")[lanes]
+            volume_knots = round_weights(self.volume_knots, inputs.weights["volume"][lanes], fractions)
+        if self.table is not None and inputs.curves is not None:
+            offsets = randomness.draw_offsets("tail")[lanes]
+            shifts = self._compute_table_shifts(costs + cost_noise, cost_levels, offsets) + cost_noise
+            table = compute_table_levels(
+                self.table,
+                inputs.curves.select_lanes(lanes, shifts),
+                lambda label: randomness.draw_fractions(label)[lanes],
+            )
+        return Levels(is_counted, cost_levels, weight_levels, tails, volume_knots, table)
 
     def create_levels(self, costs: FloatArray, weight_share: float) -> Levels:
         """Return the levels of a liar that claims `costs` without noise, with the steepest curve."""
         lane_class, lane_format = self.lane_class, self.lane_class.format
         weight = round(weight_share * lane_format.weight_steps)
-        slopes = SLOPE_STEPS * (lane_class.prices > costs)
-        if lane_format.has_shapes:  # A curve is flat toward a cost beyond the range.
-            is_steep = np.where(
-                SHAPE_OFFSETS < 0, costs >= lane_class.bounds[0], costs <= lane_class.bounds[1]
-            )
-            slopes = SHAPE_STEPS * is_steep
         return Levels(
             np.ones(len(costs), bool),
             np.rint(lane_class.locate_costs(costs)).astype(np.int64),
             {name: np.full((count, len(costs)), weight) for name, count in lane_format.cap_counts},
-            slopes if lane_format.has_slopes else slopes[:0],
             lane_class.count_exceeded_tails(costs),
+            np.full(len(costs), round(weight_share * (len(self.volume_knots) - 1))),
+            {} if self.table is None else create_table_levels(self.table, costs, weight_share),
         )
-
-    def describe_slopes(self, levels: Levels, costs: FloatArray) -> FloatArray:
-        """Return the slopes at the knots of the curve with `levels`. Without a band, its steepness is 1."""
-        lane_class, caps = self.lane_class, self.caps["steepness"] if self.has_band else 1.0
-        if not lane_class.format.has_shapes:
-            return (2 * levels.slopes / SLOPE_STEPS - 1) * caps
-        minimizers, weights = costs[np.newaxis], np.ones((1, len(costs)))
-        if self.has_band:
-            weights = caps * levels.weights["steepness"] / lane_class.format.weight_steps
-        magnitudes = lane_class.compute_magnitudes(minimizers)
-        return sum_slopes(lane_class.prices, minimizers, magnitudes, weights, SHAPE_SLOPES[levels.slopes])
 
     def compute_tier_caps(self, name: WeightName, tiers: FloatArray) -> FloatArray:
         """Tier 0 has the smallest weight as its cap, so all members weigh the same. They do not send it."""
         minimum, maximum = self.weight_ranges[name]
         exponents = tiers / dict(self.lane_class.format.cap_counts)[name]
         return minimum * compute_powers(np.full(tiers.shape, maximum / minimum), exponents)
+
+    def _compute_table_shifts(
+        self, costs: FloatArray, levels: IntegerArray, offsets: FloatArray
+    ) -> FloatArray:
+        """Return the fresh noise of a curve: that of its level, as far as a fresh factor can reach.
+
+        With any other noise, a combination of the mean and the table would have less than either. A grid's
+        steps are too wide for that, so there it is independent.
+        """
+        lane_class, reaches = self.lane_class, np.sqrt(3 * _MAX_MEMBER_VARIANCE) * np.abs(costs)
+        errors = lane_class.integrate_shares(lane_class.compute_shares(levels)) - costs
+        is_inside = self.has_band & (lane_class.knots[0] < costs) & (costs < lane_class.knots[-1])
+        return np.where(is_inside, np.clip(errors, -reaches, reaches), reaches * offsets)
 
     def _compute_omission_rates(self, costs: FloatArray) -> FloatArray | float:
         if self.spec.lane_count == 1:

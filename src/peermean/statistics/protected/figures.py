@@ -28,13 +28,7 @@ _DEVIATION_COUNT, _MOVE_SHARE = 1.85, 0.02
 # Without any change it needs more, because rounding and omissions hide some outliers.
 _MIN_DEVIATION_COUNT = 2.2
 # It also has this share of the interval that folding leaves for the plain mean.
-_LEGACY_BAND_FOLDING_SHARE, _GRID_FOLDING_SHARE = 0.6, 0.3
-# In outcome format 3, a cost beyond an outermost knot of a band is taken to exceed it by this share.
-_OUTERMOST_EXCESS = 0.15
-# A cost beyond the highest knot may exceed it by the fourth power of the others' spread over this one.
-_DOUBLING_SPREAD = 0.33
-# In that spread, a cost at the lowest knot counts as this logarithmic distance below it.
-_LOWEST_EXCESS = 0.5
+_GRID_FOLDING_SHARE = 0.3
 _BISECTION_STEP_COUNT = 32
 
 
@@ -75,7 +69,7 @@ def compute_columns(
     columns["lower"], columns["upper"] = _bound_true_means(
         encoding, sums, amplitudes, member_count, byzantine_bound
     )
-    if spec.needs_buckets and not sums.lane_class.format.is_legacy:
+    if spec.needs_buckets:
         # A member also changes which others are winsorized.
         variants = [_compute_rank_columns(encoding, item) for item in _list_sums_without_one(sums)]
         for name in select_windows(spec):
@@ -144,21 +138,15 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
     variances += encoding.distant_omission_factor * _DISTANT_OMISSION_RATE * add_rows(minorities * squares)
     # Errors in one direction offset those in the other, so the changes are added with their signs.
     changes, (lower, upper) = sums.plain_means - means, sums.segment_bounds
-    if encoding.spec.noise and not lane_class.format.is_legacy:
+    if encoding.spec.noise:
         changes = _remove_noise_bias(encoding, sums.plain_means) - means
-    folding_share = _LEGACY_BAND_FOLDING_SHARE if encoding.has_band else _GRID_FOLDING_SHARE
-    if encoding.has_band:
-        if lane_class.format.is_legacy:
-            lowest, highest = lane_class.compute_magnitudes(lane_class.knots[[0, -1]])
-            excesses = sums.segments[-1] * highest - (counts - sums.segments[0]) * lowest
-            changes += _OUTERMOST_EXCESS * excesses / counts
-            tail_excesses = np.maximum(_estimate_tail_lengths(sums) - _OUTERMOST_EXCESS * highest, 0)
-            changes = np.maximum(-changes, changes + tail_excesses * upper[-1] / counts)
-        else:  # Every member that can be at an outermost knot counts as far beyond it as it can be.
-            below, above = _bound_tail_sums(sums)
-            below += add_rows((sums.segments - lower) * lane_class.widths)
-            above += add_rows((upper - sums.segments) * lane_class.widths)
-            changes, folding_share = np.maximum(below / counts - changes, above / counts + changes), 0
+    if (
+        encoding.has_band
+    ):  # Every member that can be at an outermost knot counts as far beyond it as it can be.
+        below, above = _bound_tail_sums(sums)
+        below += add_rows((sums.segments - lower) * lane_class.widths)
+        above += add_rows((upper - sums.segments) * lane_class.widths)
+        changes = np.maximum(below / counts - changes, above / counts + changes)
         # If most costs are beyond an outermost knot, their mean can be anywhere up to the end of the range.
         has_majority = sums.outermost_counts > MAX_OUTERMOST_SHARE * counts
         changes += add_rows(np.abs(lane_class.bounds - means) * has_majority)
@@ -167,7 +155,8 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
     changes = np.abs(changes) + np.maximum(
         0.4 * deviations - np.abs(lane_class.bounds - means).min(axis=0) / 8, 0
     )
-    changes += folding_share * add_rows((upper - lower) * lane_class.widths) / counts
+    if not encoding.has_band:
+        changes += _GRID_FOLDING_SHARE * add_rows((upper - lower) * lane_class.widths) / counts
     errors = np.sqrt(variances) / counts
     margins: FloatArray = np.maximum(_DEVIATION_COUNT * errors + changes, _MIN_DEVIATION_COUNT * errors)
     return margins + encoding.has_band * _MOVE_SHARE * np.abs(means - encoding.centers)
@@ -184,28 +173,6 @@ def _remove_noise_bias(encoding: ClassEncoding, means: FloatArray) -> FloatArray
         is_low = costs + (below - above) / (4 * amplitudes) < means
         lower, upper = np.where(is_low, costs, lower), np.where(is_low, upper, costs)
     return costs
-
-
-def _estimate_tail_lengths(sums: ClassSums) -> FloatArray:
-    """Return how far the costs at a band's highest knot may lie beyond it on average, in outcome format 3.
-
-    This follows from the other members' mean logarithmic distance to their median, so liars at that knot do
-    not lengthen the tail of a lane with close costs.
-    """
-    lane_class, highest_counts = sums.lane_class, sums.segments[-1]
-    minorities = np.minimum(sums.segments - highest_counts, sums.counts - sums.segments)
-    # The core's sum shows no spread. Members that are evenly spread over it have half of this distance.
-    minorities /= np.where(lane_class.steps > 3, 2, 1)
-    magnitudes = lane_class.compute_magnitudes(lane_class.knots)
-    distances = add_rows(minorities * 2 * lane_class.widths / (magnitudes[:-1] + magnitudes[1:]))
-    distances += _LOWEST_EXCESS * (sums.counts - sums.segments[0])
-    # The more members the knot cuts off, the more the others understate the spread.
-    spreads = distances * sums.counts / np.square(np.maximum(sums.counts - highest_counts, 1))
-    lengths: FloatArray = np.minimum(
-        magnitudes[-1] * np.square(np.square(spreads / _DOUBLING_SPREAD)),
-        lane_class.bounds[1] - lane_class.knots[-1],
-    )
-    return lengths
 
 
 def _bound_tail_sums(sums: ClassSums) -> FloatArray:

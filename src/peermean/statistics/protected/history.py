@@ -55,9 +55,8 @@ _decoder = msgspec.msgpack.Decoder(EncodedHistory)
 class History:
     """`encoded` is empty or a result of `encode_update`, maybe for another catalog than that of `spec`."""
 
-    def __init__(self, spec: SessionSpec, encoded: bytes, is_legacy: bool = False) -> None:
+    def __init__(self, spec: SessionSpec, encoded: bytes) -> None:
         self._spec = spec
-        self._is_legacy = is_legacy
         stored = _decoder.decode(encoded) if encoded else EncodedHistory(_VERSION, b"", b"", {})
         self._name_keys = hash_names(spec.lane_names)
         self._keys = _hash_ranges(spec) ^ self._name_keys
@@ -100,10 +99,9 @@ class History:
         entries["count"][(entries["count"] > 0) & bands.is_provisional] *= -1
         entries["peak_count"] = np.minimum(np.rint(bands.peak_counts), _MAX_PEAK_COUNT)
         is_retired = self._entries["age"] + 1 < MAX_AGE
-        if not self._is_legacy:
-            has_last_price = ~np.isnan(self._prices)
-            has_last_price[np.isin(self._origins["name_key"], self._name_keys)] = False
-            is_retired |= has_last_price
+        has_last_price = ~np.isnan(self._prices)
+        has_last_price[np.isin(self._origins["name_key"], self._name_keys)] = False
+        is_retired |= has_last_price
         is_retired[self._indexes] = is_retired[-1] = False
         retired_indexes = np.flatnonzero(is_retired)[:_MAX_RETIRED_LANE_COUNT]
         retired = self._entries[retired_indexes]
@@ -125,8 +123,6 @@ class History:
         prices, origins = self._prices[indexes], self._origins[indexes]
         lane_count = self._spec.lane_count
         origins["name_key"][:lane_count] = self._name_keys
-        if self._is_legacy:  # Release 0.3.0 rescaled every price, which can change its last bit.
-            prices[:lane_count] = bands.prices / self._spec.scale
         if bands.published_prices is not None:
             lanes = np.flatnonzero(~np.isnan(bands.published_prices))
             prices[lanes], origins["age"][lanes] = bands.published_prices[lanes] / self._spec.scale, 0
@@ -134,7 +130,7 @@ class History:
         if (is_unknown := np.isnan(prices)).all():
             return b"", b""
         encoded_prices = np.where(is_unknown, np.nan, prices).astype("<f8").tobytes()
-        return encoded_prices, b"" if self._is_legacy else origins.tobytes()
+        return encoded_prices, origins.tobytes()
 
 
 def _hash_ranges(spec: SessionSpec) -> NDArray[np.uint64]:

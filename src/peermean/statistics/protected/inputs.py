@@ -10,15 +10,10 @@ from typing import Self
 
 import numpy as np
 
-from peermean.statistics.grids import RELATIVE_GRID_SIZES, compute_grid, compute_relative_grid
-from peermean.statistics.pricing.slope_table import interpolate_slopes
-from peermean.statistics.protected.bands import (
-    BASE_HALF_WIDTH,
-    WeightName,
-    compute_min_magnitudes,
-    list_weight_ranges,
-)
-from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.price_table.curves import Curves
+from peermean.statistics.protected.bands import MIN_MAGNITUDE, WeightName, list_weight_ranges
+from peermean.statistics.protected.member_curves import create_penalty_curves, read_submitted_curves
+from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
 from peermean.statistics.submission import Submission
 from peermean.statistics.vector.randomness import derive_persistent_offsets
 
@@ -30,16 +25,12 @@ MAX_PERSISTENT_DEVIATIONS = _COMMON_AMPLITUDE + _LANE_AMPLITUDE
 
 @dataclass(frozen=True, repr=False)
 class MemberInputs:
-    """`costs` may be outside the range. `curve_prices` and `curve_slopes` tabulate curves of steepness 1.
-
-    A curve's steepness is its larger absolute slope at one base half-width from its minimizer.
-    """
+    """`costs` may be outside the range. `curves` is None unless the session has a price table."""
 
     present: BooleanArray
     costs: FloatArray
     weights: dict[WeightName, FloatArray]
-    curve_prices: FloatArray
-    curve_slopes: FloatArray
+    curves: Curves | None
 
     @classmethod
     def from_submission(
@@ -48,9 +39,10 @@ class MemberInputs:
         submission: Submission,
         member_secret: bytes,
         persistent_noise: float,
-        is_legacy: bool = False,
+        min_magnitudes: FloatArray | float = MIN_MAGNITUDE,
     ) -> Self:
-        present, ranges = submission.present, list_weight_ranges(spec, is_legacy)
+        """A curve's steepness is measured at a distance that is relative to at least `min_magnitudes`."""
+        present, ranges = submission.present, list_weight_ranges(spec)
         common_offsets, lane_offsets = derive_persistent_offsets(member_secret, spec, present)
         deviations = _COMMON_AMPLITUDE * common_offsets + _LANE_AMPLITUDE * lane_offsets
         cost_factors, volume_factors, steepness_factors = 1 + persistent_noise * deviations
@@ -58,33 +50,12 @@ class MemberInputs:
         # Without rounding, a cost of a few units would be recognizable, and so would its factor.
         costs = np.rint(true_costs * cost_factors)
         weights: dict[WeightName, FloatArray] = {name: np.ones(spec.lane_count) for name in ranges}
-        prices = slopes = np.zeros((0, spec.lane_count))
         if spec.needs_volumes and submission.volumes is not None:
             weights["volume"] = np.where(present, submission.volumes * volume_factors, 1)
-        if spec.needs_curves and submission.slopes is not None:
-            slopes = np.where(present, submission.slopes.T, 0.0)
-            # A minimizer that the range has cut is known to the organizer, and would reveal the factor.
-            is_cut = (true_costs == spec.minimums) & (slopes[0] >= 0) | (true_costs == spec.maximums) & (
-                slopes[-1] < 0
-            )
-            costs = np.where(is_cut, true_costs, costs)
-            min_magnitudes = compute_min_magnitudes(spec)
-            if len(slopes) in RELATIVE_GRID_SIZES:
-                prices = compute_relative_grid(true_costs, len(slopes))
-            else:  # Release 0.2.0 stored this form.
-                prices = compute_grid(spec, len(slopes))
-            # A public distance would reveal the factor that it is multiplied by.
-            distances = BASE_HALF_WIDTH * np.maximum(np.abs(true_costs), min_magnitudes / cost_factors)
-            ends = interpolate_slopes(
-                prices, slopes, np.stack([true_costs - distances, true_costs + distances])
-            )
-            steepness = np.maximum(np.abs(ends).max(axis=0), ranges["steepness"][0] / steepness_factors)
-            weights["steepness"] = steepness * steepness_factors
-            prices, slopes = prices * np.where(is_cut, 1, cost_factors), slopes / steepness
-        return cls(present, costs, weights, prices, slopes)
-
-    def evaluate_curves(self, lanes: IntegerArray, prices: FloatArray) -> FloatArray:
-        """Return the slopes at `prices`, which have a column for each of `lanes`."""
-        if not len(self.curve_slopes):
-            return np.zeros_like(prices)
-        return interpolate_slopes(self.curve_prices[:, lanes], self.curve_slopes[:, lanes], prices)
+        curves = None
+        if spec.needs_curves:
+            curves = read_submitted_curves(spec, submission, cost_factors, steepness_factors, min_magnitudes)
+            costs, weights["steepness"] = curves.minimizers, curves.steepness
+        elif spec.objective is not None and spec.objective.is_tabulated:
+            curves = create_penalty_curves(spec, present, costs, weights.get("volume", 1.0), min_magnitudes)
+        return cls(present, costs, weights, curves)

@@ -11,6 +11,8 @@ from functools import cached_property, partial
 
 import numpy as np
 
+from peermean.statistics.price_table.parameters import create_grid_format, create_hinted_format
+from peermean.statistics.price_table.statement import TableFormat
 from peermean.statistics.protected.bands import (
     MIN_MAGNITUDE,
     Bands,
@@ -19,6 +21,8 @@ from peermean.statistics.protected.bands import (
     compute_min_magnitudes,
     compute_powers,
     count_tiers,
+    get_unit_name,
+    has_price_table,
     list_weight_ranges,
 )
 from peermean.statistics.protected.geometry import (
@@ -29,6 +33,8 @@ from peermean.statistics.protected.geometry import (
     count_members_beyond,
     integrate_segments,
 )
+from peermean.statistics.protected.member_curves import compute_steepness_range
+from peermean.statistics.protected.volume_survey import count_volume_knots
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.vector.channels import compute_counter_multipliers
 
@@ -38,11 +44,9 @@ _SMALL_LANE_COUNT = 500
 _SHORT_RATIOS = (1.27, 1.82)
 _MEDIUM_RATIOS = (1.14, 1.3, 1.55, 1.85, 2.7)
 _LONG_RATIOS = (1.14, 1.3, 1.55, 1.85, 2.4, 3.4)
-# Up to this peak count, a folded band is sized for the contributors that fit in one element.
-_MAX_COMPACT_PEAK_COUNT, _COMPACT_CAPACITY = 80, 106
-_PRICE_SEGMENT_COUNT = 6
-# A penalty multiplies a liar's effect on the price, and a narrower band offsets that.
-_PENALTY_WIDTH_FACTOR = 0.88
+# Up to each peak count, a folded band is sized for this many contributors. Its sums then fit in one element,
+# or those of a price table in fewer.
+_CAPACITIES, _TABLE_CAPACITIES = {80: 106}, {40: 63, 140: 210}
 # A quartile is the mean cost of this share of the members around it, so that it moves continuously.
 _QUARTILE_WINDOW = 0.3
 
@@ -58,15 +62,16 @@ _GRID_RATIO = 1.18
 _MIN_WEIGHTED_GRID_RATIO = 1.12
 _MIN_MIRRORED_GRID_RATIO = 1.001
 # The last size covers every valid range from 0.
-_GRID_SIZES, _LEGACY_GRID_SIZES = (18, 24, 36, 54, 72, 84, 108, 132, 180), (18, 24, 36, 54, 84, 162)
+_GRID_SIZES = (18, 24, 36, 54, 72, 84, 108, 132, 180)
 # The segments of all wide lanes together, unless the minimum size gives more.
-_MAX_GRID_SEGMENTS, _LEGACY_MAX_GRID_SEGMENTS, _MIN_LIMITED_GRID_SIZE = 1_440_000, 84_000, 54
+_MAX_GRID_SEGMENTS, _MIN_LIMITED_GRID_SIZE = 1_440_000, 54
 # A catalog whose lanes would have more segments together keeps the plain grid for its provisional bands.
 _MAX_FINE_SEGMENTS = 2_400_000
-# The caps of one kind of weight on all lanes with curves together. This keeps every dealing within a frame.
-_MAX_SHAPE_TIERS = 150_000
-# So does this limit on their other elements. A lane has a level, and at most this many other bits.
-_MAX_SHAPE_ELEMENTS, _SHAPE_BIT_COUNT = 1_850_000, 40
+# The caps of one kind of weight on all lanes with a price table. This keeps every dealing within a frame.
+_MAX_TABLE_TIERS = 150_000
+# So does this limit on their other elements. In sums of one bit, a lane's table and level take at most the
+# second number per segment, plus the third.
+_MAX_TABLE_ELEMENTS, _TABLE_SUMS_PER_SEGMENT, _TABLE_SUMS_PER_LANE = 1_850_000, 7, 32
 
 
 @dataclass(frozen=True)
@@ -81,14 +86,14 @@ class LaneFormat:
     capacity: int
     cap_counts: tuple[tuple[WeightName, int], ...]
     """Under how many caps a member sends each kind of weight."""
-    has_slopes: bool
     is_folded: bool
-    is_legacy: bool = False
-    """Whether the session has outcome format 3."""
     fine_rows: range = range(0)
     """The segments of a grid that a provisional band has divided into thirds."""
     tail_count: int = 0
     """How many of `TAIL_RATIOS` a band compares a cost with."""
+    table: TableFormat | None = None
+    volume_knot_count: int = 1
+    """The size of the histogram of volumes, from which a weighted price's margin derives."""
 
     @property
     def grid_positions(self) -> FloatArray:
@@ -96,11 +101,6 @@ class LaneFormat:
         thirds = [1 if row in self.fine_rows else _FINE_STEP_COUNT for row in range(len(self.steps))]
         positions: FloatArray = np.cumsum([0.0, *thirds]) / _FINE_STEP_COUNT
         return positions
-
-    @property
-    def has_shapes(self) -> bool:
-        """Whether a curve is sent as a shape, and not as its slopes at the knots."""
-        return self.has_slopes and not self.is_legacy
 
     @property
     def has_public_count(self) -> bool:
@@ -111,9 +111,10 @@ class LaneFormat:
     def weight_steps(self) -> int:
         return 7 if self.core else 3
 
-    def count_products(self, name: WeightName) -> int:
-        """A weight multiplies a grid's two waves, or the core's segments. Legacy slopes include theirs."""
-        return len(self.core) * (name == "volume" or self.has_shapes) if self.core else 2
+    @property
+    def product_count(self) -> int:
+        """A weight multiplies the core's segments, or a grid's two waves."""
+        return len(self.core) or 2
 
 
 @dataclass(frozen=True)
@@ -125,8 +126,6 @@ class LaneClass:
     prices: FloatArray
     bounds: FloatArray
     min_magnitudes: FloatArray
-    width_factor: float = 1
-    """Multiplies the half-widths that follow from the counts."""
 
     @cached_property
     def knots(self) -> FloatArray:
@@ -149,9 +148,15 @@ class LaneClass:
     def core_rows(self) -> slice:
         return slice(self.format.core.start, self.format.core.stop)
 
+    def select_lanes(self, is_selected: BooleanArray, lane_format: LaneFormat) -> "LaneClass":
+        prices, bounds, min_magnitudes = (
+            item.compress(is_selected, -1) for item in (self.prices, self.bounds, self.min_magnitudes)
+        )
+        return LaneClass(lane_format, self.lanes[is_selected], prices, bounds, min_magnitudes)
+
     def compute_band_ends(self, centers: FloatArray, counts: FloatArray) -> FloatArray:
         """Return the two ends of the core of a band around `centers`."""
-        half_widths = self.width_factor * compute_half_widths(counts)
+        half_widths = compute_half_widths(counts)
         return np.clip(self._compute_band(centers, half_widths, ()), *self.bounds)
 
     def count_distant_members(
@@ -198,7 +203,7 @@ class LaneClass:
     def _compute_band(
         self, centers: FloatArray, half_widths: FloatArray, ratios: tuple[float, ...]
     ) -> FloatArray:
-        is_signed = _find_symmetric_bands(self.bounds, centers, self.min_magnitudes, self.format.is_legacy)
+        is_signed = _find_symmetric_bands(self.bounds, centers, self.min_magnitudes)
         factors = np.array([1.0, *ratios])
         return compute_band_prices(centers, self.min_magnitudes, half_widths, is_signed, factors, 1)
 
@@ -209,57 +214,74 @@ def add_rows(rows: FloatArray) -> FloatArray:
     return total
 
 
-def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands, is_legacy: bool) -> list[LaneClass]:
+def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands) -> list[LaneClass]:
     bounds, min_magnitudes = spec.bounds.astype(np.float64), compute_min_magnitudes(spec)
-    has_penalty = spec.objective is not None and spec.objective.below_cost_penalty != 1
-    width_factor = _PENALTY_WIDTH_FACTOR if has_penalty else 1
-    half_widths = width_factor * compute_half_widths(bands.counts)
-    band_magnitudes = min_magnitudes if is_legacy else bands.scale_min_magnitudes(min_magnitudes)
-    is_signed = _find_symmetric_bands(bounds, bands.centers, band_magnitudes, is_legacy)
-    size_limit = _compute_size_limit(spec, member_count, is_legacy)
+    half_widths, band_magnitudes = (
+        compute_half_widths(bands.counts),
+        bands.scale_min_magnitudes(min_magnitudes),
+    )
+    is_signed = _find_symmetric_bands(bounds, bands.centers, band_magnitudes)
+    size_limit = _compute_size_limit(spec, member_count)
     classes: list[LaneClass] = []
-    for is_selected, ratios, lane_format in _list_band_formats(spec, member_count, bands, is_legacy):
+    for is_selected, ratios, lane_format in _list_band_formats(spec, member_count, bands):
         if len(lanes := np.flatnonzero(is_selected & bands.has_core)):
             columns = bands.centers[lanes], band_magnitudes[lanes], half_widths[lanes], is_signed[lanes]
             prices = compute_band_prices(*columns, np.array([1.0, *ratios]), len(lane_format.core))
-            band = LaneClass(
-                lane_format, lanes, prices, bounds.take(lanes, 1), band_magnitudes[lanes], width_factor
-            )
-            classes += [band] if is_legacy or size_limit == _GRID_SIZES[0] else _split_by_tail(band)
-    for all_lanes, size in _list_grid_sizes(bounds, np.flatnonzero(~bands.has_core), size_limit, is_legacy):
+            band = LaneClass(lane_format, lanes, prices, bounds.take(lanes, 1), band_magnitudes[lanes])
+            classes += [band] if size_limit == _GRID_SIZES[0] else _split_by_tail(band)
+    for all_lanes, size in _list_grid_sizes(bounds, np.flatnonzero(~bands.has_core), size_limit):
         for has_history in (False, True):
             if not len(lanes := all_lanes[bands.has_band[all_lanes] == has_history]):
                 continue
-            create_grid = partial(_create_grid, spec, member_count, lanes, size, width_factor, is_legacy)
+            create_grid = partial(_create_grid, spec, member_count, lanes, size)
             # Together with the sums of weights, divided segments would reveal too much to subtraction.
-            is_divided = has_history and not list_weight_ranges(spec)
+            is_divided = has_history and not (list_weight_ranges(spec) or has_price_table(spec))
             grid = _divide_grid(create_grid(can_fold=False), bands.centers[lanes]) if is_divided else None
             if grid is None or len(grid.format.steps) > min(
                 size_limit, _MAX_FINE_SEGMENTS // spec.lane_count
             ):
                 grid = create_grid(can_fold=spec.lane_count > _SMALL_LANE_COUNT)
-            classes.append(grid)
-    return classes
+            classes += _split_by_hints(grid, has_history & (bands.get_caps(get_unit_name(spec))[lanes] > 0))
+    return (
+        list(map(_add_far_slopes, classes)) if has_price_table(spec) and _has_linked_lanes(spec) else classes
+    )
+
+
+def _has_linked_lanes(spec: SessionSpec) -> bool:
+    objective = spec.objective
+    return bool(
+        objective and (objective.couplings or any(len(row.terms) > 1 for row in objective.constraints))
+    )
+
+
+def _add_far_slopes(lane_class: LaneClass) -> LaneClass:
+    table = lane_class.format.table and replace(lane_class.format.table, has_far_slopes=True)
+    return replace(lane_class, format=replace(lane_class.format, table=table))
 
 
 def _split_by_tail(band: LaneClass) -> Iterator[LaneClass]:
     reaches = np.maximum(band.prices[0] - band.bounds[0], band.bounds[1] - band.prices[-1])
     has_tail = reaches > _MIN_TAIL_RATIO * band.outermost_magnitudes
     for tail_count, is_selected in ((0, ~has_tail), (len(TAIL_RATIOS), has_tail)):
-        if len(indexes := np.flatnonzero(is_selected)):
-            columns = (item.take(indexes, -1) for item in (band.prices, band.bounds, band.min_magnitudes))
-            prices, bounds, min_magnitudes = columns
-            lane_format = replace(band.format, tail_count=tail_count)
-            yield LaneClass(
-                lane_format, band.lanes[indexes], prices, bounds, min_magnitudes, band.width_factor
-            )
+        if is_selected.any():
+            yield band.select_lanes(is_selected, replace(band.format, tail_count=tail_count))
 
 
-def _compute_size_limit(spec: SessionSpec, member_count: int, is_legacy: bool) -> int:
-    if not spec.needs_curves or is_legacy:
+def _split_by_hints(grid: LaneClass, has_hints: BooleanArray) -> Iterator[LaneClass]:
+    """A provisional band can have a table with hints, whose slopes include the weights."""
+    has_hints = has_hints & (grid.format.table is not None)
+    if not has_hints.all():
+        yield grid.select_lanes(~has_hints, grid.format)
+    if has_hints.any():
+        table = create_hinted_format(grid.format.capacity, is_long=False)
+        yield grid.select_lanes(has_hints, replace(grid.format, cap_counts=(), table=table))
+
+
+def _compute_size_limit(spec: SessionSpec, member_count: int) -> int:
+    if not has_price_table(spec):
         return _MAX_FINE_SEGMENTS
-    bit_count = _MAX_SHAPE_ELEMENTS * len(compute_counter_multipliers(member_count)) // spec.lane_count
-    return max(bit_count - _SHAPE_BIT_COUNT, _GRID_SIZES[0])
+    sum_count = _MAX_TABLE_ELEMENTS * len(compute_counter_multipliers(member_count)[:3]) // spec.lane_count
+    return max((sum_count - _TABLE_SUMS_PER_LANE) // _TABLE_SUMS_PER_SEGMENT, _GRID_SIZES[0])
 
 
 def _create_grid(
@@ -267,26 +289,37 @@ def _create_grid(
     member_count: int,
     lanes: IntegerArray,
     even_size: int,
-    width_factor: float,
-    is_legacy: bool,
     can_fold: bool,
 ) -> LaneClass:
     bounds = spec.bounds.astype(np.float64).take(lanes, 1)
-    # Ranks and gaps need the exact segments. With both signs or on a finer grid, honest members would cancel.
-    has_both_signs = _find_signed_ranges(bounds) if is_legacy else _find_mirrored_ranges(bounds)
-    has_shapes = spec.needs_curves and not is_legacy
-    is_folded = can_fold and not (spec.needs_buckets or has_shapes or has_both_signs.any())
-    size, ranges = even_size - is_folded, list_weight_ranges(spec, is_legacy)
+    # Ranks need the exact segments, and tables finer tiers. With both signs or on a finer grid, honest
+    # members would cancel.
+    has_both_signs = _find_mirrored_ranges(bounds)
+    is_folded = can_fold and not (spec.needs_buckets or has_price_table(spec) or has_both_signs.any())
+    size, ranges = even_size - is_folded, list_weight_ranges(spec)
     min_ratio = _GRID_RATIO if is_folded else _MIN_WEIGHTED_GRID_RATIO if ranges else 1
-    max_count = _MAX_SHAPE_TIERS // spec.lane_count if has_shapes else size
+    max_count = _MAX_TABLE_TIERS // spec.lane_count if has_price_table(spec) else size
     cap_counts = tuple((name, min(count_tiers(ends, is_folded), max_count)) for name, ends in ranges.items())
+    table = _create_table_format(spec, member_count, even_size) if has_price_table(spec) else None
     lane_format = LaneFormat(
-        (1,) * size, range(0), member_count, cap_counts, spec.needs_curves, is_folded, is_legacy
+        (1,) * size,
+        range(0),
+        member_count,
+        cap_counts,
+        is_folded,
+        table=table,
+        volume_knot_count=count_volume_knots(spec, has_band=False),
     )
     prices = _compute_grid(bounds, size, min_ratio)
-    if not is_legacy and has_both_signs.any():
+    if has_both_signs.any():
         prices = np.where(has_both_signs, _compute_mirrored_grid(bounds, size, min_ratio), prices)
-    return LaneClass(lane_format, lanes, prices, bounds, compute_min_magnitudes(spec)[lanes], width_factor)
+    return LaneClass(lane_format, lanes, prices, bounds, compute_min_magnitudes(spec)[lanes])
+
+
+def _create_table_format(spec: SessionSpec, member_count: int, size: int) -> TableFormat:
+    """Return the price table of a grid with `size` segments."""
+    is_short = _compute_size_limit(spec, member_count) == _GRID_SIZES[0]
+    return create_grid_format(member_count, size + 1, compute_steepness_range(spec), is_short)
 
 
 def _divide_grid(grid: LaneClass, centers: FloatArray) -> LaneClass:
@@ -308,32 +341,41 @@ def _divide_grid(grid: LaneClass, centers: FloatArray) -> LaneClass:
 
 
 def _list_band_formats(
-    spec: SessionSpec, member_count: int, bands: Bands, is_legacy: bool
+    spec: SessionSpec, member_count: int, bands: Bands
 ) -> Iterator[tuple[BooleanArray | bool, tuple[float, ...], LaneFormat]]:
     """Yield the lanes and the outer ratios of each format."""
-    cap_counts = tuple((name, 1) for name in list_weight_ranges(spec))
-    is_small = spec.lane_count <= _SMALL_LANE_COUNT
-    has_table = spec.objective is not None and spec.objective.is_tabulated
-    is_folded = not (is_small or has_table or spec.needs_buckets)
+    has_table, is_small = has_price_table(spec), spec.lane_count <= _SMALL_LANE_COUNT
+    # The slopes of a table include their weights.
+    cap_counts = () if has_table else tuple((name, 1) for name in list_weight_ranges(spec))
+    is_folded = not (is_small or spec.needs_buckets)
     ratios = _SHORT_RATIOS if is_folded else _LONG_RATIOS if is_small else _MEDIUM_RATIOS
 
-    def create_format(core_steps: tuple[int, ...], capacity: int = member_count) -> LaneFormat:
+    def create_format(
+        core_steps: tuple[int, ...], capacity: int = member_count, is_busy: bool = False
+    ) -> LaneFormat:
         outer_steps, core = (1,) * len(ratios), range(len(ratios), len(ratios) + len(core_steps))
         steps = outer_steps + core_steps + outer_steps
-        return LaneFormat(steps, core, capacity, cap_counts, spec.needs_curves, is_folded, is_legacy)
+        table = create_hinted_format(capacity, is_small, is_busy) if has_table else None
+        knot_count = count_volume_knots(spec, has_band=True)
+        return LaneFormat(
+            steps, core, capacity, cap_counts, is_folded, table=table, volume_knot_count=knot_count
+        )
 
     if is_folded:
-        is_compact = (bands.peak_counts <= _MAX_COMPACT_PEAK_COUNT) | (member_count <= _COMPACT_CAPACITY)
-        yield is_compact, ratios, create_format((15,), min(member_count, _COMPACT_CAPACITY))
-        yield ~is_compact, ratios, create_format((31,))
+        is_left, is_busy = np.ones(spec.lane_count, bool), False
+        for max_peak_count, capacity in (_TABLE_CAPACITIES if has_table else _CAPACITIES).items():
+            is_compact = is_left & ((bands.peak_counts <= max_peak_count) | (member_count <= capacity))
+            yield is_compact, ratios, create_format((15,), min(member_count, capacity), is_busy)
+            is_left, is_busy = is_left & ~is_compact, True
+        yield is_left, ratios, create_format((31,), is_busy=True)
     elif spec.needs_buckets:
         yield True, ratios, create_format((1,) * spec.bucket_count)
     else:
-        yield True, ratios, create_format((3,) * _PRICE_SEGMENT_COUNT if has_table else (31,))
+        yield True, ratios, create_format((31,))
 
 
 def _find_signed_ranges(bounds: FloatArray) -> BooleanArray:
-    """Return the ranges of which over a sixteenth is negative. Format 3 divides them linearly."""
+    """Return the ranges of which over a sixteenth is negative."""
     is_signed: BooleanArray = -16 * bounds[0] > bounds[1] - bounds[0]
     return is_signed
 
@@ -345,9 +387,10 @@ def _find_mirrored_ranges(bounds: FloatArray) -> BooleanArray:
 
 
 def _find_symmetric_bands(
-    bounds: FloatArray, centers: FloatArray, min_magnitudes: FloatArray, is_legacy: bool
+    bounds: FloatArray, centers: FloatArray, min_magnitudes: FloatArray
 ) -> BooleanArray:
-    return _find_signed_ranges(bounds) if is_legacy else (bounds[0] < 0) & (2 * centers < min_magnitudes)
+    is_symmetric: BooleanArray = (bounds[0] < 0) & (2 * centers < min_magnitudes)
+    return is_symmetric
 
 
 def _compute_mirrored_spans(bounds: FloatArray, offsets: FloatArray | float) -> FloatArray:
@@ -359,24 +402,19 @@ def _compute_mirrored_spans(bounds: FloatArray, offsets: FloatArray | float) -> 
 
 
 def _list_grid_sizes(
-    bounds: FloatArray, lanes: IntegerArray, size_limit: int, is_legacy: bool
+    bounds: FloatArray, lanes: IntegerArray, size_limit: int
 ) -> Iterator[tuple[IntegerArray, int]]:
     """Yield at most two classes, because each takes its own rows of the proof."""
     if not len(lanes):
         return
-    minimums, maximums = bounds[:, lanes]
-    sizes = _LEGACY_GRID_SIZES if is_legacy else _GRID_SIZES
+    sizes = _GRID_SIZES
     # The largest ratio of a range's ends that each size but the last covers.
     reaches = np.cumprod(np.full(sizes[-1], _GRID_RATIO))[np.array(sizes[:-1]) - 3]
-    indexes = np.searchsorted(reaches, (maximums + MIN_MAGNITUDE) / (np.abs(minimums) + MIN_MAGNITUDE))
-    indexes[_find_signed_ranges(bounds)[lanes]] = 2
-    if not is_legacy:
-        indexes = np.searchsorted(reaches, _compute_mirrored_spans(bounds[:, lanes], MIN_MAGNITUDE))
+    indexes = np.searchsorted(reaches, _compute_mirrored_spans(bounds[:, lanes], MIN_MAGNITUDE))
     if (indexes == 0).any():
         yield lanes[indexes == 0], sizes[0]
     if wide_count := int(np.count_nonzero(indexes)):
-        max_segments = _LEGACY_MAX_GRID_SEGMENTS if is_legacy else _MAX_GRID_SEGMENTS
-        max_size = min(max(max_segments // wide_count, _MIN_LIMITED_GRID_SIZE), size_limit)
+        max_size = min(max(_MAX_GRID_SEGMENTS // wide_count, _MIN_LIMITED_GRID_SIZE), size_limit)
         yield lanes[indexes > 0], max(size for size in sizes[: indexes.max() + 1] if size <= max_size)
 
 

@@ -10,15 +10,17 @@ from peermean.crypto.circuit import BLINDING_LENGTH, Circuit, Witness
 from peermean.crypto.field import FieldVector
 from peermean.statistics.contribution import Contribution, Limit
 from peermean.statistics.layout import BLINDING_GROUP, Layout
+from peermean.statistics.price_table.cost import ClassTable, TableCost
 from peermean.statistics.pricing.prices import SummedCost
 from peermean.statistics.protected.bands import (
     MIN_MAGNITUDE,
     Bands,
     WeightName,
     compute_min_magnitudes,
+    get_unit_name,
+    has_price_table,
     list_weight_ranges,
 )
-from peermean.statistics.protected.costs import build_cost
 from peermean.statistics.protected.encoding import ClassEncoding
 from peermean.statistics.protected.figures import (
     compute_columns,
@@ -29,13 +31,16 @@ from peermean.statistics.protected.inputs import MemberInputs
 from peermean.statistics.protected.knots import classify_lanes
 from peermean.statistics.protected.opening import OpenedClass, compute_next_bands, merge_columns
 from peermean.statistics.protected.packing import ClassVector, Levels
-from peermean.statistics.protected.shapes import SHAPE_OFFSETS, SHAPE_SLOPES
+from peermean.statistics.protected.quadratic_cost import WinsorizedCost
 from peermean.statistics.results import LaneResult
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.submission import Submission, limit_submission, list_changes
-from peermean.statistics.vector.columns import Columns, LaneColumns, build_lane_results
+from peermean.statistics.vector.columns import LIAR_BOUND_COUNT, Columns, LaneColumns, build_lane_results
 from peermean.statistics.vector.component import Totals
 from peermean.statistics.vector.randomness import LaneRandomness
+
+# Until a grid has shown the scale of a range with negative costs, steepness is measured at this ratio of it.
+_UNKNOWN_MAGNITUDE_RATIO = 0.25
 
 
 class ProtectedLayout(Layout):
@@ -49,21 +54,24 @@ class ProtectedLayout(Layout):
         bands: Bands,
         persistent_noise: float,
     ) -> None:
-        self._is_legacy = False
-        self._weight_ranges = list_weight_ranges(spec, self._is_legacy)
-        for name in self._weight_ranges:  # Only a grid finds a cap.
-            is_unknown = bands.get_caps(name) == 0
-            bands = bands.remove_lanes(is_unknown) if self._is_legacy else bands.mark_provisional(is_unknown)
-        if not self._is_legacy:  # Only a grid shows how wide a band near 0 must be.
-            is_near_zero = np.maximum(np.abs(bands.centers), MIN_MAGNITUDE) < compute_min_magnitudes(spec)
-            bands = bands.mark_provisional(is_near_zero & (bands.get_caps("magnitude") == 0))
+        self._weight_ranges = list_weight_ranges(spec)
+        # Only a grid finds a cap or a unit, and shows how wide a band near 0 must be.
+        cap_names = [get_unit_name(spec)] if has_price_table(spec) else list(self._weight_ranges)
+        for name in cap_names:
+            bands = bands.mark_provisional(bands.get_caps(name) == 0)
+        min_magnitudes, has_magnitude = compute_min_magnitudes(spec), bands.get_caps("magnitude") > 0
+        is_near_zero = np.maximum(np.abs(bands.centers), MIN_MAGNITUDE) < min_magnitudes
+        bands = bands.mark_provisional(is_near_zero & ~has_magnitude)
+        self._curve_magnitudes = bands.scale_min_magnitudes(
+            min_magnitudes * np.where(has_magnitude, 1, _UNKNOWN_MAGNITUDE_RATIO)
+        )
         self.bands, self.persistent_noise = bands, persistent_noise
         self._member_count = member_count
         self._contributor_threshold = max(contributor_threshold, 1)
         self.encodings: list[ClassEncoding] = []
         self._vectors: list[ClassVector] = []
         offset = 0
-        for lane_class in classify_lanes(spec, member_count, bands, self._is_legacy):
+        for lane_class in classify_lanes(spec, member_count, bands):
             self.encodings.append(ClassEncoding(spec, lane_class, bands, contributor_threshold))
             self._vectors.append(ClassVector(lane_class, member_count, offset))
             offset = self._vectors[-1].end
@@ -91,8 +99,7 @@ class ProtectedLayout(Layout):
         return witness
 
     def describe_levels(self, levels: Sequence[Levels], is_present: BooleanArray) -> Contribution:
-        counts, costs, volumes, cost_levels, steepness = np.ones((5, self.spec.lane_count))
-        shapes = np.ones((len(SHAPE_OFFSETS), self.spec.lane_count))
+        counts, costs, volumes, cost_levels, minimizers = np.ones((5, self.spec.lane_count))
         slopes: dict[int, FloatArray] = {}
         prices: dict[int, FloatArray] = {}
         for encoding, item in zip(self.encodings, levels, strict=True):
@@ -103,25 +110,14 @@ class ProtectedLayout(Layout):
                 volumes[lanes] = (
                     encoding.caps["volume"] * item.weights["volume"] / lane_class.format.weight_steps
                 )
-            if lane_class.format.has_shapes:
-                shapes[:, lanes] = SHAPE_SLOPES[item.slopes]
-                steepness[lanes] = item.weights["steepness"][0] / lane_class.format.weight_steps
-            if lane_class.format.has_slopes:
-                rows = encoding.describe_slopes(item, costs[lanes])
+            if (table := encoding.table) is not None:
+                minimizers[lanes] = table.minimizer_knots[item.table["minimizer"], np.arange(len(lanes))]
+                rows = table.caps * (item.table["slope"] / table.format.level_count - 1)
                 slopes |= dict(zip(lanes.tolist(), rows.T, strict=True))
-                prices |= dict(zip(lanes.tolist(), lane_class.prices.T, strict=True))
+                prices |= dict(zip(lanes.tolist(), table.points.T, strict=True))
         caps = self.get_caps("volume") if self.spec.needs_volumes else None
         return Contribution(
-            is_present,
-            counts,
-            costs,
-            volumes,
-            slopes or None,
-            prices or None,
-            caps,
-            cost_levels,
-            shapes,
-            steepness,
+            is_present, counts, costs, volumes, slopes or None, prices or None, caps, cost_levels, minimizers
         )
 
     def create_extreme_witness(self) -> Witness:
@@ -145,36 +141,53 @@ class ProtectedLayout(Layout):
         return ends
 
     def get_caps(self, name: WeightName, classes: Sequence[OpenedClass] = ()) -> FloatArray:
-        """Return NaN on a lane without a band or with a provisional one, unless `classes` publish it."""
+        """Return NaN on a lane without a band or with a provisional one, unless `classes` publish it.
+
+        A band with a price table has no cap on weights either, because the table caps the slopes.
+        """
         caps = np.clip(self.bands.get_caps(name), *self._weight_ranges[name])
-        caps = np.where(self.bands.has_core, caps, np.nan)
-        for item in (item for item in classes if name in item.sums.tiers and not self._is_legacy):
+        caps = np.where(self.bands.has_core & (not has_price_table(self.spec)), caps, np.nan)
+        for item in (item for item in classes if name in item.sums.tiers):
             # The result mixes two tiers, so all weights from the higher one's cap count alike.
             tier_caps = item.encoding.compute_tier_caps(name, np.ceil(item.sums.tiers[name].tiers))
             caps[item.lanes[item.is_published]] = tier_caps[item.is_published]
         return caps
 
     def list_limits(self, submission: Submission, classes: Sequence[OpenedClass] = ()) -> list[Limit]:
-        """Without the result's `classes`, this is a forecast. A curve is listed with its steepness.
-
-        The report of an outcome of format 3 stays as its release gave it.
-        """
+        """Without the result's `classes`, this is a forecast. A curve is listed with its steepness."""
         spec, slopes = self.spec, submission.slopes
         costs = np.clip(submission.costs, *np.rint(self.get_band_ends(classes)).astype(np.int64))
-        for item in (item for item in classes if item.encoding.has_band and not self._is_legacy):
+        for item in (item for item in classes if item.encoding.has_band):
             counted_costs = _compute_counted_costs(item, submission.costs[item.lanes].astype(np.float64))
             costs[item.lanes[item.is_published]] = np.rint(counted_costs[item.is_published])
         volumes = limit_submission(spec, submission).volumes
         if volumes is not None and spec.needs_volumes:
             volumes = np.fmin(volumes, np.ceil(self.get_caps("volume", classes))).astype(np.int64)
-        if slopes is not None and spec.needs_curves:
-            weights = MemberInputs.from_submission(spec, submission, b"", 0, self._is_legacy).weights
-            if not self._is_legacy:
-                slopes = weights["steepness"][:, np.newaxis]
-                submission = replace(submission, slopes=slopes)
-            factors = np.fmin(self.get_caps("steepness", classes) / weights["steepness"], 1)
-            slopes = slopes * factors[:, np.newaxis]
+        if has_price_table(spec):
+            steepness, caps = self._measure_steepness(submission), self._get_slope_caps(classes)
+            if spec.needs_curves:
+                submission = replace(submission, slopes=steepness[:, np.newaxis])
+                slopes = np.fmin(steepness, caps)[:, np.newaxis]
+            elif volumes is not None and spec.needs_volumes:
+                factors = np.where(self.bands.has_core, np.minimum(caps / steepness, 1), 1)
+                volumes = np.ceil(volumes * factors).astype(np.int64)
         return list_changes(spec, submission, Submission(submission.present, costs, volumes, slopes))
+
+    def _measure_steepness(self, submission: Submission) -> FloatArray:
+        curves = MemberInputs.from_submission(self.spec, submission, b"", 0, self._curve_magnitudes).curves
+        return np.ones(self.spec.lane_count) if curves is None else curves.steepness
+
+    def _get_slope_caps(self, classes: Sequence[OpenedClass]) -> FloatArray:
+        """Return the cap of each table with hints, or else that of a curve's weight."""
+        caps = (
+            self.get_caps("steepness", classes)
+            if self.spec.needs_curves
+            else np.full(self.spec.lane_count, np.nan)
+        )
+        for encoding in self.encodings:
+            if encoding.table is not None and encoding.table.format.has_hints:
+                caps[encoding.lane_class.lanes] = encoding.table.caps
+        return caps
 
     def read_counts(self, partial_sum: FieldVector) -> IntegerArray:
         counts = np.empty(self.spec.lane_count, np.int64)
@@ -193,18 +206,14 @@ class ProtectedLayout(Layout):
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
     ) -> list[LaneResult]:
         classes = self.open_classes(total, opened_groups)
-        columns: Columns = self._compute_price_columns(total, opened_groups, 0, prices)
-        if columns:
-            is_unsolved = np.isnan(columns["price"])
-            columns["price_lower"] = np.where(is_unsolved, np.nan, self._constraints.min_prices)
-            columns["price_upper"] = np.where(is_unsolved, np.nan, self._constraints.max_prices)
+        columns: Columns = self._compute_price_columns(total, opened_groups, LIAR_BOUND_COUNT, prices)
         arguments = self.persistent_noise, self._member_count, byzantine_bound
         columns |= self._merge_figures(
             classes, lambda item: compute_columns(item.encoding, item.sums, *arguments)
         )
         outside_counts = merge_columns(classes, lambda item: count_limited_members(item.sums).astype(int))
         return build_lane_results(
-            self.spec.lane_names, *self._build_columns(classes, columns, outside_count=outside_counts)
+            self.spec.lane_names, *self._build_columns(classes, columns, prices, outside_count=outside_counts)
         )
 
     def decode_statistics(
@@ -218,7 +227,7 @@ class ProtectedLayout(Layout):
         figures = self._compute_price_columns(total, opened_groups, 0, prices) | self._merge_figures(
             classes, lambda item: compute_statistic_columns(item.encoding, item.sums, self.persistent_noise)
         )
-        return self._build_columns(classes, figures)
+        return self._build_columns(classes, figures, prices)
 
     def _merge_figures(
         self, classes: list[OpenedClass], compute: Callable[[OpenedClass], Columns]
@@ -230,11 +239,11 @@ class ProtectedLayout(Layout):
         return columns
 
     def _build_columns(
-        self, classes: list[OpenedClass], figures: Columns, **columns: FloatArray
+        self, classes: list[OpenedClass], figures: Columns, prices: bytes, **columns: FloatArray
     ) -> LaneColumns:
         """`figures` are in fixed-point units."""
         columns |= {name: column / self.spec.scale for name, column in figures.items()}
-        reasons = np.full(self.spec.lane_count, None)
+        reasons = self._list_solver_failures(prices)
         for item in classes:
             for reason, is_withheld in reversed(item.withheld.items()):
                 reasons[item.lanes[is_withheld]] = reason
@@ -255,7 +264,7 @@ class ProtectedLayout(Layout):
         bands = compute_next_bands(self.bands, classes, turnout)
         if self.spec.objective is None:
             return bands
-        cost = self._build_cost(total, opened_groups, classes, has_bounds=False)
+        cost = self._build_cost(total, opened_groups, classes)
         return replace(bands, published_prices=self._compute_prices(cost, prices))
 
     def _compute_levels(
@@ -264,7 +273,7 @@ class ProtectedLayout(Layout):
         if not member_secret:
             raise ValueError("a protected session needs a non-empty member_secret")
         inputs = MemberInputs.from_submission(
-            self.spec, submission, member_secret, self.persistent_noise, self._is_legacy
+            self.spec, submission, member_secret, self.persistent_noise, self._curve_magnitudes
         )
         randomness = LaneRandomness(random_seed, self.spec)
         return [encoding.compute_levels(inputs, randomness) for encoding in self.encodings]
@@ -276,15 +285,21 @@ class ProtectedLayout(Layout):
         return self._build_cost(total, opened_groups, self.open_classes(total, opened_groups))
 
     def _build_cost(
-        self,
-        total: FieldVector,
-        opened_groups: BooleanArray,
-        classes: list[OpenedClass],
-        has_bounds: bool = True,
+        self, total: FieldVector, opened_groups: BooleanArray, classes: list[OpenedClass]
     ) -> SummedCost:
         counts, has_price = (merge_columns(classes, attrgetter(name)) for name in ("counts", "has_price"))
         totals = Totals(total, opened_groups[np.newaxis], has_price, np.where(has_price, counts, 1))
-        return build_cost(self.spec, self._constraints, totals, classes, has_bounds)
+        arguments = self.spec, self._constraints, totals
+        tables = [
+            ClassTable(item.lanes, item.table, item.encoding.compute_factor_variances(self.persistent_noise))
+            for item in classes
+            if item.table is not None
+        ]
+        return (
+            TableCost(*arguments, tables)
+            if tables
+            else WinsorizedCost(*arguments, classes, self.persistent_noise)
+        )
 
 
 def _compute_counted_costs(item: OpenedClass, costs: FloatArray) -> FloatArray:

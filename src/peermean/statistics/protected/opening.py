@@ -1,24 +1,26 @@
 """Decides which opened lanes of a class are published, and what the next session learns from them."""
 
 from collections.abc import Callable, Sequence
-from operator import methodcaller
+from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from peermean.crypto.field import FieldVector
+from peermean.statistics.price_table.opened import OpenedTable
 from peermean.statistics.protected.bands import (
     MIN_MAGNITUDE,
     Bands,
     CapName,
     WeightName,
     compute_target_fills,
+    get_unit_name,
 )
 from peermean.statistics.protected.encoding import ClassEncoding
-from peermean.statistics.protected.gaps import find_conflicts
 from peermean.statistics.protected.packing import ClassVector
-from peermean.statistics.protected.sums import MAX_OUTERMOST_SHARE, ClassSums
+from peermean.statistics.protected.sums import MAX_OUTERMOST_SHARE, ClassSums, read_field_rows
 from peermean.statistics.results import WithheldReason
 from peermean.statistics.spec import BooleanArray, FloatArray
 
@@ -32,9 +34,6 @@ _LOST_SHARE = 0.6
 # In a grid step of a larger relative width, costs well inside the range are rounded to its end.
 _MAX_FINE_STEP = 0.25
 _MAX_CAP_CHANGE = 2
-# Steepness has the unit of cost, which can change by any factor. With the mean weight above this share of the
-# cap, the cap triples. If it should fall below this fraction, the lane gets a grid, which finds the next one.
-_SATURATED_FILL, _SATURATED_CAP_CHANGE, _MIN_CAP_FRACTION = 0.92, 3, 0.25
 # In a grid step of a larger relative width, the rounding decides a mean.
 _MAX_PUBLISHED_STEP = 0.5
 # The weight of the previous count in the next one, so that a few omissions do not give a lane a thin lane's
@@ -81,28 +80,45 @@ class OpenedClass:
         }
         self.is_published: BooleanArray = ~np.logical_or.reduce(list(self.withheld.values()))
         self.has_center: BooleanArray = self.is_published | self.withheld["coarse_grid"]
-        has_conflict = lane_format.has_shapes and find_conflicts(sums)
-        self.withheld["conflicting_curves"] = self.is_published & has_conflict
-        self.has_price: BooleanArray = self.is_published & ~self.withheld["conflicting_curves"]
+        self.read_sums = partial(read_field_rows, fields, is_valid)
+        """Returns the rows of one kind of field."""
+        self.table = self._open_table()
+        if self.table is not None:
+            self.withheld["conflicting_curves"] = self.is_published & self.table.has_conflict
+            self.withheld["outside_table"] = self.is_published & self.table.is_outside
+        self.has_price: BooleanArray = ~np.logical_or.reduce(list(self.withheld.values()))
 
-    def find_lost_bands(self) -> BooleanArray:
-        """Return the lanes that need a grid in the next session."""
+    def _open_table(self) -> OpenedTable | None:
+        if self.encoding.table is None:
+            return None
+        sums = self.sums
+        table = OpenedTable.from_sums(
+            self.encoding.table, sums.lane_class.min_magnitudes, sums.counts, self.read_sums
+        )
+        if table.parameters.format.has_hints:
+            return table
+        shifts = 0.0 if self.encoding.spec.needs_curves else table.estimate_scaling_bias()
+        for tier in sums.tiers.values():
+            return replace(table, shifts=shifts + tier.shifts, shift_influences=tier.influences)
+        return replace(table, shifts=shifts)
+
+    def find_split_lanes(self) -> BooleanArray:
+        """Return the published lanes with so many distant members that the next session needs a grid."""
         sums = self.sums
         distant_counts = sums.lane_class.count_distant_members(sums.means, sums.counts, sums.segments)
         distant_counts = np.maximum(
             distant_counts + sums.cancelled_counts / 2, sums.outermost_counts.max(axis=0)
         )
-        is_split = distant_counts > np.maximum(_MAX_DISTANT_COUNT, _MAX_DISTANT_SHARE * sums.counts)
+        is_split: BooleanArray = distant_counts > np.maximum(
+            _MAX_DISTANT_COUNT, _MAX_DISTANT_SHARE * sums.counts
+        )
+        return is_split & self.is_published
+
+    def find_lost_bands(self) -> BooleanArray:
+        """Return the other lanes that need a grid in the next session."""
+        sums = self.sums
         is_lost: BooleanArray = self.withheld["outside_band"] | self.withheld["contributors_lost"]
-        is_lost |= is_split & self.is_published | self.withheld["conflicting_curves"]
-        if self.encoding.has_band and sums.lane_class.format.has_shapes:
-            can_fall = (
-                self.encoding.caps["steepness"]
-                > _MAX_CAP_CHANGE * self.encoding.weight_ranges["steepness"][0]
-            )
-            is_lost |= (
-                self.is_published & can_fall & (self._compute_cap_changes("steepness") < _MIN_CAP_FRACTION)
-            )
+        is_lost |= self.is_published & ~self.has_price
         if not self.encoding.has_band:
             # Costs at an end of the range were limited or are lies, so they do not locate later contributors.
             widths = sums.lane_class.widths / sums.lane_class.compute_magnitudes(sums.lane_class.knots[:-1])
@@ -121,9 +137,8 @@ class OpenedClass:
         sums = self.sums
         if name in sums.tiers:
             return self.encoding.compute_tier_caps(name, sums.tiers[name].tiers)
-        changes = np.clip(self._compute_cap_changes(name), 1 / _MAX_CAP_CHANGE, _MAX_CAP_CHANGE)
-        if name == "steepness" and sums.lane_class.format.has_shapes:
-            changes[sums.weights[name][0, 0] > _SATURATED_FILL * sums.counts] = _SATURATED_CAP_CHANGE
+        fills = sums.weights[name][0, 0] / (sums.counts * compute_target_fills(sums.counts))
+        changes = np.clip(fills, 1 / _MAX_CAP_CHANGE, _MAX_CAP_CHANGE)
         caps: FloatArray = self.encoding.caps[name] * changes
         return caps
 
@@ -132,16 +147,19 @@ class OpenedClass:
         ratios = self.sums.lane_class.min_magnitudes / self.sums.encoded_class.min_magnitudes
         return np.where(self.has_center & (not self.encoding.has_band), ratios, 0.0)
 
-    def _compute_cap_changes(self, name: WeightName) -> FloatArray:
-        """Return the ratio of the mean capped weight to the intended one, on a band."""
-        counts = self.sums.counts
-        changes: FloatArray = self.sums.weights[name][0, 0] / (counts * compute_target_fills(counts))
-        return changes
+    def compute_hints(self) -> dict[CapName, FloatArray]:
+        """Return the caps of the weights for the next session, or else the hints for its price table."""
+        if self.table is None:
+            return {name: self.compute_next_caps(name) for name in self.sums.weights}
+        return {
+            get_unit_name(self.encoding.spec): self.table.next_units,
+            "stretch": self.table.next_stretches,
+        }
 
     def _find_coarse_lanes(self) -> BooleanArray | bool:
         """Return the lanes whose mean is in a step that the size of a huge catalog's grid has widened."""
         lane_class, means = self.sums.lane_class, self.sums.means
-        if self.encoding.has_band or lane_class.format.is_legacy:
+        if self.encoding.has_band:
             return False
         # Rounding alone can give a lane a minimum magnitude of 4 steps.
         min_magnitudes = np.maximum(lane_class.min_magnitudes / 3, MIN_MAGNITUDE)
@@ -168,23 +186,27 @@ def compute_next_bands(bands: Bands, classes: Sequence[OpenedClass], turnout: fl
     has_center = merge_columns(classes, lambda item: item.has_center)
     counts = merge_columns(classes, lambda item: item.counts)
     lags = bands.has_band * np.clip(_COUNT_MEMORY * (bands.counts - counts), -_MAX_COUNT_LAG, _MAX_COUNT_LAG)
-    caps: dict[CapName, FloatArray] = {
-        name: np.where(
-            has_center,
-            merge_columns(classes, methodcaller("compute_next_caps", name)),
-            bands.get_caps(name),
+    hints = {item: item.compute_hints() for item in classes}
+
+    def merge_hints(name: CapName) -> FloatArray:
+        return np.where(
+            has_center, merge_columns(classes, lambda item: hints[item][name]), bands.get_caps(name)
         )
-        for name in classes[0].sums.weights
-    }
-    if not classes[0].sums.lane_class.format.is_legacy:
-        ratios = merge_columns(classes, OpenedClass.compute_magnitude_ratios)
-        caps["magnitude"] = np.where(ratios > 0, ratios, bands.get_caps("magnitude"))
+
+    caps = {name: merge_hints(name) for name in hints[classes[0]]}
+    ratios = merge_columns(classes, OpenedClass.compute_magnitude_ratios)
+    caps["magnitude"] = np.where(ratios > 0, ratios, bands.get_caps("magnitude"))
     is_lost = merge_columns(classes, OpenedClass.find_lost_bands)
+    is_split = merge_columns(classes, OpenedClass.find_split_lanes)
+    if (
+        classes[0].table is None
+    ):  # Flat curves with distant minimizers can agree on a price, and keep its hints.
+        is_lost |= is_split
     return Bands(
         np.where(has_center, np.rint(merge_columns(classes, lambda item: item.sums.means)), bands.centers),
         np.where(has_center, counts + lags, bands.counts),
         np.maximum(counts / turnout, np.floor(_PEAK_DECAY * bands.peak_counts)),
         bands.caps | caps,
         bands.prices,
-        is_provisional=~has_center & bands.is_provisional,
+        is_provisional=is_split | ~has_center & bands.is_provisional,
     ).remove_lanes(is_lost)

@@ -1,7 +1,7 @@
 """The vector of one class of lanes, and the constraints that make it one member's input.
 
-On each lane the witness has a bit `counted`, binary digits for each segment and weight, and unary ones for a
-shape. The proof shows that all digits are 0 unless the member is counted, and that a segment's digits are 0
+On each lane the witness has a bit `counted`, binary digits for each segment and weight, and maybe a price
+table. The proof shows that all digits are 0 unless the member is counted, and that a segment's digits are 0
 unless the segment before it is full. A counted member therefore has exactly one level.
 
 A lane's only public sum is its *counter*, which decides whether it opens. On a grid it counts all members, or
@@ -29,16 +29,17 @@ from peermean.crypto.circuit import Block
 from peermean.crypto.constraint_system import BlockDefinition
 from peermean.crypto.expression import Expression
 from peermean.crypto.field import MODULUS, FieldMatrix, FieldVector
+from peermean.statistics.histogram.thresholds import add_thresholds, encode_thresholds
 from peermean.statistics.layout import PUBLIC_GROUP
+from peermean.statistics.price_table.statement import TableLevels
 from peermean.statistics.protected.bands import WeightName
 from peermean.statistics.protected.folding import fold_segments
 from peermean.statistics.protected.knots import LaneClass, LaneFormat
-from peermean.statistics.protected.shapes import SHAPE_OFFSETS, SHAPE_STEPS
 from peermean.statistics.protected.tiers import WAVE_AMPLITUDE, compute_waves
 from peermean.statistics.spec import BooleanArray, IntegerArray
 from peermean.statistics.vector.channels import compute_counter_multipliers
+from peermean.statistics.vector.digits import add_integer, split_digits
 
-SLOPE_STEPS = 15
 # Each public counter in an element takes a block of its own, and so its own rows of the proof.
 _MAX_COUNTERS_PER_ELEMENT, _LANES_PER_EXTRA_COUNTER = 3, 88
 
@@ -48,14 +49,15 @@ FieldName = tuple[str, int]
 
 @dataclass(frozen=True, repr=False)
 class Levels:
-    """One member's integers on a class. A weight has a row per cap, and `slopes` one per offset or knot."""
+    """One member's integers on a class. A weight has a row per cap."""
 
     is_counted: BooleanArray
     costs: IntegerArray
     weights: dict[WeightName, IntegerArray]
-    slopes: IntegerArray
     tails: IntegerArray
     """How many of the tail distances the cost exceeds. It counts only at the lowest and the highest level."""
+    volume_knots: IntegerArray
+    table: TableLevels
 
 
 @dataclass(frozen=True)
@@ -79,7 +81,7 @@ class _Statement:
         segments: list[Expression] = []
         previous: Expression = counted
         for previous_steps, steps in zip((1, *lane_format.steps), lane_format.steps, strict=False):
-            segments.append(self._add_integer(steps, previous if previous_steps == 1 else counted))
+            segments.append(add_integer(self._block, steps, previous if previous_steps == 1 else counted))
             if previous_steps > 1:
                 self._block.require_zero(segments[-1] * (previous - previous_steps))
             previous = segments[-1]
@@ -91,10 +93,12 @@ class _Statement:
         if not lane_format.has_public_count:
             # The first segment follows from this counter and the last segment.
             self.counter, fields[0] = segments[0] - segments[-1], (("count", 0), counted, 1)
-        previous = counted - segments[0] + segments[-1]
-        for index in range(lane_format.tail_count):
-            previous = self._add_integer(1, previous)
-            fields.append((("tail", index), previous, 1))
+        for kind, gate, threshold_count in (
+            ("tail", counted - segments[0] + segments[-1], lane_format.tail_count),
+            ("volume knot", counted, lane_format.volume_knot_count - 1),
+        ):
+            bits = add_thresholds(self._block, gate, threshold_count)
+            fields += [((kind, index), bit, 1) for index, bit in enumerate(bits)]
         # What a weight multiplies, with its maximum: each segment of the core, or the two waves of a grid.
         factors = [(segments[index], lane_format.steps[index]) for index in lane_format.core]
         for wave in compute_waves(lane_format) if lane_format.cap_counts and not factors else ():
@@ -102,37 +106,23 @@ class _Statement:
         for name, cap_count in lane_format.cap_counts:
             values, steps = [], lane_format.weight_steps
             for _ in range(cap_count):
-                weight = self._add_integer(steps, counted)
+                weight = add_integer(self._block, steps, counted)
                 values.append((weight, steps))
                 values += [
-                    (self._block.derive_variable(weight * factor), steps * limit)
-                    for factor, limit in factors[: lane_format.count_products(name)]
+                    (self._block.derive_variable(weight * factor), steps * limit) for factor, limit in factors
                 ]
             fields += [((name, index), *value) for index, value in enumerate(values)]
-        if lane_format.has_shapes:
-            for index in range(len(SHAPE_OFFSETS) * SHAPE_STEPS):
-                previous = self._add_integer(1, previous if index % SHAPE_STEPS else counted)
-                fields.append((("slope", index), previous, 1))
-        elif lane_format.has_slopes:
-            for index in range(len(segments) + 1):
-                fields.append((("slope", index), self._add_integer(SLOPE_STEPS, counted), SLOPE_STEPS))
+        if lane_format.table is not None:
+            fields += lane_format.table.add_fields(self._block, counted)
         for field in sorted(fields, key=lambda field: -field[2]):
             self._add_field(*field)
         starts, levels = np.cumsum((0, *lane_format.steps)), np.arange(sum(lane_format.steps) + 1)
         self.level_digits = np.vstack(
             [
-                _split_digits(np.clip(levels - start, 0, steps), steps)
+                split_digits(np.clip(levels - start, 0, steps), steps)
                 for start, steps in zip(starts, lane_format.steps, strict=False)
             ]
         )
-
-    def _add_integer(self, maximum: int, gate: Expression) -> Expression:
-        """Return an integer up to `maximum`, which is 2^k - 1. It is 0 unless the bit `gate` is 1."""
-        digits = self._block.add_variables(maximum.bit_length())
-        for digit in digits:
-            self._block.require_zero(digit * (digit - gate))
-        first, *others = (digit * (1 << index) for index, digit in enumerate(digits))
-        return sum(others, first)
 
     def _add_field(self, name: FieldName, value: Expression, maximum: int) -> None:
         """Put the sum of `value` in the first element that has room for it."""
@@ -188,17 +178,18 @@ class ClassVector:
 
     def build_witness_blocks(self, levels: Levels) -> list[FieldMatrix]:
         digits = self._statement.level_digits.take(levels.costs, 1)
-        tails = _split_unary(levels.tails, self._format.tail_count) * (1 - digits[0] + digits[-1])
-        rows = [np.ones((1, len(self._lanes)), np.uint32), digits, tails]
+        tails = encode_thresholds(levels.tails, digits[0] == digits[-1], self._format.tail_count)
+        volumes = encode_thresholds(
+            levels.volume_knots, levels.is_counted, self._format.volume_knot_count - 1
+        )
+        rows = [np.ones((1, len(self._lanes)), np.uint32), digits, tails, volumes]
         for name, _ in self._format.cap_counts:
             # The prover computes the products.
-            products = np.zeros((self._format.count_products(name), len(self._lanes)), np.uint32)
+            products = np.zeros((self._format.product_count, len(self._lanes)), np.uint32)
             for weights in levels.weights[name]:
-                rows += [_split_digits(weights, self._format.weight_steps), products]
-        if self._format.has_shapes:
-            rows += [_split_unary(row, SHAPE_STEPS) for row in levels.slopes]
-        else:
-            rows += [_split_digits(slopes, SLOPE_STEPS) for slopes in levels.slopes]
+                rows += [split_digits(weights, self._format.weight_steps), products]
+        if self._format.table is not None:
+            rows += self._format.table.build_witness_rows(levels.table)
         witness = np.concatenate(rows) * levels.is_counted.astype(np.uint32)
         return [witness[:, lanes] for lanes in self._blocks]
 
@@ -226,11 +217,3 @@ class ClassVector:
             for field in fields:
                 is_valid &= sums[field.name] <= counts * field.maximum
         return sums, is_valid
-
-
-def _split_unary(values: IntegerArray, maximum: int) -> FieldMatrix:
-    return (np.arange(maximum)[:, np.newaxis] < values).astype(np.uint32)
-
-
-def _split_digits(values: IntegerArray, maximum: int) -> FieldMatrix:
-    return (values >> np.arange(maximum.bit_length())[:, np.newaxis] & 1).astype(np.uint32)

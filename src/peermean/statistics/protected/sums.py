@@ -6,7 +6,7 @@ market that moves is followed.
 """
 
 from dataclasses import dataclass, replace
-from functools import cached_property, reduce
+from functools import cached_property, partial, reduce
 from typing import Self
 
 import numpy as np
@@ -21,8 +21,7 @@ from peermean.statistics.protected.bands import (
 from peermean.statistics.protected.folding import bound_band_segments, unfold_band, unfold_grid
 from peermean.statistics.protected.geometry import clip_value
 from peermean.statistics.protected.knots import LaneClass
-from peermean.statistics.protected.packing import SLOPE_STEPS, FieldName
-from peermean.statistics.protected.shapes import SHAPE_STEPS
+from peermean.statistics.protected.packing import FieldName
 from peermean.statistics.protected.tiers import TierEstimate
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
 from peermean.statistics.vector.columns import Interval
@@ -50,10 +49,10 @@ class ClassSums:
 
     `ambiguous_counts` has the members that unfolding cannot locate.
     Each of `weights` has a matrix per cap: a row for the sum of the shares of that cap, then one for each of
-    their products. `slopes` has the sums of `shapes`; in outcome format 3, a contributor adds from -1 to 1 at
-    each knot. `tiers` is empty unless it is a grid. On a grid, `lane_class` has the minimum magnitudes that
-    the spread of the costs gives, and `encoded_class` those that the members used. After `remove_members`,
-    these can be anywhere within `magnitude_bounds`, and `is_lowest` says which extreme `winsorized` takes.
+    their products. `tiers` is empty unless it is a grid. On a grid, `lane_class` has the minimum magnitudes
+    that the spread of the costs gives, and `encoded_class` those that the members used. After
+    `remove_members`, these can be anywhere within `magnitude_bounds`, and `is_lowest` says which extreme
+    `winsorized` takes.
     """
 
     lane_class: LaneClass
@@ -61,7 +60,6 @@ class ClassSums:
     segments: FloatArray
     ambiguous_counts: FloatArray
     weights: dict[WeightName, FloatArray]
-    slopes: FloatArray
     tiers: dict[WeightName, TierEstimate]
     encoded_class: LaneClass
     magnitude_bounds: tuple[FloatArray, ...] = ()
@@ -74,18 +72,8 @@ class ClassSums:
         cls, lane_class: LaneClass, fields: dict[FieldName, IntegerArray], is_read: BooleanArray
     ) -> Self:
         """The other lanes than `is_read` get one contributor whose fields are 0."""
-        lane_format = lane_class.format
-
-        def read_rows(kind: str) -> FloatArray:
-            rows = [fields[name] for name in sorted(fields) if name[0] == kind]
-            return np.array(rows, np.float64).reshape(-1, len(is_read)) * is_read
-
+        lane_format, read_rows = lane_class.format, partial(read_field_rows, fields, is_read)
         (counts,) = read_rows("count")
-        slopes = read_rows("slope")
-        if lane_format.has_shapes:
-            slopes = slopes.reshape(-1, SHAPE_STEPS, len(counts))
-        else:
-            slopes = slopes * (2 / SLOPE_STEPS) - counts
         counts = np.maximum(counts, 1)
         segments, ambiguous_counts = read_rows("segment"), np.zeros_like(counts)
         if not lane_format.is_folded:
@@ -98,14 +86,14 @@ class ClassSums:
             segments, ambiguous_counts = unfold_grid(counts, segments)
         tails = tuple(read_rows("tail"))
         sums = cls(
-            lane_class, counts, segments, ambiguous_counts, {}, slopes, {}, lane_class, tail_counts=tails
+            lane_class, counts, segments, ambiguous_counts, {}, {}, lane_class, tail_counts=tails
         ).fit_magnitudes()
         for name, _ in lane_format.cap_counts:
             rows = read_rows(name) / lane_format.weight_steps
-            rows = sums.weights[name] = rows.reshape(-1, 1 + lane_format.count_products(name), len(counts))
+            rows = sums.weights[name] = rows.reshape(-1, 1 + lane_format.product_count, len(counts))
             if not lane_format.core:
                 sums.tiers[name] = TierEstimate.from_sums(lane_class, sums.counts, segments, sums.means, rows)
-            elif lane_format.count_products(name):
+            else:
                 rows[0, 1:] /= lane_class.steps[lane_class.core_rows]
         return sums
 
@@ -120,11 +108,10 @@ class ClassSums:
     @property
     def _has_fitted_magnitudes(self) -> bool:
         lane_format, magnitudes = self.encoded_class.format, self.encoded_class.min_magnitudes
-        return not (lane_format.core or lane_format.is_legacy or np.all(magnitudes == MIN_MAGNITUDE))
+        return not (lane_format.core or np.all(magnitudes == MIN_MAGNITUDE))
 
     def has_weighted_core(self, name: WeightName) -> bool:
-        lane_format = self.lane_class.format
-        return name in self.weights and bool(lane_format.core and lane_format.count_products(name))
+        return name in self.weights and bool(self.lane_class.format.core)
 
     @property
     def cancelled_counts(self) -> FloatArray | float:
@@ -170,7 +157,7 @@ class ClassSums:
         removed_counts = np.tile(_PRELIMINARY_SHARE * counts, (len(self.segments), 1))
         segments = _winsorize_segments(counts, self.segments, removed_counts, core.start, core.stop)
         centers = lane_class.integrate_shares(segments / counts)
-        half_widths, variants = lane_class.width_factor * compute_half_widths(counts), []
+        half_widths, variants = compute_half_widths(counts), []
         for magnitudes in self.magnitude_bounds or [lane_class.min_magnitudes]:
             removed_counts = _compute_removed_counts(
                 lane_class.knots, magnitudes, centers, half_widths, counts
@@ -204,10 +191,6 @@ class ClassSums:
                 self.weights[name],
                 self.compute_total_weights(name),
             )
-            if (
-                name == "steepness"
-            ):  # After a change of unit, a liar can have nearly all of the contributed weight.
-                rows = rows * (rows[0] / totals)
             shares[core] = (rows[1:] + (totals - rows[0]) * shares[core]) / totals
         return shares
 
@@ -246,7 +229,7 @@ class ClassSums:
     def remove_members(self, member_count: int, are_highest: bool) -> "ClassSums":
         """Return the lowest sums (or else the highest) without up to `member_count` contributors."""
         removed = np.minimum(member_count, self.counts - 1)
-        counts, signed = self.counts - removed, removed if are_highest else -removed
+        signed = removed if are_highest else -removed
         weights = {name: np.maximum(rows - removed, 0) for name, rows in self.weights.items()}
         if not are_highest:
             weights = {name: np.minimum(rows, weights[name][:, :1]) for name, rows in self.weights.items()}
@@ -254,13 +237,7 @@ class ClassSums:
             name: replace(item, shifts=item.shifts - signed * item.influences)
             for name, item in self.tiers.items()
         }
-        slopes = self.slopes + signed
-        if self.lane_class.format.has_shapes:  # Steep falling slopes raise a price, and rising ones lower it.
-            flattest, steepest = np.maximum(self.slopes - removed, 0), np.minimum(self.slopes, counts)
-            slopes = np.concatenate(
-                [flattest[:2], steepest[2:]] if are_highest else [steepest[:2], flattest[2:]]
-            )
-        sums = replace(self._remove_levels(removed, are_highest), weights=weights, slopes=slopes, tiers=tiers)
+        sums = replace(self._remove_levels(removed, are_highest), weights=weights, tiers=tiers)
         if not self._has_fitted_magnitudes:
             return sums
         opposite = self._remove_levels(removed, not are_highest)
@@ -271,6 +248,12 @@ class ClassSums:
         counts, (lower, upper) = self.counts - removed, self.segment_bounds
         segments = np.maximum(lower - removed, 0) if are_highest else np.minimum(upper, counts)
         return replace(self, counts=counts, segments=segments)
+
+
+def read_field_rows(fields: dict[FieldName, IntegerArray], is_read: BooleanArray, kind: str) -> FloatArray:
+    """Return a row for each field of `kind`, with 0 on the other lanes than `is_read`."""
+    rows = [fields[name] for name in sorted(fields) if name[0] == kind]
+    return np.array(rows, np.float64).reshape(-1, len(is_read)) * is_read
 
 
 def _compute_min_magnitudes(lower: ClassSums, upper: ClassSums) -> FloatArray:

@@ -23,6 +23,8 @@ _MIN_WAVE_LENGTH = 0.6
 # Over half a period from the mean, a liar can choose any phase. It adds the difference between its weight and
 # this one, so this is half of the largest.
 _ALIASED_WEIGHT = 0.6
+# A member can move the mean into an adjacent step of the grid, which scales the shift by this much more.
+_STEP_GROWTH = 0.18
 
 
 def compute_waves(lane_format: LaneFormat) -> IntegerArray:
@@ -76,17 +78,16 @@ class TierEstimate:
 
         tiers, selected = _select_tiers(tier_sums, fills, counts)
         shifts = compute_shifts(selected)
-        influences = costs_per_radian / selected[0]
-        if not lane_class.format.is_legacy:
-            quartiles = (lane_class.estimate_quantiles(segments / counts, share) for share in (0.25, 0.75))
-            scales = np.maximum(*(_compute_costs_per_radian(lane_class, costs) for costs in quartiles))
-            influences += 2 * (1 - _ALIASED_WEIGHT) * distant_shares * scales
-            # A member without weight, or with the largest, also changes which tier has the intended fill.
-            other_counts, changes = np.maximum(counts - 1, 1), []
-            for weight in (0, 1):
-                _, other = _select_tiers(tier_sums, (fills * counts - weight) / other_counts, other_counts)
-                changes.append(np.abs(compute_shifts(other) - shifts))
-            influences += np.maximum(*changes)
+        influences = (costs_per_radian + np.abs(shifts)) / selected[0] + _STEP_GROWTH * np.abs(shifts)
+        quartiles = (lane_class.estimate_quantiles(segments / counts, share) for share in (0.25, 0.75))
+        scales = np.maximum(*(_compute_costs_per_radian(lane_class, costs) for costs in quartiles))
+        influences += 2 * (1 - _ALIASED_WEIGHT) * distant_shares * scales
+        # A member without weight, or with the largest, also changes which tier has the intended fill.
+        other_counts, changes = np.maximum(counts - 1, 1), []
+        for weight in (0, 1):
+            _, other = _select_tiers(tier_sums, (fills * counts - weight) / other_counts, other_counts)
+            changes.append(np.abs(compute_shifts(other) - shifts))
+        influences += np.maximum(*changes)
         return cls(tiers, selected[0] / counts, shifts, influences)
 
 

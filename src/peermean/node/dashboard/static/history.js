@@ -27,7 +27,8 @@ async function readFigures(sessionId, row, statistic, decimals) {
   if (!isTie(row?.benchmark) && !isTie(row?.margin)) return { value: row?.benchmark, margin: row?.margin };
   const { lanes } = await getImmutableJson(`/sessions/${sessionId}/result`);
   const figures = lanes.find(({ lane }) => lane === row.lane);
-  return { value: figures[statistic], margin: row.margin && figures.margin };
+  const margin = figures[statistic === "mean" ? "margin" : `${statistic}_margin`];
+  return { value: figures[statistic], margin: row.margin && margin };
 }
 
 /** The period of `session` is selected at first. */

@@ -112,9 +112,10 @@ function createBenchmarkColumn(statistic, rows, format) {
           createElement("small", {}, withholding),
         )
       : [format(value), margin > 0 && createElement("small", {}, `± ${format(margin)}`)];
+  const subject = statistic === "price" ? "optimum" : "plain mean";
   const description =
     rows.some(({ margin }) => margin > 0) &&
-    "Without liars, the plain mean of the members' costs is within the margin (±) in about 95% of cases.";
+    `Without liars, the ${subject} of the members' costs is within the margin (±) in about 95% of cases.`;
   return { title: formatIdentifier(statistic), key: "benchmark", description, format: formatBenchmark };
 }
 

@@ -10,7 +10,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from peermean.statistics.pricing.constraints import MAX_VIOLATION, PriceConstraints
-from peermean.statistics.protected.tables import join_intervals
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
 
 _BISECTION_STEP_COUNT = 32
@@ -20,14 +19,10 @@ _UNBOUNDED_MULTIPLIER = 1e200
 
 @dataclass(frozen=True)
 class LinkedBounds:
-    """The arrays have a column per linked lane. The two rows of `interval` enclose the optimum.
-
-    `highest_slopes` hold only up to the first row of `corners`, and `lowest_slopes` only from the second.
-    """
+    """The arrays have a column per linked lane. The two rows of `interval` enclose the optimum."""
 
     constraints: PriceConstraints
     interval: FloatArray
-    corners: FloatArray
     prices: FloatArray
     lowest_slopes: FloatArray
     highest_slopes: FloatArray
@@ -93,7 +88,5 @@ class LinkedBounds:
         below = (self.highest_slopes[:, columns] < -max_shifts).sum(axis=0) - 1
         above = (self.lowest_slopes[:, columns] <= -min_shifts).sum(axis=0)
         prices = self.prices[np.clip([below, above], 0, len(self.prices) - 1), columns]
-        ends: FloatArray = np.clip(
-            join_intervals(prices, self.corners[:, columns]), *self.interval[:, columns]
-        )
+        ends: FloatArray = np.clip(prices, *self.interval[:, columns])
         return ends
