@@ -26,6 +26,7 @@ The selection takes 16 ms at 1,000 members and 0.66 s at 10,000.
 - **Outbound-only members count as one holder.** They cannot reach each other. Groups chosen without regard to them would give them about 16 indexes, which leaves an outbound-only dealer 48 for a write quorum of 45.
   They are never neighbors of each other, so their own neighborhoods are free of them, and large rosters need none as a holder. The cost is concentration: 22 instead of 33 keys expose 200 members.
 - **The first issuer holds no share of the home shard,** where the neighborhood allows it. Otherwise 17 keys instead of 18 would expose the member.
+  With that rule alone, one member issued for up to 5 others, and [the replay](wire-format.md) showed it to be the busiest sender. Now none issues for more than 2, and 7 of 1,000 members have a holder as their issuer.
 - **Members are spread evenly over all pairs of shards.** A fixed mask shard per home shard would shorten the close's lists, but 34 keys would expose a sixth of the members instead of 1 in 15.
 - **An amendment replaces a broken group by the best candidate,** and prefers the old members only among equals. The first plan was to repair each group around its old center, to avoid new draws.
   That saves little: a group with one new member gains its sixth colluder with about 3/4 of the chance of a whole new draw, and repaired groups drift toward overlap and outbound-only holders.

@@ -81,9 +81,11 @@ def test_large_roster_is_balanced_and_resists_random_colluders(seed):
     assert compute_shift_risk(assignment, 45) < 1e-4
     assert count_indexes(assignment).sum(axis=0).max() <= 2
     assert set(Counter(list_shard_pairs(assignment)).values()) == {900 // (6 * 5)}
+    loads = Counter(placement.issuers[0] for placement in assignment.placements)
+    assert max(loads.values()) == 2
     for member, placement in enumerate(assignment.placements):
-        holders = set(assignment.get_home_shard(member).holders)
-        assert placement.issuers[0] not in holders or holders.issuperset(placement.issuers)
+        non_holders = set(placement.issuers).difference(assignment.get_home_shard(member).holders)
+        assert placement.issuers[0] in non_holders or all(loads[issuer] == 2 for issuer in non_holders)
 
 
 @pytest.mark.parametrize("member_count", [12, 40, 900])
@@ -125,7 +127,7 @@ def test_shard_count_changes_only_when_it_is_a_whole_shard_off():
 
 def test_assignment_is_pinned_and_depends_on_the_seed():
     neighbors, outbound_only, assignment = create_assignment(200, 1, has_outbound_only=True, degree=10)
-    assert compute_digest("test", assignment).hex()[:16] == "882f3755aff7cdde"
+    assert compute_digest("test", assignment).hex()[:16] == "422d572d0a1ff55c"
     assert select_shards(neighbors, outbound_only, 2) != assignment
 
 

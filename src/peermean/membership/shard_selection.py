@@ -16,6 +16,8 @@ from peermean.membership.shards import Group, Placement, Shard, ShardAssignment
 
 MIN_SHARD_COUNT = 4
 MEMBERS_PER_SHARD = 160
+PREFERRED_ISSUER_LOAD = 2
+"""A mask costs its issuer as much upload as an input, so it is the first choice of at most this many."""
 
 # Each weight exceeds the largest sum of all later terms, so the costs compare lexicographically.
 _SAME_SHARD_WEIGHT = 2**32
@@ -68,25 +70,38 @@ def update_shards(
         if member not in balancer.pairs:
             balancer.place_member(member)
 
-    placements = []
-    for member, row in enumerate(neighbors):
+    kept_issuers = {
+        member: [issuer for issuer in translate_members(placement.issuers) if issuer in neighbors[member]]
+        for member, placement in inherited.items()
+    }
+    issuer_loads = Counter(issuers[0] for issuers in kept_issuers.values() if issuers)
+    placements = {}
+    for member in members:
         home_index, mask_index = balancer.pairs[member]
-        kept_issuers = translate_members(inherited[member].issuers) if member in inherited else ()
-        issuers = _order_issuers(stream.shuffle_items(row), kept_issuers, shards[home_index], outbound_only)
-        placements.append(Placement(home_index, mask_index, issuers))
-    return ShardAssignment(shards, tuple(placements))
+        kept = kept_issuers.get(member, [])
+        added = [issuer for issuer in stream.shuffle_items(neighbors[member]) if issuer not in kept]
+        issuers = (*kept, *_order_issuers(added, shards[home_index], outbound_only, issuer_loads))
+        issuer_loads[issuers[0]] += not kept
+        placements[member] = Placement(home_index, mask_index, issuers)
+    return ShardAssignment(shards, tuple(placements[member] for member in range(len(neighbors))))
 
 
 def _order_issuers(
-    neighbors: list[int], kept_issuers: tuple[int, ...], home_shard: Shard, outbound_only: Set[int]
-) -> tuple[int, ...]:
-    """An issuer knows the mask, so its shares of the masked input lower the number of keys that expose it."""
-    kept = [issuer for issuer in kept_issuers if issuer in neighbors]
-    added = sorted(
-        (issuer for issuer in neighbors if issuer not in kept),
-        key=lambda issuer: (len(home_shard.share_indexes.get(issuer, ())), issuer in outbound_only),
+    issuers: list[int], home_shard: Shard, outbound_only: Set[int], loads: Counter[int]
+) -> list[int]:
+    """`loads` counts the members that ask each issuer first.
+
+    An issuer knows the mask, so its share of the masked input would lower the number of keys that expose it.
+    """
+    return sorted(
+        issuers,
+        key=lambda issuer: (
+            loads[issuer] >= PREFERRED_ISSUER_LOAD,
+            issuer in home_shard.share_indexes,
+            issuer in outbound_only,
+            loads[issuer],
+        ),
     )
-    return (*kept, *added)
 
 
 class _GroupSelector:
