@@ -95,12 +95,12 @@ def measure_roles(batch):
         seeds = derive_holder_seeds(sharing, index, keys[index])
         share = accept_share(sharing, index, seeds, dealer.offsets[index], batch, statement, fingerprints)
         return share, create_receipt(
-            compute_receipt_subject(sharing, statement, fingerprints), index, mac_keys
+            compute_receipt_subject(sharing, statement, fingerprints, SEED), index, mac_keys
         )
 
     def run_verifier():
         signatures._valid_signatures.clear()
-        verify_sharing(Sharing(context, dealer.commitment), statement, evidence, mac_keys)
+        verify_sharing(Sharing(context, dealer.commitment), statement, evidence, mac_keys, SEED)
 
     dealer, statement, fingerprints = run_dealer()
     shares, receipts = zip(*map(run_holder, range(64)), strict=True)

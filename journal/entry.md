@@ -1,7 +1,7 @@
 # From a submission to its acknowledgement
 
 An input must count even if its node is off at the close. `protocol/entry/` joins the [sharing](sharing.md) and the [register](register.md) under the [engine's rules](model-check.md),
-in the measured [wire format](wire-format.md). Its `__init__.py` lists the frames. A model wrote it, and nobody else has reviewed it.
+in the measured [wire format](wire-format.md). Its `__init__.py` lists the frames. A model wrote it, and another reviewed it.
 
 ## Cost
 
@@ -63,6 +63,8 @@ Valid duplicates and withdrawals are limited only by the transport's rates.
 
 ## What failed
 
+- **Receipts certified a version that no holder had.** They covered the statement, but not the rank or `allows_repeat`, so a dealer could sign a second version, and block the opening. The review found it. They now cover the version's digest.
+- **Four stalled dealings without calls blocked all submissions** of their owner. The oldest is now ended.
 - **Two cheating issuers blocked their neighbor forever.** An issuer was skipped only while it was down, so they went down in turn. One that goes down after its offer is now dropped for the session, and two earlier outages move one back in the order.
 - **Slow uplinks caused a collapse.** Timeouts counted only round trips, so further members dealt lane masks, and late receipts became offsets for ever more verifiers. Timeouts now allow for the upload at 20 Mbit/s.
   For 40 sessions on 72 simulated members with such uplinks:
@@ -80,10 +82,11 @@ The tests failed for each of 13 checks and waits that were removed in turn.
 ## Not built
 
 - Key generations above 0, stable member IDs and removed share indexes, which all need amendments in the chain.
-- Light members. `Submitter` needs no holder's role, but takes its index from the roster's full members. Nothing relays between two outbound-only members.
+- Light members. `Submitter` needs no holder's role, but takes its index from the roster's full members. Nothing relays between two outbound-only members, so silent cheaters can deny such an owner its write quorum.
 - A restart between `Certify` and the certificate leaves the input pending, although it can no longer count. Only a new call replaces it. Holders do not forward a pending entry.
 - Reading 36 holders before an old disk shows `none` or `committed` (rule 8).
 - Refusing the later sharings of a dealer with a fraud proof.
 - Standing links to the shards, without which a first entry pays for its handshakes.
-- Splitting a `Share`. With 8 share indexes per member, a lane mask above about 500,000 elements exceeds a frame.
+- Splitting a `Share` or an `OffsetReply`. With 9 members, the lane mask of a valid session of 30,000 lanes exceeds a frame.
+- Forward secrecy against a cheating verifier, which can request all offsets of both sharings. Later key files then reveal the input.
 - A limit on the total length of the open sessions, which belongs to their admission.

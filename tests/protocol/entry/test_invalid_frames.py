@@ -216,8 +216,9 @@ def mutate_value(value, generator):
     return generator.choice([-1, 0, 1, 3, 19, 64, 2**63])
 
 
-def test_mutated_frames_raise_only_violations_and_block_no_honest_member():
-    generator, network = random.Random(1), EntryNetwork(9)
+@pytest.mark.parametrize("seed", range(3))
+def test_mutated_frames_raise_only_violations_and_block_no_honest_member(seed):
+    generator, network = random.Random(seed), EntryNetwork(9, seed)
     cheater, mutated_types = list_issuers(network)[0], set()
 
     def send_mutations(peer, frame):
@@ -239,6 +240,8 @@ def test_mutated_frames_raise_only_violations_and_block_no_honest_member():
         return frame
 
     alter_frames(network.get_component(cheater), send_mutations)
+    # Rejections of its mutated mask requests would end the cheater's attempts before any `Challenge`.
+    network.get_component(cheater).submitter.handle_rejection = lambda peer, rejection: None
     session_id = network.open_session()
     for paused in set(range(9)) - {OWNER, cheater}:
         network.simulation.crash(paused)

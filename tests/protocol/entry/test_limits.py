@@ -163,3 +163,15 @@ def test_offsets_that_exceed_one_frame_reach_the_verifiers_in_several(monkeypatc
     network.check_committed(network.submit_input(OWNER, session_id))
     assert max(len(frame.evidence.offsets) for _, frame in evidence) == 1
     assert len({index for _, frame in evidence for index in frame.evidence.offsets}) > 1
+
+
+def test_stalled_dealings_whose_calls_have_ended_block_no_submission():
+    network = EntryNetwork(9)
+    session_ids = [open_ready_session(network) for _ in range(MAX_MASKS_PER_OWNER + 1)]
+    withheld = drop_type(network, list_issuers(network)[0], frames.Certify)
+    for session_id in session_ids[:-1]:
+        request = network.submit_input(OWNER, session_id)
+        network.simulation.run_for(1.5)
+        network.run_on_member(OWNER, lambda entry, request=request: request.end_call())
+    assert len({frame.header.digest for frame in withheld}) == MAX_MASKS_PER_OWNER
+    network.check_committed(network.submit_input(OWNER, session_ids[-1]))

@@ -21,9 +21,16 @@ _TAG_WORD_COUNT = TAG_SIZE // ELEMENT_SIZE
 _TAG_DOMAIN = int.from_bytes(b"tag", "little")
 
 
-def compute_receipt_subject(sharing: Sharing, statement: Statement, joint_fingerprints: bytes) -> bytes:
-    """Cover `joint_fingerprints` too, or the verifiers could be shown others than the holders checked."""
-    return compute_digest("sharing/receipt", sharing.digest, statement.digest, joint_fingerprints)
+def compute_receipt_subject(
+    sharing: Sharing, statement: Statement, joint_fingerprints: bytes, version_digest: bytes
+) -> bytes:
+    """Cover `joint_fingerprints` too, or the verifiers could be shown others than the holders checked.
+
+    Holders store the share under `version_digest`, and a dealer can sign several versions of one statement.
+    """
+    return compute_digest(
+        "sharing/receipt", sharing.digest, statement.digest, joint_fingerprints, version_digest
+    )
 
 
 def create_receipt(subject: bytes, share_index: int, mac_keys: Mapping[int, bytes]) -> bytes:

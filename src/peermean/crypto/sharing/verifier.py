@@ -42,7 +42,11 @@ class VerifiedSharing(NamedTuple):
 
 
 def verify_sharing(
-    sharing: Sharing, statement: Statement, evidence: Evidence, mac_keys: Mapping[int, bytes]
+    sharing: Sharing,
+    statement: Statement,
+    evidence: Evidence,
+    mac_keys: Mapping[int, bytes],
+    version_digest: bytes,
 ) -> VerifiedSharing:
     """Check `evidence`, given the MAC key of each active share index. Store its offsets before signing."""
     context, commitment = sharing.context, sharing.commitment
@@ -50,7 +54,7 @@ def verify_sharing(
     verify_possession_proof(commitment.one_time_key, commitment.possession_proof, sharing.digest)
     for index, offset in evidence.offsets.items():
         decode_offset(context, commitment, index, offset, sharing.session_indexes)
-    subject = compute_receipt_subject(sharing, statement, evidence.joint_fingerprints)
+    subject = compute_receipt_subject(sharing, statement, evidence.joint_fingerprints, version_digest)
     active_keys = {index: mac_keys[index] for index in context.active_keys}
     confirmed = find_confirmed_indexes(subject, evidence.tags, active_keys)
     missing = context.active_keys.keys() - {*confirmed, *evidence.offsets, *commitment.stream_indexes}

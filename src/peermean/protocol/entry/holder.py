@@ -76,7 +76,7 @@ class ShareHolder:
             values = accept_share(sharing, index, seeds, offset, batch, statement, fingerprints)
             shares[index] = DerivedShare(seeds, offset, values)
         self._store_shares(header, sharing, shares, self._list_missing_sessions(header, frame.role))
-        subject = compute_receipt_subject(sharing, statement, fingerprints)
+        subject = compute_receipt_subject(sharing, statement, fingerprints, header.digest)
         mac_keys = self._context.get_mac_keys(header.scope.get_verifier_shard_index(roster))
         tags = {index: create_receipt(subject, index, mac_keys) for index in shares}
         receipt = Receipt(SharingId(header.digest, frame.role), tags, reply)

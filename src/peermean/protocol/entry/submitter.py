@@ -154,10 +154,18 @@ class Submitter:
         for call in self._calls.list_first_calls(None):
             batches.setdefault(call.batch_key, []).append(call)
         for calls in batches.values():
+            self._evict_orphaned_dealing()
             ages = [item.backoff.elapsed_round_trips for item in self._operations.values() if item.dealing]
             can_deal = len(ages) < MAX_MASKS_PER_OWNER and all(age > STALL_ROUND_TRIPS for age in ages)
             if can_deal or calls[0].build_witness is None:
                 self._begin_attempt(calls)
+
+    def _evict_orphaned_dealing(self) -> None:
+        """At the limit of concurrent dealings, end the oldest one whose calls have all ended."""
+        dealing_operations = [item for item in self._operations.values() if item.dealing]
+        orphans = [item for item in dealing_operations if not self._calls.list_first_calls(item.attempt)]
+        if orphans and len(dealing_operations) >= MAX_MASKS_PER_OWNER:
+            self._remove_operation(orphans[0])
 
     def _begin_attempt(self, calls: list[Call]) -> None:
         session_ids = self._context.select_batch([call.session_id for call in calls], MAX_BATCH_LENGTH)

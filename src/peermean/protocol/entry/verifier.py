@@ -102,7 +102,9 @@ class Verifier:
         mac_keys = self._context.get_mac_keys(sharing.context.shard)
         verified, missing_indexes = None, b""
         try:
-            verified = verify_sharing(sharing, header.create_statement(roster), frame.evidence, mac_keys)
+            verified = verify_sharing(
+                sharing, header.create_statement(roster), frame.evidence, mac_keys, header.digest
+            )
         except IncompleteEvidenceError as error:
             missing_indexes = bytes(error.missing_offset_indexes)
         needs_proof = frame.role is Role.INPUT and not frame.proof
@@ -152,7 +154,9 @@ class Verifier:
 
     def _store_offsets(self, frame: Certify, verified: VerifiedSharing) -> None:
         evidence, sharing = frame.evidence, verified.sharing
-        subject = compute_receipt_subject(sharing, verified.statement, evidence.joint_fingerprints)
+        subject = compute_receipt_subject(
+            sharing, verified.statement, evidence.joint_fingerprints, frame.header.digest
+        )
         mac_keys = self._context.get_mac_keys(sharing.context.shard)
         missing_indexes = sorted(mac_keys.keys() - find_confirmed_indexes(subject, evidence.tags, mac_keys))
         if offsets := {index: evidence.offsets.get(index, EMPTY_OFFSET) for index in missing_indexes}:
