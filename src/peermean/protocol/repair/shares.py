@@ -61,7 +61,7 @@ class ShareRepair:
 
     def open_session(self, session_id: bytes) -> None:
         for sharing_id in self._entry.shares.list_sharings(session_id):
-            self.fraud.check_share(session_id, sharing_id)
+            self._check_share(session_id, sharing_id)
 
     def finish_session(self, session_id: bytes) -> None:
         self._requirements.pop(session_id, None)
@@ -95,9 +95,6 @@ class ShareRepair:
         """Get the certificate from this disk, `sources` or the certifying shard, and then the share."""
         (digest, role), shard_index, owner = reference
         is_required = self._is_required(session_id, reference.sharing_id)
-        if self.fraud.is_false(session_id, reference.sharing_id):
-            self.fraud.request_disclosures(session_id, reference.sharing_id, is_required)
-            return
         if role in (Role.INPUT, Role.MASK):
             key = FetchKey(Kind.ENTRY, session_id, shard_index, digest, owner)
             if entry := self._find_entry(key):
@@ -185,11 +182,13 @@ class ShareRepair:
     def _fetch_offsets(
         self, session_id: bytes, sharing_id: SharingId, certificate: bytes, delay_round_trips: float = 0
     ) -> None:
-        if session_id in self._entry.context.sessions and not self._entry.shares.has_part(
+        is_required = self._is_required(session_id, sharing_id)
+        if self.fraud.is_false(session_id, sharing_id):
+            self.fraud.request_disclosures(session_id, sharing_id, is_required)
+        elif session_id in self._entry.context.sessions and not self._entry.shares.has_part(
             session_id, sharing_id
         ):
             signers = self._exchange.rotate_sources(list_signers(certificate))
-            is_required = self._is_required(session_id, sharing_id)
             key = session_id, sharing_id
             self.fetcher.fetch_key(key, signers, is_required, 1 + is_required, delay_round_trips)
 
@@ -203,8 +202,17 @@ class ShareRepair:
         for session_id in list(self._entry.context.sessions):
             if self._entry.shares.has_part(session_id, sharing_id):
                 self.fetcher.cancel_key((session_id, sharing_id))
-                if self.fraud.check_share(session_id, sharing_id, self._is_required(session_id, sharing_id)):
-                    self._handle_valid_share(session_id, sharing_id)
+                self._check_share(session_id, sharing_id)
+
+    def _check_share(self, session_id: bytes, sharing_id: SharingId) -> None:
+        """Look for a false share's certificate before its recovery, since any dealer can push one."""
+        if self.fraud.check_share(session_id, sharing_id):
+            self._handle_valid_share(session_id, sharing_id)
+        elif record := self._entry.shares.read_record(sharing_id):
+            scope = record.header.scope
+            shard_index = scope.get_verifier_shard_index(self._services.roster)
+            owner = 0 if scope.is_lane_mask else scope.owner
+            self.fetch_share(session_id, SharingReference(sharing_id, shard_index, owner), ())
 
     def _handle_valid_share(self, session_id: bytes, sharing_id: SharingId) -> None:
         for requirement in self._requirements.get(session_id, ()):
