@@ -3,6 +3,7 @@
 import pytest
 
 from peermean.protocol.core.frames import WitnessAcknowledgement
+from peermean.protocol.core.timeouts import SUBSTITUTE_AFTER_SECONDS
 from peermean.protocol.entry.frames import LaneMaskNotice, Register
 from peermean.protocol.register.attempts import WriteResult
 from peermean.protocol.register.versions import Rank
@@ -78,6 +79,18 @@ def test_report_waits_for_the_witnesses_of_the_freeze():
     assert network.wait_for_results([network.submit_input(9, session_id)]) == [WriteResult.CLOSED]
     stop_dropping()
     network.check_close(session_id, requests)
+
+
+def test_holder_with_four_paused_witnesses_reports_before_their_timeout():
+    network, session_id, _ = create_session(80, input_count=0)
+    holder = network.assignment.shards[0].holders[0]
+    for witness in network.roster.neighbors[holder][:4]:
+        network.simulation.pause(witness)
+    reports = network.record_frames(SnapshotReport, [holder])
+    network.close_sessions(session_id, members=[holder])
+    network.simulation.run_for(0.1)
+    assert not reports
+    network.simulation.run_until(lambda: bool(reports), SUBSTITUTE_AFTER_SECONDS / 2)
 
 
 def test_session_without_lane_masks_holds_up_no_other():

@@ -21,7 +21,7 @@ from peermean.protocol.snapshot.certificates import (
     verify_certificate,
 )
 from peermean.protocol.snapshot.component import MAX_SESSIONS_PER_ROUND
-from peermean.protocol.snapshot.frames import SnapshotOffer, SnapshotReport, SnapshotSignature
+from peermean.protocol.snapshot.frames import PackedReports, SnapshotOffer, SnapshotReport, SnapshotSignature
 from peermean.protocol.snapshot.reporter import list_proposers
 from peermean.protocol.snapshot.signer import MAX_SNAPSHOTS_PER_PROPOSER
 from tests.protocol.closing.network import create_session
@@ -87,17 +87,19 @@ def replace_snapshot(scenario, offer, version, has_delta=True):
     table = scenario.create_table(scenario.proposers[0], version)
     deltas = (scenario.table.compute_delta(table),) if has_delta else ()
     sessions = {scenario.session_id: SessionProposal(table.summary, deltas)}
-    return replace(offer, proposal=replace(offer.proposal, sessions=sessions))
+    return replace(offer, sessions=sessions)
 
 
 def replace_reports(offer, reports):
-    return replace(offer, proposal=replace(offer.proposal, reports=tuple(reports)))
+    return replace(offer, reports=PackedReports.pack_reports(reports))
 
 
 def forge_reports(scenario, offer):
     cheater = scenario.proposers[0]
     table = scenario.create_table(cheater, NO_VERSION)
-    reports = [scenario.sign_report(report.holder, table, cheater) for report in offer.proposal.reports]
+    reports = [
+        scenario.sign_report(report.holder, table, cheater) for report in offer.reports.unpack_reports()
+    ]
     return replace_reports(replace_snapshot(scenario, offer, NO_VERSION, has_delta=False), reports)
 
 
@@ -120,9 +122,12 @@ FORGERIES = {
         scenario, offer, NO_VERSION, False
     ),
     "replaced version": lambda scenario, offer: replace_snapshot(scenario, offer, scenario.old_version),
+    "invalid table index": lambda scenario, offer: replace(offer, reports=replace(offer.reports, tables=())),
     "forged reports": forge_reports,
-    "too few reports": lambda scenario, offer: replace_reports(offer, offer.proposal.reports[:-1]),
-    "repeated report": lambda scenario, offer: replace_reports(offer, offer.proposal.reports[:1] * 36),
+    "too few reports": lambda scenario, offer: replace_reports(offer, offer.reports.unpack_reports()[:-1]),
+    "repeated report": lambda scenario, offer: replace_reports(
+        offer, offer.reports.unpack_reports()[:1] * 36
+    ),
     "two lane masks": lambda scenario, offer: replace_lane_masks(scenario, offer, offer.lane_masks[:2]),
     "one lane mask thrice": lambda scenario, offer: replace_lane_masks(
         scenario, offer, offer.lane_masks[:1] * 3

@@ -44,11 +44,8 @@ class SnapshotCertificate(msgspec.Struct, array_like=True, frozen=True):
 
     def list_owners(self, roster: Roster, session_id: bytes, held_shard_index: int) -> list[int]:
         """Return the members in the snapshot whose input or mask is shared to `held_shard_index`."""
-        is_listed, _ = self.decode_members(roster, session_id)
-        if held_shard_index != self.shard_index:
-            is_listed &= _get_placements(roster)[1] == held_shard_index
-        owners: list[int] = np.flatnonzero(is_listed).tolist()
-        return owners
+        bitmap, rows = self.snapshots[session_id].input_bitmap, _get_rows(roster)[self.shard_index]
+        return [member for row, member in rows[held_shard_index] if bitmap[row >> 3] & 0x80 >> (row & 7)]
 
 
 def compute_list_digest(version_list: bytes) -> bytes:
@@ -96,3 +93,16 @@ def _get_placements(roster: Roster) -> NDArray[np.int64]:
     """Return two rows: each member's home shard index, and its mask shard index."""
     placements = roster.shard_assignment.placements
     return np.array([(item.home_shard_index, item.mask_shard_index) for item in placements]).T.copy()
+
+
+@lru_cache(maxsize=4)
+def _get_rows(roster: Roster) -> list[list[list[tuple[int, int]]]]:
+    """Return the pairs of a table row and its member, by home shard and by a shard that it shares to."""
+    assignment = roster.shard_assignment
+    rows: list[list[list[tuple[int, int]]]] = [[[] for _ in assignment.shards] for _ in assignment.shards]
+    for member, placement in enumerate(assignment.placements):
+        home_rows = rows[placement.home_shard_index]
+        row_index = len(home_rows[placement.home_shard_index])
+        for shard_index in (placement.home_shard_index, placement.mask_shard_index):
+            home_rows[shard_index].append((row_index, member))
+    return rows

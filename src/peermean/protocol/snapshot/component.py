@@ -9,6 +9,7 @@ from peermean.decoding import ProtocolViolationError
 from peermean.membership.shards import LANE_MASK_SHARD_INDEX
 from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.components.session import AdmittedSession
+from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, SOURCE_ROUND_TRIPS
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.entry.store import apply_writes
@@ -69,6 +70,8 @@ class SnapshotComponent(Component):
         """For each open session without a manifest."""
         self._unwitnessed_ids: set[bytes] = set()
         """The frozen sessions that await the disk check."""
+        self._active_until_round_trips = 0.0
+        """The failure detector needs short rounds while a freeze awaits its witnesses."""
         self._received_counts: Counter[tuple[int, int]] = Counter()
         entry.registers.entry_listeners.append(lambda index, item: self.shards[index].tables.add_entry(item))
         entry.lane_masks.listeners.append(
@@ -78,6 +81,8 @@ class SnapshotComponent(Component):
 
     @property
     def is_active(self) -> bool:
+        if self.services.clock.count_round_trips() < self._active_until_round_trips:
+            return True
         return any(roles.reporter.is_active or roles.proposer.is_active for roles in self.shards.values())
 
     def get_frame_handlers(self) -> FrameHandlers:
@@ -161,11 +166,26 @@ class SnapshotComponent(Component):
             if not any(detector.is_state_lost(slot_number) for detector in witnesses.detectors)
         }
         if intact:
-            witnesses.call_when_witnessed(max(intact.values()), partial(self._report_sessions, list(intact)))
+            self._report_when_witnessed(list(intact), max(intact.values()))
 
-    def _report_sessions(self, session_ids: list[bytes]) -> None:
-        for roles in self.shards.values():
-            roles.reporter.report_sessions(list(filter(roles.proposer.needs_certificate, session_ids)))
+    def _report_when_witnessed(self, session_ids: list[bytes], slot_number: int) -> None:
+        is_witnessed = False
+
+        def report_sessions() -> None:
+            nonlocal is_witnessed
+            is_witnessed = True
+            for roles in self.shards.values():
+                roles.reporter.report_sessions(list(filter(roles.proposer.needs_certificate, session_ids)))
+
+        def probe_witnesses() -> None:
+            """Substitutes are asked once too many neighbors are suspected, and otherwise only after 1 s."""
+            if not is_witnessed:
+                for neighbor in self.services.neighbors:
+                    self.services.failure_detector.watch_peer(neighbor)
+
+        self.services.vote_witnesses.call_when_witnessed(slot_number, report_sessions)
+        self.services.clock.call_after_round_trips(SOURCE_ROUND_TRIPS, probe_witnesses)
+        self._active_until_round_trips = self.services.clock.count_round_trips() + DOWN_ROUND_TRIPS
 
     def _stop_proposals(self, session_id: bytes, shard_index: int) -> None:
         if roles := self.shards.get(shard_index):
@@ -185,9 +205,9 @@ class SnapshotComponent(Component):
             self.shards[frame.shard_index].proposer.handle_report(peer, frame)
 
     def _handle_offer(self, peer: int, frame: SnapshotOffer) -> None:
-        if self._admit_frame(peer, frame.shard_index, len(frame.proposal.sessions)):
+        if self._admit_frame(peer, frame.shard_index, len(frame.sessions)):
             roles = self.shards[frame.shard_index]
-            if any(map(roles.proposer.needs_certificate, frame.proposal.sessions)):
+            if any(map(roles.proposer.needs_certificate, frame.sessions)):
                 roles.signer.handle_offer(peer, frame)
 
     def _handle_signature(self, peer: int, frame: SnapshotSignature) -> None:

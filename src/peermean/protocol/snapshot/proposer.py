@@ -18,7 +18,7 @@ from peermean.protocol.snapshot.certificates import (
     compute_snapshot_statement,
     summarize_snapshot,
 )
-from peermean.protocol.snapshot.frames import SnapshotOffer, SnapshotReport, SnapshotSignature
+from peermean.protocol.snapshot.frames import PackedReports, SnapshotOffer, SnapshotReport, SnapshotSignature
 from peermean.protocol.snapshot.tables import ClosedTables
 
 FIRST_GROUP_COUNT = 2
@@ -151,7 +151,8 @@ class Proposer:
             digests[session_id] = tuple(lane_mask.header.digest for lane_mask in selection)
             lane_masks.update(dict(zip(digests[session_id], selection, strict=True)))
             snapshots[session_id], _ = summarize_snapshot(roster, shard_index, table, digests[session_id])
-        frame = SnapshotOffer(shard_index, proposal, digests, tuple(lane_masks.values()))
+        reports = PackedReports.pack_reports(proposal.reports)
+        frame = SnapshotOffer(shard_index, proposal.sessions, reports, digests, tuple(lane_masks.values()))
         if len(session_ids) > 1 and len(encode(frame)) > MAX_OFFER_BYTES:
             self._split_offer(session_ids)
             return

@@ -11,7 +11,7 @@ from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.header import LaneMask, verify_lane_mask_certificate
 from peermean.protocol.entry.lane_masks import LANE_MASK_COUNT
 from peermean.protocol.register.reports import MAX_SESSIONS_PER_REPORT
-from peermean.protocol.register.snapshots import verify_proposal
+from peermean.protocol.register.snapshots import SnapshotProposal, verify_proposal
 from peermean.protocol.register.tables import Table
 from peermean.protocol.snapshot.certificates import (
     SnapshotSummary,
@@ -48,7 +48,7 @@ class Signer:
         self._offered.pop(session_id, None)
 
     def handle_offer(self, proposer: int, offer: SnapshotOffer) -> None:
-        sessions = offer.proposal.sessions
+        sessions = offer.sessions
         if (
             not 1 <= len(sessions) <= MAX_SESSIONS_PER_REPORT
             or sessions.keys() != offer.lane_mask_digests.keys()
@@ -63,7 +63,7 @@ class Signer:
             self._sign_if_complete(proposer, offer)
 
     def _charge_proposer(self, proposer: int, offer: SnapshotOffer) -> None:
-        for session_id, session in offer.proposal.sessions.items():
+        for session_id, session in offer.sessions.items():
             offered = self._offered[session_id]
             key = compute_digest(
                 "offered snapshot", session.snapshot.digest, offer.lane_mask_digests[session_id]
@@ -98,13 +98,14 @@ class Signer:
 
     def _resolve_tables(self, proposer: int, offer: SnapshotOffer) -> dict[bytes, Table] | None:
         """Return the verified snapshots. Otherwise make the offer wait, unless a session has finished."""
-        sessions, resolvers = offer.proposal.sessions, self._tables.resolvers
+        sessions, resolvers = offer.sessions, self._tables.resolvers
         if not sessions.keys() <= self._sessions.keys():
             return None
         awaited_ids = [session_id for session_id in sessions if session_id not in resolvers]
         if not awaited_ids:
             selected = {session_id: resolvers[session_id] for session_id in sessions}
-            if tables := verify_proposal(self._tables.shard, offer.proposal, selected):
+            proposal = SnapshotProposal(sessions, offer.reports.unpack_reports())
+            if tables := verify_proposal(self._tables.shard, proposal, selected):
                 return tables
             for session_id, session in sessions.items():
                 if not resolvers[session_id].find_certified_table(session.snapshot.digest):
