@@ -1,6 +1,6 @@
 """The verifier: it signs a header once both sharings have enough receipts, and their relation is proven."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 from functools import partial
 
@@ -29,7 +29,8 @@ from peermean.protocol.entry.header import (
 from peermean.protocol.entry.offset_server import OffsetServer
 
 MAX_PENDING_BYTES = 48 * 2**20
-"""For evidence that waits for more. Above it, the owner with the most bytes loses its oldest."""
+"""For evidence that waits for more. Above it, the owner with the most byte-seconds loses its oldest."""
+MIN_AGE_SECONDS = 0.001
 PENDING_OVERHEAD_BYTES = 2**14
 MAX_REMEMBERED_ANSWERS = 256
 
@@ -40,6 +41,8 @@ class _PendingSharing:
     """With the offsets and the proof of all frames so far."""
     verified: VerifiedSharing | None
     """None while evidence is missing."""
+    created_at_seconds: float
+    """The arrival of the first frame. A repeated one updates only `received_at_seconds`."""
     received_at_seconds: float
 
     def __post_init__(self) -> None:
@@ -111,7 +114,9 @@ class Verifier:
         if verified is None or needs_proof:
             verified = None
             self._services.send_frame(dealer, EvidenceRequest(sharing_id, missing_indexes, needs_proof))
-        self._add_pending(sharing_id, _PendingSharing(frame, verified, self._services.clock.get_seconds()))
+        now_seconds = self._services.clock.get_seconds()
+        created_at_seconds = earlier.created_at_seconds if earlier else now_seconds
+        self._add_pending(sharing_id, _PendingSharing(frame, verified, created_at_seconds, now_seconds))
 
     def _judge_if_complete(self, header: Header, batch: BatchCircuit) -> None:
         sharing_ids = [SharingId(header.digest, role) for role in header.scope.roles]
@@ -165,12 +170,25 @@ class Verifier:
     def _add_pending(self, sharing_id: SharingId, pending: _PendingSharing) -> None:
         self._pending[sharing_id] = pending
         self.pending_bytes[pending.frame.header.scope.owner] += pending.byte_count
+        if self.pending_bytes.total() > MAX_PENDING_BYTES:
+            self._evict_evidence()
+
+    def _evict_evidence(self) -> None:
+        """Weight bytes by their age. Otherwise cheaters that each keep fewer bytes evict every new entry."""
+        now_seconds = self._services.clock.get_seconds()
+        byte_seconds: defaultdict[int, float] = defaultdict(float)
+        queues: defaultdict[int, list[tuple[SharingId, float]]] = defaultdict(list)
+        for sharing_id, pending in reversed(self._pending.items()):
+            owner = pending.frame.header.scope.owner
+            cost = pending.byte_count * (now_seconds - pending.created_at_seconds + MIN_AGE_SECONDS)
+            byte_seconds[owner] += cost
+            queues[owner].append((sharing_id, cost))
         while self.pending_bytes.total() > MAX_PENDING_BYTES:
-            ((owner, _),) = self.pending_bytes.most_common(1)
+            owner = max(filter(queues.get, queues), key=byte_seconds.__getitem__)
+            sharing_id, cost = queues[owner].pop()
+            byte_seconds[owner] -= cost
             self._services.counters["entry_evicted_evidence"] += 1
-            self._remove_pending(
-                next(key for key, item in self._pending.items() if item.frame.header.scope.owner == owner)
-            )
+            self._remove_pending(sharing_id)
 
     def _remove_pending(self, sharing_id: SharingId) -> _PendingSharing | None:
         if pending := self._pending.pop(sharing_id, None):
