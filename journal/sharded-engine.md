@@ -26,6 +26,7 @@ A voter already fetches each outcome and each decision with unfinished sessions,
 The two quorums share an honest member, so a hidden fork cannot pass. This covers results of earlier releases too. It has not been model-checked in this form.
 
 **`allow_repeat` is a flag of the signed version.** Otherwise the chain could drop nobody in an exact session, and a lost disk would count a member twice without its consent.
+The repeat may close before the original, so the chain carries that consent until the period's other admitted sessions have ended.
 
 **A request is stored first, and undone if it cannot count.** Storing it only at the commit would let two concurrent requests pass the same period lock or exposure budget. A savepoint restores the earlier submission, its lock and its charge.
 A withdrawal releases its lock only at its commit.
@@ -41,8 +42,37 @@ So 24 round trips after a slot's first totals, each finished session also gets a
 
 - Two sessions with linked prices can now share a slot. Their votes first named only the slot and the role, and a commit certificate is not validated against the totals, so one session's prices could have been replayed as the other's. Each now has its own role.
 - The old readiness check waits until the last slot that a lost disk had joined is decided. Here a cheater's proposal can make members join a slot that has no work, and stays undecided.
+- An automatic input whose node crashed while it awaited its certificate stayed pending for good, because only a certified entry is stored. A restart now shares it again.
+- Consent was read only from the later manifest, so a repeat that closed first dropped every input of the original session. A model-made review found this and the next one.
+- An empty disk showed `none` for a counted input while it had the announcement but not the admission.
 
-MEASUREMENTS
+## Measurements
+
+`python -m benchmarks.burst --nodes 12 --lanes 2000 --runs 8,1,8 --cheater-share 0 --paused-share 0`, on 4 cores of a host with a load average of up to 60, alternating the engines three times. The latencies are therefore rough. Nothing is tuned, and the engines were not compared above 12 nodes.
+
+| | Deals after the close | Sharded |
+|---|---|---|
+| p99 from close to result, one session, s | 0.70, 0.62, 1.04 | 0.36, 0.55, 0.56 |
+| The same for 8 sessions with history | 1.34, 1.72, 2.15 | 1.07, 1.63, 1.62 |
+| The same for 8 new topics | 1.10, 1.44, 2.29 | 1.04, 1.56, 1.38 |
+| CPU after the close per node, one session; each of 8, ms | 160 to 170; 41 to 48 | 77 to 108; 38 to 48 |
+| All CPU, likewise | 208 to 223; 69 to 84 | **473 to 521; 351 to 388** |
+| MB sent, likewise | 0.76; 0.34 | **3.4 to 3.9; 3.5 to 4.2** |
+| Peak memory, MB | 56 to 72 | **107 to 136** |
+
+Each of 12 nodes holds about 21 share indexes, against 0.4 at 1,000 members, so the totals do not carry over. Shares and proofs are two thirds of the bytes, and the summation a quarter.
+
+In the simulator, with the history checker:
+
+- `python -m benchmarks.sharded_sweep`: 198 seeds with 9 to 20 members had no violation, before the last three fixes above, which it cannot detect. A seed takes about 8 CPU-seconds.
+- 10 of 40 members crashed or paused for good, before the announcement or within 0.15 s of the close. All 28 runs finished, and counted every submitted input. With links of 5 ms they took 0.1 to 3.7 simulated seconds, with a median of 1.0.
+- In the 10 runs in which that quarter was absent during the submissions, **257 of 300 were acknowledged**, against about 96% by [the quorums alone](shards.md). The others stayed pending, and counted.
+  In the one run examined, a live holder had 3 live neighbors and no substitute witnesses, so it could not answer (rule 19), while the shards had only 46 to 49 live indexes.
+
+## Known faults
+
+- **A session that is announced before its predecessor's result never gets that history,** even if its inputs come days later. An organizer that announces a series ahead thus freezes the bands, or keeps them off. Admitting a session only when a member first needs it would narrow that.
+- **A cheating organizer can stall another's period.** Beyond the limit of forks, a member cannot tell that a fork of a consumed sequence number never ran, and waits for its outcome.
 
 ## Not built
 

@@ -3,8 +3,11 @@
 import pytest
 
 from peermean.errors import ConflictError, UnavailableError
+from peermean.protocol.core.slots import compute_consensus_id
 from peermean.protocol.sessions.exposure import StandingRequest
+from peermean.protocol.sharded.chain import ShardedChain
 from peermean.protocol.sharded.owner_api import UNKNOWN_INPUT_REASON
+from peermean.protocol.sharded.slot import ShardedSlot
 from peermean.statistics.repeats.differencing import summarize_submission
 from peermean.testing.sharded_network import ShardedNetwork
 from tests.protocol.sharded.support import (
@@ -14,6 +17,7 @@ from tests.protocol.sharded.support import (
     OTHERS,
     drop_frames,
     get_input_state,
+    get_stage,
     run_on_member,
 )
 
@@ -209,3 +213,24 @@ def test_replaced_disk_shows_pending_until_the_next_request(network, is_empty):
         None,
     )
     assert finish_session(network, session_id) == OTHERS
+
+
+@pytest.mark.parametrize("has_later_decision", [False, True])
+def test_empty_disk_shows_pending_while_it_lacks_the_admission(network, has_later_decision, monkeypatch):
+    session_id = network.open_session()
+    monkeypatch.setattr(ShardedSlot, "add_totals", lambda *_: None)
+    network.close_session(session_id)
+    network.simulation.run_for(1)
+    network.open_session([0])
+    read_decision, head_number = ShardedChain.read_decision, network.get_engine(0).chain.head.number
+    latest_id = compute_consensus_id(network.roster, head_number - 1)
+    monkeypatch.setattr(
+        ShardedChain,
+        "read_decision",
+        lambda chain, _: read_decision(chain, latest_id) if has_later_decision else None,
+    )
+    network.replace_disk(MEMBER, {})
+    network.simulation.run_for(1)
+    assert network.get_engine(MEMBER).services.rollback_detector.is_ready
+    assert get_stage(network, MEMBER, session_id) is None
+    assert get_input_state(network, session_id) == "pending"

@@ -107,3 +107,17 @@ def test_voter_that_may_lack_a_counted_member_derives_no_value(missing_source, m
         monkeypatch.setattr(engine.lifecycle.registry, "announcement_counts", {})
     assert rules.derive_value(0, agenda) is None
     assert rules.list_ready_sessions() == []
+
+
+@pytest.mark.parametrize("is_same_slot", [False, True])
+def test_allowed_repeat_that_closes_first_does_not_drop_the_original_input(is_same_slot):
+    network = ShardedNetwork(len(MEMBERS), seed=3)
+    repeat_id = network.announce_session(period="may")
+    original_id = network.open_session(period="may")
+    network.commit_inputs(repeat_id, MEMBERS, allow_repeat=True)
+    if is_same_slot:
+        close_without_decision(network, repeat_id, original_id)()
+    for session_id in (repeat_id, original_id):
+        network.close_session(session_id)
+        assert network.wait_for_result(session_id) == MEMBERS
+    assert network.get_engine(0).chain.find_slot(bytes.fromhex(original_id)).decided.consents == ()

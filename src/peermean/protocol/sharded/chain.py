@@ -22,7 +22,7 @@ from peermean.protocol.sharded.pool import CertificatePool
 from peermean.protocol.sharded.result_run import ResultCallback
 from peermean.protocol.sharded.rules import SlotRules
 from peermean.protocol.sharded.slot import ShardedSlot, SlotServices
-from peermean.protocol.sharded.values import Admission, SlotValue, decode_slot_value
+from peermean.protocol.sharded.values import SlotValue, decode_slot_value
 from peermean.protocol.snapshot.certificates import SnapshotCertificate
 from peermean.statistics.plan import PassTotals
 
@@ -48,12 +48,17 @@ class ShardedChain(BaseChain[ShardedSlot]):
         self.sessions = AdmittedSessions(services, registry, parts, self.pipeline, self.queue_update)
         self.pool = CertificatePool(services, self.sessions, self._handle_certificate)
         self.inputs = InputRequests(
-            services, registry, submissions, self.pipeline.entry, self.sessions.find_session
+            services,
+            registry,
+            submissions,
+            self.pipeline.entry,
+            self.sessions.find_session,
+            self.may_count_lost_input,
         )
         self._submissions = submissions
         self._counted_members = CountedMembers(services.roster, registry, outcomes, self._find_value)
         self._shared = SlotServices(services, self.sessions, router, self._apply_decision, on_result)
-        self._admissions: tuple[Admission, ...] = ()
+        self._latest_value: SlotValue | None = None
         self._close_times: dict[bytes, float] = {}
         """Per session that is closed or cancelled, the monotonic time since which this process knows that."""
 
@@ -151,7 +156,7 @@ class ShardedChain(BaseChain[ShardedSlot]):
             self.pool,
             self._counted_members,
             self.eligibility,
-            self._admissions,
+            self._latest_value,
         )
         slot = self.slots[number] = self.slot_class(self._shared, number, rules)
         self._shared.router.add_endpoint(slot)
@@ -170,7 +175,7 @@ class ShardedChain(BaseChain[ShardedSlot]):
             if slot is not self.head:
                 self.slots.pop(self.head.number).stop()
             self.eligibility = self._create_eligibility(number + 1, value.checkpoint)
-            self._admissions = value.admissions
+            self._latest_value = value
             self._add_slot(number + 1)
         self.sessions.add_admissions([*value.admissions, *(opening.admission for opening in value.openings)])
         for session_id in value.agenda.closed_ids:

@@ -6,7 +6,7 @@ all: the quorums of the two manifests share an honest member, which had the earl
 voted. If that member has lost its disk since, `backfill` makes it fetch the period's sessions first.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 import numpy as np
 
@@ -34,8 +34,13 @@ class CountedMembers:
         self._outcomes = outcomes
         self._find_value = find_value
 
-    def find_counted_mask(self, eligibility: Eligibility, record: SessionRecord) -> MemberMask | None:
-        """Return who is counted for the period of `record`, or None if this member cannot tell yet."""
+    def find_counted_mask(
+        self, eligibility: Eligibility, record: SessionRecord, consents: Mapping[bytes, bytes]
+    ) -> MemberMask | None:
+        """Return who is counted for the period of `record`, or None if this member cannot tell yet.
+
+        `consents` has, per earlier session, the bitmap of the members to leave out.
+        """
         registry, mask = self._registry, np.zeros(self._roster.member_count, np.bool_)
         if not registry.is_period_checked(record) or any(
             item.stop > registry.announcement_counts.get(item.organizer, 0)
@@ -47,14 +52,18 @@ class CountedMembers:
             is_later = other.slot_number is not None and other.slot_number >= eligibility.slot_number
             if session_id == record.session_id or other.refusal is not None or is_later:
                 continue
+            is_counted = np.zeros_like(mask)
             if other.finished_at is not None:
                 outcome = self._outcomes.read_outcome(session_id)
                 if outcome is None:
                     return None
-                mask[list(verify_outcome(self._roster, outcome).contributors)] = True
+                is_counted[list(verify_outcome(self._roster, outcome).contributors)] = True
             elif value := self._find_value(session_id):
                 if opening := value.find_opening(session_id):
-                    mask |= decode_bitmap(opening.counted, len(mask))
+                    is_counted = decode_bitmap(opening.counted, len(mask))
             elif eligibility.may_be_in_checkpoint(other):
                 return None
+            if session_id in consents:
+                is_counted &= ~decode_bitmap(consents[session_id], len(mask))
+            mask |= is_counted
         return mask

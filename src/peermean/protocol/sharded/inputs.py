@@ -75,6 +75,7 @@ class InputRequests(Component):
         submissions: SubmissionStore,
         entry: EntryComponent,
         find_session: Callable[[bytes], AdmittedSession | None],
+        may_count_lost_input: Callable[[SessionRecord], bool],
     ) -> None:
         super().__init__(services)
         self._host = services.host
@@ -82,6 +83,7 @@ class InputRequests(Component):
         self._submissions = submissions
         self._entry = entry
         self._find_session = find_session
+        self._may_count_lost_input = may_count_lost_input
         self._calls: dict[bytes, _Call] = {}
         self._requests: dict[bytes, _Request] = {}
         """Per session, the latest request unless it is settled."""
@@ -140,10 +142,8 @@ class InputRequests(Component):
 
     def is_input_unknown(self, record: SessionRecord) -> bool:
         """Return whether the unfinished session may count a request that this disk does not have."""
-        session = self._find_session(record.session_id)
-        is_lost = session is not None and self.services.rollback_detector.is_state_lost(session.slot_number)
         return (
-            (is_lost and not self._submissions.has_owner_request(record))
+            (self._may_count_lost_input(record) and not self._submissions.has_owner_request(record))
             or self._submissions.is_discarded(record)
             or self._entry.get_input(record.session_id).is_superseded
         )

@@ -78,7 +78,7 @@ class ShardedOwnerApi(OwnerApi):
             not inputs.is_settled(record.session_id)
             or inputs.is_input_unknown(record)
             or self._lifecycle.repair.is_input_unchecked(record)
-            or not (self._services.rollback_detector.is_ready or self._submissions.has_owner_request(record))
+            or not (self.is_ready or self._submissions.has_owner_request(record))
         ):
             return "pending"
         state = self._chain.pipeline.entry.get_input(record.session_id).state

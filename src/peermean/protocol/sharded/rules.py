@@ -10,6 +10,7 @@ A snapshot is final, so a session with too few inputs is refused at once. No ite
 that the sessions of one period count each member only in the first that is opened.
 """
 
+import math
 from collections.abc import Iterator, Sequence
 
 import numpy as np
@@ -25,12 +26,15 @@ from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sharded.admitted_sessions import AdmittedSessions
 from peermean.protocol.sharded.counted_members import CountedMembers
 from peermean.protocol.sharded.pool import CertificatePool
-from peermean.protocol.sharded.values import Admission, Agenda, Opening, SlotValue
+from peermean.protocol.sharded.values import Admission, Agenda, Opening, RepeatConsent, SlotValue
 from peermean.statistics.versions import FORMAT_VERSION
+
+MAX_CONSENT_COUNT = 8 * MAX_SESSION_COUNT
+"""Bounds a slot's value. Beyond it, a repeat counts only if its session closes last."""
 
 
 class SlotRules:
-    """`eligibility` and `admissions` are the state before the slot."""
+    """`eligibility` and `previous` are the state before the slot."""
 
     def __init__(
         self,
@@ -40,9 +44,10 @@ class SlotRules:
         pool: CertificatePool,
         counted_members: CountedMembers,
         eligibility: Eligibility,
-        admissions: Sequence[Admission],
+        previous: SlotValue | None,
     ) -> None:
-        self.admissions = {admission.session_id: admission for admission in admissions}
+        self.admissions = {item.session_id: item for item in previous.admissions} if previous else {}
+        self._consents = previous.consents if previous else ()
         self._roster = roster
         self._registry = registry
         self._sessions = sessions
@@ -84,7 +89,7 @@ class SlotRules:
         verdicts = self._judge_closed_sessions(agenda)
         if verdicts is None:
             return None
-        openings, refusals = verdicts
+        openings, refusals, consents = verdicts
         refusals |= {item.session_id: describe_cancellation(item) for item in agenda.cancellations}
         consumed_ids = [*(opening.admission.session_id for opening in openings), *refusals]
         checkpoint = self._eligibility.checkpoint.consume_sessions(
@@ -94,9 +99,35 @@ class SlotRules:
         admissions += [
             Admission(item, self._eligibility.slot_number, FORMAT_VERSION) for item in agenda.participants
         ]
-        return SlotValue(
-            coordinator, agenda, tuple(openings), tuple(refusals.items()), checkpoint, tuple(admissions)
-        )
+        retained_consents = self._select_consents([*self._consents, *consents], admissions)
+        if retained_consents is None:
+            return None
+        state = checkpoint, tuple(admissions), retained_consents
+        return SlotValue(coordinator, agenda, tuple(openings), tuple(refusals.items()), *state)
+
+    def _select_consents(
+        self, consents: Sequence[RepeatConsent], admissions: Sequence[Admission]
+    ) -> tuple[RepeatConsent, ...] | None:
+        """Return those that cover one of `admissions`, or None while an announcement is missing."""
+        if not consents:
+            return ()
+        first_slot_numbers: dict[bytes, int] = {}
+        for admission in admissions:
+            if (record := self._registry.get_record(admission.session_id)) is None:
+                return None
+            first_slot_numbers.setdefault(record.compute_period_digest(), admission.slot_number)
+        return tuple(
+            item
+            for item in consents
+            if first_slot_numbers.get(item.period_digest, math.inf) <= item.slot_number
+        )[:MAX_CONSENT_COUNT]
+
+    def _find_counted_mask(self, record: SessionRecord) -> MemberMask | None:
+        slot_number = self.admissions[record.session_id].slot_number
+        consents = {
+            item.session_id: item.members for item in self._consents if slot_number <= item.slot_number
+        }
+        return self._counted_members.find_counted_mask(self._eligibility, record, consents)
 
     def _iterate_ready_sessions(self) -> Iterator[bytes]:
         yield from self.list_cancelled_sessions()
@@ -106,10 +137,7 @@ class SlotRules:
                 yield session_id
 
     def _may_open(self, record: SessionRecord) -> bool:
-        return (
-            self._pool.is_complete(record.session_id)
-            and self._counted_members.find_counted_mask(self._eligibility, record) is not None
-        )
+        return self._pool.is_complete(record.session_id) and self._find_counted_mask(record) is not None
 
     def _check_structure(self, agenda: Agenda) -> None:
         session_ids, used_certificates = agenda.session_ids, set[int]()
@@ -140,27 +168,36 @@ class SlotRules:
             Composition((participant,))
         ) and self._eligibility.is_history_current(record, participant.history_id)
 
-    def _judge_closed_sessions(self, agenda: Agenda) -> tuple[list[Opening], dict[bytes, str]] | None:
-        openings, refusals = [], {}
+    def _judge_closed_sessions(
+        self, agenda: Agenda
+    ) -> tuple[list[Opening], dict[bytes, str], list[RepeatConsent]] | None:
+        openings, refusals, consents = [], {}, []
         period_masks: dict[bytes, MemberMask] = {}
         for session_id in agenda.closed_ids:
             record, terms = self._registry.unfinished.get(session_id), self._sessions.find_terms(session_id)
             if record is None or terms is None:
                 return None
-            earlier_mask = self._counted_members.find_counted_mask(self._eligibility, record)
+            earlier_mask = self._find_counted_mask(record)
             if earlier_mask is None:
                 return None
-            was_counted = period_masks.setdefault(record.compute_period_digest(), earlier_mask)
+            period_digest = record.compute_period_digest()
+            was_counted = period_masks.setdefault(period_digest, earlier_mask)
             has_input, allows_repeat = self._merge_snapshots(agenda, session_id)
-            dropped = has_input & was_counted & ~(allows_repeat & terms.is_exact)
+            allows_repeat &= terms.is_exact
+            dropped = has_input & was_counted & ~allows_repeat
             counted = has_input & ~dropped
             if (count := int(counted.sum())) < terms.min_input_count:
                 refusals[session_id] = _describe_shortfall(count, terms.min_input_count, int(dropped.sum()))
             else:
-                was_counted |= counted
+                was_counted |= counted & ~allows_repeat
+                if allows_repeat.any():
+                    slot_number = self._eligibility.slot_number
+                    consents.append(
+                        RepeatConsent(session_id, period_digest, slot_number, encode_bitmap(allows_repeat))
+                    )
                 bitmaps = encode_bitmap(counted), encode_bitmap(dropped)
                 openings.append(Opening(self.admissions[session_id], *bitmaps, terms.needs_price_agreement))
-        return openings, refusals
+        return openings, refusals, consents
 
     def _merge_snapshots(self, agenda: Agenda, session_id: bytes) -> tuple[MemberMask, MemberMask]:
         """Return the members with an input, and those whose input allows a repeat."""

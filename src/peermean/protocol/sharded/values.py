@@ -65,6 +65,19 @@ class Opening(msgspec.Struct, array_like=True, frozen=True):
     needs_price_agreement: bool
 
 
+class RepeatConsent(msgspec.Struct, array_like=True, frozen=True):
+    """The members that an opened exact session has counted with `allow_repeat`.
+
+    Their earlier inputs have no such flag, and must count although their sessions close later. So the
+    consent covers each session of the period that was admitted by `slot_number`.
+    """
+
+    session_id: bytes
+    period_digest: bytes
+    slot_number: int
+    members: bytes
+
+
 class SlotValue(msgspec.Struct, array_like=True, frozen=True, dict=True, tag="sharded"):
     """With it, a member can join the next slot without any earlier decision."""
 
@@ -77,6 +90,8 @@ class SlotValue(msgspec.Struct, array_like=True, frozen=True, dict=True, tag="sh
     """The sessions that this slot or an earlier one has consumed."""
     admissions: tuple[Admission, ...]
     """The admitted sessions that are not consumed."""
+    consents: tuple[RepeatConsent, ...]
+    """Those that cover one of `admissions`."""
 
     @cached_property
     def opened_ids(self) -> list[bytes]:
