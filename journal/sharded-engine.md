@@ -34,7 +34,7 @@ A withdrawal releases its lock only at its commit.
 **A batch has one result vote, with a fallback.** A vote per session would cost 40 signatures and verifications per member in a burst. A single vote would let one session that waits for a share hold up its slot.
 So 24 round trips after a slot's first totals, each finished session also gets a vote of its own.
 
-**Each failed proposal halves the next agenda,** in an order that changes with the view. An item that the coordinators can confirm and the voters cannot, such as a history that they lack, then delays the others by a few views instead of blocking the chain.
+**Each failed proposal halves the next agenda,** and consecutive views take disjoint parts. An item that the coordinators can confirm and the voters cannot, such as a history that they lack, then delays the others by a few views instead of blocking the chain.
 
 **`grace_seconds` delays the freeze, by 20 s at most.** No manual request lasts longer, and an absent member with an acknowledged input needs no grace. Too few inputs are refused at once, because a snapshot is final.
 
@@ -45,6 +45,7 @@ So 24 round trips after a slot's first totals, each finished session also gets a
 - An automatic input whose node crashed while it awaited its certificate stayed pending for good, because only a certified entry is stored. A restart now shares it again.
 - Consent was read only from the later manifest, so a repeat that closed first dropped every input of the original session. A model-made review found this and the next one.
 - An empty disk showed `none` for a counted input while it had the announcement but not the admission.
+- Each view first drew its half of the agenda independently. View timeouts double, so a few unlucky draws can cost a minute, and a test timed out.
 
 ## Measurements
 
@@ -64,7 +65,7 @@ Each of 12 nodes holds about 21 share indexes, against 0.4 at 1,000 members, so 
 
 In the simulator, with the history checker:
 
-- `python -m benchmarks.sharded_sweep`: 198 seeds with 9 to 20 members had no violation, before the last three fixes above, which it cannot detect. A seed takes about 8 CPU-seconds.
+- `python -m benchmarks.sharded_sweep`: 198 seeds with 9 to 20 members had no violation, before the last four fixes above. A seed takes about 8 CPU-seconds.
 - 10 of 40 members crashed or paused for good, before the announcement or within 0.15 s of the close. All 28 runs finished, and counted every submitted input. With links of 5 ms they took 0.1 to 3.7 simulated seconds, with a median of 1.0.
 - In the 10 runs in which that quarter was absent during the submissions, **257 of 300 were acknowledged**, against about 96% by [the quorums alone](shards.md). The others stayed pending, and counted.
   In the one run examined, a live holder had 3 live neighbors and no substitute witnesses, so it could not answer (rule 19), while the shards had only 46 to 49 live indexes.

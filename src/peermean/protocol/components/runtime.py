@@ -184,8 +184,10 @@ class Runtime:
         if handler is not None:
             scope, is_request = (type(frame).__name__, name), type(frame) in self._request_types
             self.services.host.job_guard.run_job(partial(handler, peer, frame), scope, is_repeated=is_request)
-        elif type(frame) is not frames.Relayed:
+        elif isinstance(frame, frames.InstanceFrame):
             self._route_instance_frame(peer, frame, len(data))
+        elif type(frame) is not frames.Relayed:
+            raise ProtocolViolationError(f"this engine has no handler for {type(frame).__name__} frames")
         elif self._relay.handle_frame(peer, frame):
             self._route_instance_frame(frame.source, frame, len(data))
 

@@ -1,6 +1,5 @@
 """The consensus of a slot: which agenda a coordinator proposes, and when a member votes for one."""
 
-import math
 from collections.abc import Callable
 from functools import partial
 
@@ -69,11 +68,11 @@ class AgendaAgreement(Subject[SlotValue]):
         """Each failed proposal halves the agenda, so an item that voters cannot confirm blocks no other."""
         session_ids, context = self.rules.list_ready_sessions(), self.context
         if self.proposed_views:
-            view = self.consensus.clock.view
-            session_ids.sort(key=partial(compute_digest, "agenda order", context.consensus_id, view))
-            del session_ids[
-                math.ceil(len(session_ids) / 2 ** min(len(self.proposed_views), len(session_ids))) :
-            ]
+            # The views 1 and 2, 3 and 4 and so on take opposite ends of one random order.
+            pair_number, is_second = divmod(self.consensus.clock.view - 1, 2)
+            get_rank = partial(compute_digest, "agenda order", context.consensus_id, pair_number)
+            session_ids.sort(key=get_rank, reverse=bool(is_second))
+            del session_ids[max(len(session_ids) >> len(self.proposed_views), 1) :]
         if not session_ids:
             return None
         return self.rules.derive_value(context.own_index, self.rules.build_agenda(session_ids))
