@@ -86,13 +86,13 @@ def test_substitute_price_follows_a_market_that_has_doubled():
     assert session.plan.describe_protections(session.totals).substitute_prices["L19"] > 1400
 
 
-@expect_failure("the histograms of the shapes are opened")
+@expect_failure("the whole table of slopes is opened")
 def test_sums_do_not_show_the_lanes_of_the_only_member_with_a_flat_side():
     submissions = corners.create_submissions((corners.FLOOR, corners.SYMMETRIC, 1))[1:]
     submissions[9].present[::2] = False
     session = corners.run_sessions(submissions)[0]
     (opened,) = session.plan.layout.open_classes(session.totals.total, session.totals.opened_groups)
-    has_flat_side = opened.sums.slopes[-1, 0] < opened.sums.counts
+    has_flat_side = opened.table.slopes[0] + opened.table.slopes[-1] < -0.5
     assert np.mean(has_flat_side == submissions[9].present) <= 0.7
 
 
@@ -135,10 +135,10 @@ def test_price_of_flat_bottoms_that_meet_is_near_the_optimum():
     corners.test_price_is_near_the_optimum_and_one_liar_barely_moves_it(market)
 
 
-@expect_failure("noise, an omission or the allowance for liars hides the member that decides")
+@expect_failure("noise or an omission hides the member that decides")
 @pytest.mark.parametrize("curve", [([0.6, 0.8], [-1, 1, 100]), ([1.25, 1.85], [-100, -1, 1])])
-def test_tolerance_covers_an_optimum_at_the_barrier_of_an_outlying_member(curve):
-    corners.test_tolerance_covers_the_optimum_of_the_true_curves((curve, corners.SYMMETRIC, 1))
+def test_margin_covers_an_optimum_at_the_barrier_of_an_outlying_member(curve):
+    corners.test_margin_covers_the_optimum_of_the_true_curves((curve, corners.SYMMETRIC, 1))
 
 
 @expect_failure("only 2 distant members are taken for liars, and further ones may have steep curves")
@@ -151,4 +151,4 @@ def test_three_distant_minimizers_among_forty_members_leave_the_tolerance_narrow
 
 @expect_failure("two distant members with steep curves send what two liars send")
 def test_tolerance_covers_the_optimum_of_two_distant_and_steep_members():
-    corners.test_tolerance_covers_the_optimum_of_the_true_curves((([3], [-20, 20]), corners.SYMMETRIC, 1))
+    corners.test_margin_covers_the_optimum_of_the_true_curves((([3], [-20, 20]), corners.SYMMETRIC, 1))

@@ -333,8 +333,8 @@ def test_the_owner_sees_which_values_are_limited():
 @pytest.mark.parametrize(
     ("lane_count", "fields", "expected"),
     [
-        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "c0e73ad7dd17c879"),
-        (600, {"objective": Objective("quadratic")}, "412340fa7effba8c"),
+        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "e4fe91e6b43dbabe"),
+        (600, {"objective": Objective("quadratic")}, "203f3efa4b29be94"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(lane_count, fields, expected):

@@ -1,0 +1,38 @@
+# Prices from a table of capped slopes
+
+## Problem
+
+0.4.0 sent a curve as its minimizer, its steepness and four slopes. Flat bottoms that meet were 12% off, and floors 8%. `price_tolerance` covered the optimum on under 10% of the lanes with a distant steep
+minority, and was under 1% for weighted prices that were 4% off. A model-made study proposed one table of capped slopes, with two passes in a topic's first period. Inputs that are shared at submission allow only one.
+
+## Design
+
+[The manual](../docs/protected-sessions.md#curves-and-penalties) has the rule and the current figures. The constants were chosen on seeds 1 to 4, where the numbers below come from. They are medians in percent.
+
+- **The table is part of the mean's statement,** behind the same counted bit. Members that omit themselves do so from both, so the whole table opens in one stage, and the mean's public count guards the packing:
+  three sums per element up to 63 contributors, two up to about 2,200, then one.
+- **The first period** has a grid of curves scaled to a steepness of 1, plus the shift from the mean's weight tiers. Weighted curves are 4.4 off, against 4.0 later; parabolas 1.1 against 1.0. The tolerance is 5 instead of 0.5.
+  Tables under several caps were not built. Four of them were computed to take 130,000 elements on narrow ranges and 500,000 on wide ones, and the highest one holds the largest carrier's curve alone.
+- **The steepness is limited to 2.8 caps.** A far steeper curve would be a visible step in the fine points.
+- **The margin uses separate histograms** of minimizers and weights, and pairs the heaviest members with the most extreme. An uncapped table would be tighter, but its root is the largest carrier's cost.
+  A coarse table of the excess over the cap covers asymmetry and barriers.
+- **Weighted quadratic prices keep the band,** at a fifth of the length and about the same error. A histogram of volumes for their margin takes them from 4,852 to about 7,000 elements.
+
+## What failed
+
+| Attempt | Result | Change |
+|---|---|---|
+| Centering the window where 35% of the members pull | One liar moved floors by 9 | The window moves only if that point is over 10% from the median: 3.4 |
+| A window of a fixed 28% | Markets with a spread of 3% failed their limits for one liar | It follows the interquartile range |
+| The later periods' cap in a first period | A liar counts in the table and in the shift: 5.9 with a penalty | A cap of 1.3 and an unfolded grid: 3.7, against 2.7 in 0.4.0 |
+| Withholding every lane that three members decide | Ten liars of 30 got prices withheld | Only halves are withheld. Other split lanes get a window of 10%, where one liar gets 4 (0.4.0: 10; the study: 23) |
+| The worst-case weighted median as the margin | It covered 52% to 76% with a distant steep minority | A quantile farther out, and a factor that grows with the distance: 98% |
+| Capped slopes alone on linked lanes | Half budgets were over 8 off | Extending the table's own slope left 9 at slopes of 3 to 1, because the cap depends on the count. Two sums of distant slopes: 4.7 (0.4.0: 3.2) |
+| The level's own rounding error as the curve's noise | The subtraction attacker's cost error rose only from 0.82 to 0.83 | Kept; distant members also omit themselves twice as often, as on unfolded bands |
+
+## Limits
+
+- One liar that claims a distant, steep curve widens `price_margin` to its claim. An honest member can send the same.
+- On flat bottoms the margin is about five times the error's 95th percentile.
+- The margin of linked lanes is a first-order estimate.
+- An omitted member that alone decides the optimum is in no sum.
