@@ -6,7 +6,6 @@ from unittest import mock
 import pytest
 
 from peermean.errors import UnavailableError
-from peermean.protocol.core import frames
 from peermean.protocol.core.frames import Close
 from peermean.protocol.core.job_guard import FIRST_SUSPENSION_SECONDS, MAX_ABORT_COUNT, MAX_SLOT_ABORT_COUNT
 from peermean.protocol.sessions.announcement import sign_close
@@ -170,7 +169,7 @@ def test_frame_whose_decoding_raises_keeps_the_writes_of_earlier_frames(monkeypa
     session, node = FreightSession(simulation), plant_defect(simulation, lambda _: False)
     close = sign_close(simulation.identities[ORGANIZER], Close(bytes.fromhex(session.id)))
     with monkeypatch.context() as patch:
-        patch.setattr(frames, "decode_frame", mock.Mock(side_effect=[close, InjectedError]))
+        patch.setattr(node.engine, "decode_frame", mock.Mock(side_effect=[close, InjectedError]))
         node.execute(node.host, lambda: node.engine.receive_frames(ORGANIZER, [b"close", b"other"]))
     assert (node.abort_count, simulation.get_status(MEMBER, session.id)) == (0, "running")
 
