@@ -12,6 +12,7 @@ from peermean.statistics.spec import decode_spec
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.history import Violation
 from peermean.testing.history_checks import find_violations
+from peermean.testing.lane_checks import Failure
 from peermean.testing.request_record import NO_INPUT, Request, RequestRecord
 from peermean.testing.sharded_network import InputCall, ShardedNetwork
 
@@ -91,7 +92,7 @@ class RecordedNetwork(ShardedNetwork):
         history, violations = self.history, []
         self.client.poll()
         for session_id, record in self.records.items():
-            session, failures = history.sessions[session_id], []
+            session, failures = history.sessions[session_id], list[Failure]()
             counted_elsewhere = self._list_counted_elsewhere(session_id)
             session.attempts.clear()
             for result in session.list_results():

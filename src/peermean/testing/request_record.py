@@ -1,4 +1,4 @@
-"""A record of each owner's requests to one exact session, whose sums show which request of each member counts.
+"""A record of the requests to one exact session, whose sums show which request of each member counts.
 
 Each submission has its revision number in a digit that belongs to its member. The checks therefore need
 neither the engine's state nor a search over the pending requests.
@@ -27,7 +27,7 @@ from peermean.testing.lane_checks import Failure
 NO_INPUT = 0
 """The revision of a withdrawal, and of a member without any request."""
 DIGIT_BITS = 4
-MAX_REVISION = 2**DIGIT_BITS - 1
+MAX_REVISION = (1 << DIGIT_BITS) - 1
 MEMBERS_PER_LANE = 5
 MAX_OFFSET = 2 ** (DIGIT_BITS * MEMBERS_PER_LANE)
 
