@@ -73,7 +73,7 @@ In the simulator, with the history checker:
 ## Known faults
 
 - **A session that is announced before its predecessor's result never gets that history,** even if its inputs come days later. An organizer that announces a series ahead thus freezes the bands, or keeps them off. Admitting a session only when a member first needs it would narrow that.
-- **A cheating organizer can stall another's period.** Beyond the limit of forks, a member cannot tell that a fork of a consumed sequence number never ran, and waits for its outcome.
+- **Beyond an organizer's limit of forks,** a member that has ever lost its disk does not vote for a period with a fork that never ran ([sweep](sharded-sweep.md)).
 
 ## Not built
 

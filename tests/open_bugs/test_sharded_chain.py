@@ -1,12 +1,7 @@
-"""The chain of the sharded engine (journal/sharded-sweep.md)."""
+"""The sharded engine's histories and input states (journal/sharded-sweep.md)."""
 
-from msgspec.structs import replace
-
-from peermean.protocol.core.frames import AnnouncementReply, encode
-from peermean.protocol.sessions.announcement import sign_announcement
-from peermean.statistics.spec import encode_spec
 from peermean.testing.sharded_network import ShardedNetwork
-from tests.open_bugs.support import parametrize_trigger, require_condition
+from tests.open_bugs.support import parametrize_trigger
 
 MEMBERS = list(range(9))
 
@@ -15,21 +10,6 @@ def finish_session(network, session_id):
     network.close_session(session_id)
     network.simulation.wait_until_final(session_id, MEMBERS)
     return network.simulation.get_result(0, session_id)
-
-
-@parametrize_trigger(
-    "is_repeat_closed_first", False, True, "only the input of the later manifest can allow a repeat"
-)
-def test_allowed_repeat_does_not_displace_the_first_input(is_repeat_closed_first):
-    network = ShardedNetwork(len(MEMBERS), seed=1)
-    first_id = network.open_session(period="may")
-    repeat_id = network.announce_session(period="may")
-    network.commit_inputs(repeat_id, MEMBERS, allow_repeat=True)
-    if is_repeat_closed_first:
-        finish_session(network, repeat_id)
-    network.close_session(first_id)
-    network.simulation.wait_until_final(first_id, MEMBERS)
-    assert network.get_status(0, first_id).reason is None
 
 
 @parametrize_trigger("is_announced_early", False, True, "the admission fixes a session's history")
@@ -46,25 +26,17 @@ def test_session_has_the_bands_of_a_result_that_precedes_its_inputs(is_announced
     assert finish_session(network, second_id).history_session == first_id
 
 
-@parametrize_trigger("fork_count", 2, 3, "a voter cannot tell that a fork beyond the limit counted nobody")
-def test_forks_of_another_organizer_do_not_block_a_period(fork_count, monkeypatch):
-    """Each member records two forks, and gets the third because most of its neighbors list it."""
-    monkeypatch.setattr("peermean.protocol.sessions.registry.MAX_FORKED_SESSIONS", 4)
-    network, cheater, forks = ShardedNetwork(len(MEMBERS), seed=1, organizer_count=2), 1, []
-    simulation, session_id = network.simulation, network.open_session(period="may")
-    encoded_spec = encode_spec(replace(network.history.sessions[session_id].spec, period="May"))
-    for sequence in range(fork_count):
-        consumed_id = network.announce_session(organizer=cheater)
-        network.client.cancel_session(consumed_id)
-        simulation.wait_until_final(consumed_id, MEMBERS)
-        fork = sign_announcement(network.roster, simulation.identities[cheater], sequence, encoded_spec)
-        forks.append(encode(fork))
-    for index, member in enumerate(network.roster.neighbors[cheater]):
-        for offset in range(2):
-            reply = AnnouncementReply((forks[(index + offset) % fork_count],))
-            simulation.transmit(cheater, member, encode(reply))
-    simulation.run_for(20.0)
-    require_condition(network.get_engine(0).lifecycle.registry.forked_ids, "member 0 has no fork")
-    network.close_session(session_id)
-    simulation.run_for(150.0)
-    assert network.get_status(0, session_id).status == "done"
+@parametrize_trigger("uptime_seconds", 0.02, 0.0, "a node does not read its own register after a start")
+def test_backup_of_a_running_call_does_not_show_the_replaced_input(uptime_seconds):
+    """The control stops after its witnesses have the call's end, but before they have its holder's writes."""
+    network, member = ShardedNetwork(len(MEMBERS), seed=1), 5
+    simulation, session_id = network.simulation, network.open_session()
+    simulation.run_for(5.0)
+    call = network.submit_input(member, session_id, revision=1)
+    simulation.run_for(0.003)
+    disk = dict(simulation.nodes[member].disk)
+    network.wait_for_acknowledgement(call)
+    simulation.run_for(uptime_seconds)
+    network.replace_disk(member, disk)
+    simulation.run_for(5.0)
+    assert network.get_status(member, session_id).input_state == "pending"

@@ -56,7 +56,9 @@ class ShardedChain(BaseChain[ShardedSlot]):
             self.may_count_lost_input,
         )
         self._submissions = submissions
-        self._counted_members = CountedMembers(services.roster, registry, outcomes, self._find_value)
+        self._counted_members = CountedMembers(
+            services.roster, registry, outcomes, self._find_value, self._may_have_voted
+        )
         self._shared = SlotServices(services, self.sessions, router, self._apply_decision, on_result)
         self._latest_value: SlotValue | None = None
         self._close_times: dict[bytes, float] = {}
@@ -185,6 +187,9 @@ class ShardedChain(BaseChain[ShardedSlot]):
 
     def _find_value(self, session_id: bytes) -> SlotValue | None:
         return slot.decided if (slot := self.find_slot(session_id)) else None
+
+    def _may_have_voted(self, record: SessionRecord) -> bool:
+        return record.session_id in self.sessions.states or self.may_count_lost_input(record)
 
     def _list_observed_sessions(self, slot: ShardedSlot) -> list[bytes]:
         return slot.decided.agenda.session_ids if slot.decided else []

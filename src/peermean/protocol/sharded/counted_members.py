@@ -4,6 +4,9 @@ A voter reads them from the outcomes of the period's sessions, or from their dec
 waits while it may lack one of those. A cheating organizer can hide a fork from some voters, but not from
 all: the quorums of the two manifests share an honest member, which had the earlier announcement when it
 voted. If that member has lost its disk since, `backfill` makes it fetch the period's sessions first.
+
+Beyond the limit of forks, a consumed sequence number may have a session that never ran and never ends. A
+voter treats that as hidden, unless it may be that honest member: it has the admission, or has lost its disk.
 """
 
 from collections.abc import Callable, Mapping
@@ -20,7 +23,10 @@ from peermean.protocol.sharded.values import SlotValue
 
 
 class CountedMembers:
-    """`find_value` returns the decided value that has consumed a session, if this member has it."""
+    """`find_value` returns the decided value that has consumed a session, if this member has it.
+
+    `may_have_voted` returns whether this member may have voted for a manifest of an unfinished session.
+    """
 
     def __init__(
         self,
@@ -28,11 +34,13 @@ class CountedMembers:
         registry: Registry,
         outcomes: OutcomeStore,
         find_value: Callable[[bytes], SlotValue | None],
+        may_have_voted: Callable[[SessionRecord], bool],
     ) -> None:
         self._roster = roster
         self._registry = registry
         self._outcomes = outcomes
         self._find_value = find_value
+        self._may_have_voted = may_have_voted
 
     def find_counted_mask(
         self, eligibility: Eligibility, record: SessionRecord, consents: Mapping[bytes, bytes]
@@ -61,7 +69,9 @@ class CountedMembers:
             elif value := self._find_value(session_id):
                 if opening := value.find_opening(session_id):
                     is_counted = decode_bitmap(opening.counted, len(mask))
-            elif eligibility.may_be_in_checkpoint(other):
+            elif eligibility.may_be_in_checkpoint(other) and (
+                registry.is_below_fork_limit(other.organizer) or self._may_have_voted(other)
+            ):
                 return None
             if session_id in consents:
                 is_counted &= ~decode_bitmap(consents[session_id], len(mask))

@@ -215,7 +215,10 @@ class InputRequests(Component):
     def _conclude_request(self, session_id: bytes, record: SessionRecord | None = None) -> None:
         """Undo a request without a call if it cannot count, and settle it unless a version is pending."""
         request, record = self._requests[session_id], record or self._registry.unfinished[session_id]
-        if not self._can_count(session_id):
+        if self._can_count(session_id):
+            # A backup from during the call would undo the request, so the witnesses must expose it as old.
+            self.services.rollback_detector.record_action(on_witnessed=None)
+        else:
             if request.savepoint is None:
                 self._submissions.discard_stale_submission(record, stays_readable=False)
             else:
