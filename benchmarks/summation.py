@@ -1,0 +1,69 @@
+"""Hops, bytes and virtual time from a final manifest to every member's totals. See journal/summation.md."""
+
+import argparse
+import time
+from collections import Counter
+
+import numpy as np
+
+from peermean.testing.resources import Resources
+from peermean.testing.summation_network import SummationNetwork
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--members", type=int, default=1000)
+    parser.add_argument("--sessions", type=int, default=1)
+    parser.add_argument("--lanes", type=int, default=2000)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--uplink-mbit", type=float, default=0, help="0 means unlimited")
+    parser.add_argument("--max-delay-ms", type=float, default=5, help="a hop takes 0.2 to 1 times this")
+    parser.add_argument("--paused-share", type=float, default=0)
+    parser.add_argument("--pause-after-ms", type=float, default=0, help="0 means before the manifest")
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    network = SummationNetwork(
+        arguments.members,
+        arguments.seed,
+        arguments.sessions,
+        arguments.lanes,
+        max_delay_seconds=arguments.max_delay_ms / 1000,
+        resources=Resources(uplink_bits_per_second=1e6 * arguments.uplink_mbit or None),
+    )
+    simulation = network.simulation
+    frame_counts: Counter[int] = Counter()
+    byte_counts: Counter[int] = Counter()
+
+    def count_frame(source: int, destination: int, frame: bytes) -> None:
+        frame_counts[source] += 1
+        byte_counts[source] += len(frame)
+
+    simulation.frame_listeners.append(count_frame)
+    started_at_seconds, started_at_processor_seconds = simulation.now_seconds, time.process_time()
+    if arguments.pause_after_ms:
+        network.start_members()
+        simulation.run_for(arguments.pause_after_ms / 1000)
+    paused_count = round(arguments.paused_share * arguments.members)
+    for member in simulation.random.sample(range(arguments.members), paused_count):
+        simulation.pause(member)
+    network.start_members()
+    network.check_totals(timeout_seconds=30)
+    processor_seconds = time.process_time() - started_at_processor_seconds
+    finish_times = [network.get_engine(key).finished_at_seconds for key in simulation.list_live_members()]
+    percentiles = 1000 * (np.percentile(finish_times, [50, 99, 100]) - started_at_seconds)
+    counter_names = ("failed_groups", "payload_hedges", "decodings")
+    print(
+        "p50/p99/max ms: {:.0f}/{:.0f}/{:.0f};".format(*percentiles),
+        f"mean/max KB: {byte_counts.total() / arguments.members / 1000:.0f}/{max(byte_counts.values()) // 1000};",
+        f"mean/max frames: {frame_counts.total() // arguments.members}/{max(frame_counts.values())};",
+        f"max links: {max(len(simulation.list_peers(member)) for member in range(arguments.members))};",
+        f"CPU ms per member, with the simulator: {1000 * processor_seconds / arguments.members:.1f};",
+        *(f"{name}: {network.sum_counter(f'summation_{name}')}" for name in counter_names),
+    )
+
+
+if __name__ == "__main__":
+    main()

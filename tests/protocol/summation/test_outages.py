@@ -1,0 +1,128 @@
+"""Crashes, pauses, lost frames, late manifests and late repairs cost only time."""
+
+import pytest
+
+from peermean.protocol.summation.frames import Kind, SummationPayloads
+from peermean.testing.resources import Resources
+from peermean.testing.summation_network import SummationNetwork
+from tests.protocol.summation import cheaters
+
+STEPS = [
+    (Kind.SUM_SHARE, 0),
+    (Kind.STATE, 0),
+    (Kind.STATE, 1),
+    (Kind.MASK_SHARE, 1),
+    (Kind.MASKS, 1),
+    (Kind.TOTALS, 0),
+]
+
+
+@pytest.mark.parametrize("fault", ["pause", "crash"])
+@pytest.mark.parametrize("step", STEPS, ids=lambda step: f"{step[0].name}-{step[1]}")
+def test_a_quarter_fails_at_each_step_and_finishes_after_its_return(step, fault):
+    network = SummationNetwork(120, seed=STEPS.index(step), session_count=2)
+    simulation, failed_members = network.simulation, []
+
+    def fail_quarter(source, destination, data):
+        frame = network.get_engine(source).decode_frame(data)
+        payloads = frame.payloads if isinstance(frame, SummationPayloads) else []
+        if not failed_members and any(payload.key[:2] == step for payload in payloads):
+            failed_members.extend([source, *simulation.random.sample(sorted({*range(120)} - {source}), 29)])
+            for member in failed_members:
+                getattr(simulation, fault)(member)
+
+    simulation.frame_listeners.append(fail_quarter)
+    network.start_members()
+    simulation.run_until(lambda: failed_members, step_seconds=0.001)
+    network.check_totals(timeout_seconds=3)
+    for member in failed_members:
+        (simulation.resume if fault == "pause" else simulation.restart)(member)
+    network.start_members(failed_members)
+    network.check_totals(timeout_seconds=1)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_faults_end_with_the_totals(seed):
+    member_count = (9, 20, 64)[seed % 3]
+    resources = Resources(outbound_only_share=0.25 * (seed % 2))
+    lane_count = 2000 if seed % 4 > 1 else 6
+    network = SummationNetwork(member_count, seed, 4, lane_count, resources=resources)
+    simulation, random, members = network.simulation, network.simulation.random, range(member_count)
+    cheater_classes = [cheaters.SilentReplica, cheaters.EquivocatingReplica, cheaters.WithholdingReplica]
+    network.install_cheaters(
+        {key: random.choice(cheater_classes) for key in cheaters.select_cheaters(network)}
+    )
+    for _ in range(40):
+        first, second = random.sample(members, 2)
+        side = set(random.sample(members, member_count // 3))
+        action, *arguments = random.choice(
+            [
+                (network.start_members, side),
+                (network.start_members, side),
+                (simulation.pause, first),
+                (simulation.restart, first),
+                (simulation.reset_link, first, second),
+                (simulation.partition, side, set(members) - side, random.random() < 0.5),
+                (simulation.heal,),
+            ]
+        )
+        action(*arguments)
+        simulation.run_for(random.choice([0.001, 0.004, 0.2]))
+    simulation.heal()
+    for member in members:
+        simulation.resume(member)
+    network.start_members()
+    network.check_totals()
+
+
+def test_all_members_finish_after_a_restart_of_all():
+    network = SummationNetwork(40)
+    network.start_members()
+    network.simulation.run_for(0.008)
+    for member in range(40):
+        network.simulation.restart(member)
+    network.start_members()
+    network.check_totals(timeout_seconds=1)
+
+
+def test_replicas_without_the_manifest_are_replaced():
+    network = SummationNetwork(200)
+    late_members = set(network.assignment.shards[1].groups[0])
+    others = set(range(200)) - late_members
+    network.start_members(others)
+    network.simulation.run_until(lambda: all(network.get_engine(member).totals for member in others), 2)
+    network.start_members(late_members)
+    network.check_totals(timeout_seconds=0.1)
+
+
+def test_subscriptions_are_repeated_for_members_that_learn_of_the_session_late():
+    network = SummationNetwork(40)
+    (session,) = network.sessions.values()
+    for member in range(20):
+        network.run_on_member(member, lambda component: component.finish_session(session.session_id))
+    network.start_members(range(20, 40))
+    network.simulation.run_for(0.05)
+    for member in range(20):
+        network.run_on_member(member, lambda component: component.open_session(session))
+    network.start_members()
+    network.check_totals()
+
+
+def test_session_that_awaits_a_repair_delays_no_other():
+    network = SummationNetwork(72, session_count=10)
+    waiting_id, *other_ids = network.session_ids
+
+    def complete_repairs(session_id):
+        for member in range(72):
+            network.run_on_member(member, lambda component: network.complete_repair(session_id, component))
+
+    network.start_members(has_shares=False)
+    for session_id in other_ids:
+        complete_repairs(session_id)
+    network.check_totals(other_ids, timeout_seconds=0.1)
+    decoding_count = network.sum_counter("summation_decodings")
+    network.simulation.run_for(10)
+    assert network.sum_counter("summation_decodings") == decoding_count, "waiting must add no replicas"
+    assert all(network.get_engine(member).summation.describe_delay(waiting_id) for member in range(72))
+    complete_repairs(waiting_id)
+    network.check_totals(timeout_seconds=0.1)
