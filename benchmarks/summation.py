@@ -1,6 +1,7 @@
 """Hops, bytes and virtual time from a final manifest to every member's totals. See journal/summation.md."""
 
 import argparse
+import gc
 import time
 from collections import Counter
 
@@ -25,6 +26,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
+    gc.disable()  # A collection would traverse the objects of all members.
     network = SummationNetwork(
         arguments.members,
         arguments.seed,
@@ -57,7 +59,8 @@ def main() -> None:
     counter_names = ("failed_groups", "payload_hedges", "decodings")
     print(
         "p50/p99/max ms: {:.0f}/{:.0f}/{:.0f};".format(*percentiles),
-        f"mean/max KB: {byte_counts.total() / arguments.members / 1000:.0f}/{max(byte_counts.values()) // 1000};",
+        f"mean KB: {byte_counts.total() // arguments.members // 1000};",
+        f"max KB: {max(byte_counts.values()) // 1000};",
         f"mean/max frames: {frame_counts.total() // arguments.members}/{max(frame_counts.values())};",
         f"max links: {max(len(simulation.list_peers(member)) for member in range(arguments.members))};",
         f"CPU ms per member, with the simulator: {1000 * processor_seconds / arguments.members:.1f};",

@@ -1,5 +1,6 @@
 """The summation's interface to the engine, and the routing of its frames to the sessions."""
 
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property, partial
@@ -58,6 +59,8 @@ class SummationComponent(Component):
         self._records: dict[bytes, _SessionRecord] = {}
         self._summations: dict[bytes, SessionSum] = {}
         self._lost_peers: set[int] = set()
+        self._idle_since_seconds = math.inf
+        """The start of the current round, unless a payload has arrived in it."""
 
     @cached_property
     def topology(self) -> Topology:
@@ -133,6 +136,7 @@ class SummationComponent(Component):
     def handle_round(self) -> None:
         lost_peers, self._lost_peers = self._lost_peers, set()
         now_seconds = self.services.clock.get_seconds()
+        self._record_idle_time(now_seconds)
         for session_id, summation in self._summations.items():
             record = self._records[session_id]
             is_stalled = now_seconds >= record.retry_at_seconds
@@ -146,6 +150,14 @@ class SummationComponent(Component):
                 if is_stalled:
                     receiver.subscribe_to_all()
                 receiver.handle_round()
+
+    def _record_idle_time(self, now_seconds: float) -> None:
+        """Keep one timeout from lengthening the next: it is no sign of slow links."""
+        for timer in {summation.context.timer for summation in self._summations.values()}:
+            if self.topology.held_shard_indexes:
+                idle_since_seconds = max(self._idle_since_seconds, timer.started_at_seconds)
+                timer.idle_seconds += max(now_seconds - idle_since_seconds, 0)
+        self._idle_since_seconds = now_seconds
 
     def _queue_job(self, session_id: bytes, job: Callable[[], None]) -> None:
         def run_unless_finished() -> None:
@@ -205,6 +217,7 @@ class SummationComponent(Component):
 
     def _handle_payloads(self, peer: int, frame: SummationPayloads) -> None:
         self._exchange.record_frame(peer, frame.slot_number)
+        self._idle_since_seconds = math.inf
         for payload in frame.payloads:
             if payload.session_id in self._summations:
                 self._summations[payload.session_id].add_payload(peer, payload)

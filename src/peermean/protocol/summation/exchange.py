@@ -43,6 +43,8 @@ class BatchTimer:
         self.slot_number = slot_number
         self.is_small = vector_bytes <= SMALL_BATCH_BYTES
         self.started_at_seconds = clock.get_seconds()
+        self.idle_seconds = 0.0
+        """The length of the rounds in which this member, if it is a holder, has received no payload."""
         self.upload_seconds = UPLOAD_VECTOR_COUNT * vector_bytes / MIN_UPLINK_BYTES_PER_SECOND
 
     def get_elapsed_seconds(self) -> float:
@@ -50,7 +52,7 @@ class BatchTimer:
 
     def get_allowance_seconds(self) -> float:
         """Return how long a live peer may be uploading. The earlier steps show how slow the links are."""
-        return min(self.upload_seconds, ALLOWANCE_SHARE * self.get_elapsed_seconds())
+        return min(self.upload_seconds, ALLOWANCE_SHARE * (self.get_elapsed_seconds() - self.idle_seconds))
 
     def get_stall_seconds(self) -> float:
         return STALL_ROUND_TRIPS * self.clock.round_trip_seconds + self.upload_seconds

@@ -79,6 +79,7 @@ class NeighborFilter(Receiver):
                 for peer in usable_peers[: 2 if self._timer.is_small else 1]:
                     self._request_payload(peer)
                 return
+            self._poll_remaining_groups()
             self._group_index += 1
             self._services.counters["summation_failed_groups"] += 1
         self._report_exhaustion()
@@ -86,6 +87,14 @@ class NeighborFilter(Receiver):
     def subscribe_to_all(self) -> None:
         for group in self._groups:
             self._subscribe_to_group(group)
+
+    def _poll_remaining_groups(self) -> None:
+        """Find all absent members in one timeout, instead of one timeout per group."""
+        for group in self._groups[self._group_index + 1 :]:
+            if self._services.own_index in group:
+                return
+            for peer in group:
+                self._exchange.poll_peer(peer, self._timer)
 
     def _subscribe_to_group(self, group: Group) -> None:
         for peer in group:

@@ -67,12 +67,11 @@ class Topology:
             self._vertex = self.held_shard_indexes[0]
             self._offset = self._shards[self._vertex].share_indexes[member][0] % GROUP_SIZE
         else:
-            self._vertex = assignment.placements[member].home_shard_index
+            # The lane-mask shard uploads the most already.
+            vertices = [index for index in range(len(self._shards)) if index != LANE_MASK_SHARD_INDEX]
             holders = {holder for shard in self._shards for holder in shard.holders}
-            rank = sum(
-                other not in holders and placement.home_shard_index == self._vertex
-                for other, placement in enumerate(assignment.placements[:member])
-            )
+            rank, vertex_index = divmod(len(set(range(member)) - holders), len(vertices))
+            self._vertex = vertices[vertex_index]
             self._offset, self._totals_group_index = divmod(rank, GROUPS_PER_SHARD)
 
     def is_served(self, key: Key) -> bool:
