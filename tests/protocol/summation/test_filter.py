@@ -2,6 +2,7 @@
 
 import pytest
 
+from peermean.protocol.summation.frames import Key, Kind, SummationPayloads
 from peermean.testing.simulator import SimulationTimeoutError
 from peermean.testing.summation_network import SummationNetwork
 from tests.protocol.summation import cheaters
@@ -47,10 +48,18 @@ def test_members_decode_shares_themselves_if_no_group_has_six_honest_members(sha
     network.install_cheaters({member: cheater_class for group in groups for member in group[:2]})
     for group in groups:
         network.simulation.pause(group[2])
+    share_key = Key(Kind.SUM_SHARE, block=shard_index) if shard_index else Key(Kind.MASK_SHARE, 1)
+    share_receivers = set()
+
+    def record_receiver(source, destination, data):
+        frame = network.get_engine(source).decode_frame(data)
+        if isinstance(frame, SummationPayloads) and any(item.key == share_key for item in frame.payloads):
+            share_receivers.add(destination)
+
+    network.simulation.frame_listeners.append(record_receiver)
     network.start_members()
     network.check_totals()
-    outsiders = [member for member in range(300) if not network.assignment.list_held_shard_indexes(member)]
-    assert any(network.get_engine(member).counters["summation_decodings"] for member in outsiders)
+    assert share_receivers.difference(*groups), "members outside the shard must have decoded its shares"
 
 
 def test_35_true_shares_and_16_false_ones_open_nothing():
