@@ -133,8 +133,7 @@ class ClassEncoding:
             fractions = randomness.draw_fractions("volume knot rounding")[lanes]
             volume_knots = round_weights(self.volume_knots, inputs.weights["volume"][lanes], fractions)
         if self.table is not None and inputs.curves is not None:
-            offsets = randomness.draw_offsets("tail")[lanes]
-            shifts = self._compute_table_shifts(costs + cost_noise, cost_levels, offsets) + cost_noise
+            shifts = costs * self.max_noise_amplitudes * randomness.draw_offsets("tail")[lanes] + cost_noise
             table = compute_table_levels(
                 self.table,
                 inputs.curves.select_lanes(lanes, shifts),
@@ -160,19 +159,6 @@ class ClassEncoding:
         minimum, maximum = self.weight_ranges[name]
         exponents = tiers / dict(self.lane_class.format.cap_counts)[name]
         return minimum * compute_powers(np.full(tiers.shape, maximum / minimum), exponents)
-
-    def _compute_table_shifts(
-        self, costs: FloatArray, levels: IntegerArray, offsets: FloatArray
-    ) -> FloatArray:
-        """Return the fresh noise of a curve: that of its level, as far as a fresh factor can reach.
-
-        With any other noise, a combination of the mean and the table would have less than either. A grid's
-        steps are too wide for that, so there it is independent.
-        """
-        lane_class, reaches = self.lane_class, np.sqrt(3 * _MAX_MEMBER_VARIANCE) * np.abs(costs)
-        errors = lane_class.integrate_shares(lane_class.compute_shares(levels)) - costs
-        is_inside = self.has_band & (lane_class.knots[0] < costs) & (costs < lane_class.knots[-1])
-        return np.where(is_inside, np.clip(errors, -reaches, reaches), reaches * offsets)
 
     def _compute_omission_rates(self, costs: FloatArray) -> FloatArray | float:
         if self.spec.lane_count == 1:
