@@ -1,7 +1,7 @@
 """Measures protected prices on generated markets: their error, margin and tolerance, and what liars gain.
 
 The production vectors are added directly. Figures are medians (95th percentiles) in percent, over the lanes
-of all seeds. The constants of the price table were chosen on the seeds below 100.
+of all seeds. The constants of the price table were chosen on the seeds below 200.
 """
 
 import argparse
@@ -59,7 +59,7 @@ def format_row(name, period, scores, liar_counts):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--markets", nargs="+", default=MARKETS, metavar="NAME")
-    parser.add_argument("--first-seed", type=int, default=101)
+    parser.add_argument("--first-seed", type=int, default=301)
     parser.add_argument("--seeds", type=int, default=12)
     parser.add_argument("--lanes", type=int, default=520)
     parser.add_argument("--liars", type=int, nargs="*", default=(), help="Each count takes 8 more runs")

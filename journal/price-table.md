@@ -28,7 +28,7 @@ minority, and was under 1% for weighted prices that were 4% off. A model-made st
 | Withholding every lane that three members decide | Ten liars of 30 got prices withheld | Only halves are withheld. Other split lanes get a window of 10%, where one liar gets 4 (0.4.0: 10; the study: 23) |
 | The worst-case weighted median as the margin | It covered 52% to 76% with a distant steep minority | A quantile farther out, and a factor that grows with the distance: 98% |
 | Capped slopes alone on linked lanes | Half budgets were over 8 off | Extending the table's own slope left 9 at slopes of 3 to 1, because the cap depends on the count. Two sums of distant slopes: 4.7 (0.4.0: 3.2) |
-| The level's own rounding error as the curve's noise | The subtraction attacker's cost error rose only from 0.82 to 0.83 | Kept; distant members also omit themselves twice as often, as on unfolded bands |
+| The level's own offset, or its whole rounding error, as the curve's noise | The subtraction attacker's cost error was 0.82 and 0.83. With the second, parabolas were 1.18 off on seeds 101 to 112 | An independent factor, and distant members omit themselves twice as often, as on unfolded bands: 0.85, and 1.06 on seeds 301 to 312 |
 
 ## Limits
 

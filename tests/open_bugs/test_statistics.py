@@ -13,8 +13,6 @@ from peermean.testing.topic import Topic
 from tests.statistics import test_distant_corners as corners
 from tests.statistics.curve_markets import generate_market
 from tests.statistics.support import create_spec, create_submissions
-from tests.statistics.test_linked_tolerances import check_prices_under_half_budget
-from tests.statistics.test_weighted_influence import check_influence_of_ten_liars
 from tests.statistics.test_withheld_constraints import PriceSession, create_budget, create_price_spec
 
 RANGE = (400, 6000)
@@ -96,11 +94,6 @@ def test_sums_do_not_show_the_lanes_of_the_only_member_with_a_flat_side():
     assert np.mean(has_flat_side == submissions[9].present) <= 0.7
 
 
-@expect_failure("a member's part of the weights' shift on a folded grid is an estimate")
-def test_influence_on_a_folded_grid_covers_one_of_ten_liars():
-    check_influence_of_ten_liars(1000)
-
-
 @expect_failure("only the topic's last outcome of format 2 supplies prices")
 def test_earlier_price_of_release_0_2_is_a_substitute():
     spec, history = create_price_spec(), b""
@@ -122,33 +115,3 @@ def test_earlier_price_of_release_0_2_is_a_substitute():
 def test_two_distant_halves_of_equal_curves_have_a_price():
     submissions = corners.create_submissions((([0.35], [-1, 1]), corners.SYMMETRIC, 5))
     assert not np.isnan(corners.run_sessions(submissions)[-1].get_column("price")).any()
-
-
-@expect_failure("slopes of 1 and 3 send the shape of a quadratic")
-def test_half_budget_gives_the_optimum_of_slopes_of_one_and_three():
-    check_prices_under_half_budget(([0.8, 1, 1.2], [-3, -1, 1, 3]))
-
-
-@expect_failure("only one corner of a flat bottom is sent")
-def test_price_of_flat_bottoms_that_meet_is_near_the_optimum():
-    market = ([0.27, 1], [-1, 0, 1]), ([1, 2.6], [-1, 0, 1]), 5
-    corners.test_price_is_near_the_optimum_and_one_liar_barely_moves_it(market)
-
-
-@expect_failure("noise or an omission hides the member that decides")
-@pytest.mark.parametrize("curve", [([0.6, 0.8], [-1, 1, 100]), ([1.25, 1.85], [-100, -1, 1])])
-def test_margin_covers_an_optimum_at_the_barrier_of_an_outlying_member(curve):
-    corners.test_margin_covers_the_optimum_of_the_true_curves((curve, corners.SYMMETRIC, 1))
-
-
-@expect_failure("only 2 distant members are taken for liars, and further ones may have steep curves")
-def test_three_distant_minimizers_among_forty_members_leave_the_tolerance_narrow():
-    submissions = 2 * corners.create_submissions((corners.SYMMETRIC, corners.FLOOR, 10))
-    outliers = corners.create_submissions((([3], [-1, 1]), corners.FLOOR, 10))[:3]
-    for session in corners.run_sessions(submissions + outliers):
-        assert np.median(session.get_column("price_tolerance") / session.get_column("price")) < 0.25
-
-
-@expect_failure("two distant members with steep curves send what two liars send")
-def test_tolerance_covers_the_optimum_of_two_distant_and_steep_members():
-    corners.test_margin_covers_the_optimum_of_the_true_curves((([3], [-20, 20]), corners.SYMMETRIC, 1))

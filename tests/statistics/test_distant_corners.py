@@ -168,3 +168,24 @@ def test_dealing_of_the_largest_grid_fits_into_a_frame(member_count, lane_count)
     spec = create_spec([(-1e9, 1e9)] * lane_count, mode="protected", objective=objective)
     layout = Topic(member_count).create_plan(spec).layout
     assert 4 * layout.length + layout.circuit.parameters.proof_size < 0.75 * MAX_FRAME_SIZE
+
+
+@pytest.mark.parametrize("curve", [([0.6, 0.8], [-1, 1, 100]), ([1.25, 1.85], [-100, -1, 1])])
+def test_margin_covers_an_optimum_at_the_barrier_of_an_outlying_member(curve):
+    test_margin_covers_the_optimum_of_the_true_curves((curve, SYMMETRIC, 1))
+
+
+def test_price_of_flat_bottoms_that_meet_is_near_the_optimum():
+    market = ([0.27, 1], [-1, 0, 1]), ([1, 2.6], [-1, 0, 1]), 5
+    test_price_is_near_the_optimum_and_one_liar_barely_moves_it(market)
+
+
+def test_three_distant_minimizers_among_forty_members_leave_the_tolerance_narrow():
+    submissions = 2 * create_submissions((SYMMETRIC, FLOOR, 10))
+    outliers = create_submissions((([3], [-1, 1]), FLOOR, 10))[:3]
+    for session in run_sessions(submissions + outliers):
+        assert np.median(session.get_column("price_tolerance") / session.get_column("price")) < 0.25
+
+
+def test_margin_covers_the_optimum_of_two_distant_and_steep_members():
+    test_margin_covers_the_optimum_of_the_true_curves((([3], [-20, 20]), SYMMETRIC, 1))

@@ -122,3 +122,7 @@ def test_maximum_on_one_lane_does_not_give_its_cluster_the_whole_range():
     prices, margins = run_periods([SYMMETRIC] * LANE_COUNT, rows)[..., :5]
     assert np.all(prices + margins < MAX_PRICE - 1000)
     assert np.all(np.abs(prices - solve_linear_program([SYMMETRIC] * LANE_COUNT, rows)[:5]) <= margins)
+
+
+def test_half_budget_gives_the_optimum_of_slopes_of_one_and_three():
+    check_prices_under_half_budget(([0.8, 1, 1.2], [-3, -1, 1, 3]))

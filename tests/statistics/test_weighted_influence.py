@@ -21,3 +21,7 @@ def check_influence_of_ten_liars(lane_count):
 
 def test_influence_covers_a_liar_that_changes_the_selected_cap():
     check_influence_of_ten_liars(300)
+
+
+def test_influence_on_a_folded_grid_covers_one_of_ten_liars():
+    check_influence_of_ten_liars(1000)

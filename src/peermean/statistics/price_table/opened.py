@@ -30,7 +30,7 @@ _SHIFTED_WEIGHT = 2.5
 # What a grid's knots add to the variance of the minimizers.
 _ROUNDING_VARIANCE = 0.006
 # Liars can raise the standard deviation of the minimizers, so it counts only up to this.
-_MAX_BIAS_DEVIATION = 0.2
+_MAX_BIAS_DEVIATION = 0.17
 
 
 @dataclass(frozen=True)
