@@ -39,7 +39,7 @@ Quorums count share indexes. † marks a rule that rests on an argument alone. T
 ### Assumptions
 
 1. † Each share index is one position in one group, and each group lies in a neighborhood of the session's roster version. Then at most 16 indexes cheat, however the groups overlap.
-   That must hold until the session's outcome: a stolen key of that version still counts as cheating after it is replaced.
+   That must hold until the session's outcome: a stolen key of that version still counts as cheating after it is replaced. For privacy it [counts even after the outcome](sharded-review.md#open).
 2. Over a session's lifetime, the indexes that cheat, **lose a write undetected, or run as two copies** are at most 16 together.
 
 ### Writer (`register_model`)

@@ -65,6 +65,8 @@ The first session's columns are never opened, so it does not matter if that sess
 | A holder that keeps only its share cannot help a recovery, since the points are public by then and a plain share proves nothing | Holders keep the seed, the offset and the path |
 | A dealer names false holder keys (found by the model check) | The context includes the keys. The caller must not take them from the dealer |
 
+A [third review](sharded-review.md) bound the receipts to the version, and showed that the streams have no forward secrecy.
+
 The other algebraic repairs held. Keeping just the 4 columns of proof blinding in an opened sum already leaks.
 
 **What a recovery reveals.** The fraud proof publishes the accuser's streams of that sharing, at all its indexes. The accuser learns one session's `x + m` or `m`, which the cheating dealer knew and could have published.

@@ -59,7 +59,7 @@ All requests are keys of one `KeyedFetcher`, which batches them per peer and dou
 | A restart, a stall, or lost contact with most neighbors | Three holders' inventories of entries, masks and lane masks; then certificates; then offsets | 5 |
 | The first certificate of a snapshot | Lists, certificates and offsets | 5 |
 | The manifest | The same | Until the outcome |
-| A stored share is false | Disclosures. The request is the fraud proof | 5, or until the outcome if the manifest names it |
+| A stored share is false | The sharing's certificate, and then disclosures. Their request is the fraud proof | 5, or until the outcome if the manifest names it |
 
 Three inventories do not guarantee completeness, which would take 36. Verifiers push offsets too, and the manifest's repair covers the rest.
 
