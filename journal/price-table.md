@@ -7,13 +7,13 @@ minority, and was under 1% for weighted prices that were 4% off. A model-made st
 
 ## Design
 
-[The manual](../docs/protected-sessions.md#curves-and-penalties) has the rule and the current figures. The constants were chosen on seeds 1 to 4, where the numbers below come from. They are medians in percent.
+[The manual](../docs/protected-sessions.md#curves-and-penalties) has the rule and the current figures. The constants were chosen on seeds 1 to 4, where the numbers below come from. The later cap was then lowered from 1.5 to 1.38 units, to keep one liar under the tested limits. They are medians in percent.
 
 - **The table is part of the mean's statement,** behind the same counted bit. Members that omit themselves do so from both, so the whole table opens in one stage, and the mean's public count guards the packing:
   three sums per element up to 63 contributors, two up to about 2,200, then one.
 - **The first period** has a grid of curves scaled to a steepness of 1, plus the shift from the mean's weight tiers. Weighted curves are 4.4 off, against 4.0 later; parabolas 1.1 against 1.0. The tolerance is 5 instead of 0.5.
   Tables under several caps were not built. Four of them were computed to take 130,000 elements on narrow ranges and 500,000 on wide ones, and the highest one holds the largest carrier's curve alone.
-- **The steepness is limited to 2.8 caps.** A far steeper curve would be a visible step in the fine points.
+- **The steepness is limited to 3 caps.** A far steeper curve would be a visible step in the fine points.
 - **The margin uses separate histograms** of minimizers and weights, and pairs the heaviest members with the most extreme. An uncapped table would be tighter, but its root is the largest carrier's cost.
   A coarse table of the excess over the cap covers asymmetry and barriers.
 - **Weighted quadratic prices keep the band,** at a fifth of the length and about the same error. A histogram of volumes for their margin takes them from 4,852 to about 7,000 elements.

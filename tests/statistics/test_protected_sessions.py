@@ -333,7 +333,7 @@ def test_the_owner_sees_which_values_are_limited():
 @pytest.mark.parametrize(
     ("lane_count", "fields", "expected"),
     [
-        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "dac202e6bc15da85"),
+        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "8d5e219525ac9f64"),
         (600, {"objective": Objective("quadratic")}, "203f3efa4b29be94"),
     ],
 )

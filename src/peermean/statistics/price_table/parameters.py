@@ -31,11 +31,11 @@ _FINE_STEP = 0.0098
 _STEEPNESS_KNOTS = np.array([1 / 8, 0.32, 0.65, 1.15, 2.2, 6, 20, 100])
 _STEEPNESS_GRID_STEP = 0.9
 # The cap in units on a lane with this many members. It grows with the square root of their number.
-_CAP_FACTOR, _BASE_COUNT = 1.5, 17
+_CAP_FACTOR, _BASE_COUNT = 1.38, 17
 # A grid's cap is lower, because a liar also has a part in the shift for the weights.
 _GRID_CAP = 1.3
 # In caps. A steeper curve would show its minimizer as a step in the summed table.
-_MAX_STEEPNESS = 2.8
+_MAX_STEEPNESS = 3
 _MAX_LEVEL_COUNT, _MAX_GRID_LEVEL_COUNT = 31, 15
 _SHORT_LEVEL_COUNT, _SHORT_KNOT_COUNT = 7, 13
 # A grid's table has two points per knot of the survey, or this many beyond one per knot.
