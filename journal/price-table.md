@@ -36,3 +36,4 @@ minority, and was under 1% for weighted prices that were 4% off. A model-made st
 - On flat bottoms the margin is about five times the error's 95th percentile.
 - The margin of linked lanes is a first-order estimate.
 - An omitted member that alone decides the optimum is in no sum.
+- The excess still locates a member that is 30 times steeper than the others: a median error of 6.5 in a later period, against 9.9 in 0.4.0 and 10.2 for a guess. Computing the excess for a steepness of at most one cap was not tried.
