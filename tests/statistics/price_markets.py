@@ -41,6 +41,8 @@ MINORITY_MARKETS = {
     "cheap steep minority": ("linear 1", 0.35, 20),
     "steep minority at +90%": ("linear 1", 1.9, 20),
     "distant large volumes": ("weighted price", 2.2, 30),
+    "steep parabolas at -35%": ("quadratic 1", 0.65, 10),
+    "large volumes at +50%": ("even volumes", 1.5, 20),
     "two dominant carriers": ("linear 3", 1, 15),
 }
 MARKETS = (*WEIGHTED_MARKETS, *SHAPE_MARKETS, *CORNER_MARKETS, *MINORITY_MARKETS)
@@ -96,6 +98,22 @@ def create_market(name, seed, lane_count=520):
     """A catalog of over 500 lanes has the shorter table. Weighted markets have about `lane_count` lanes."""
     name, cost_factor, slope_factor = MINORITY_MARKETS.get(name, (name, 1, 1))
     is_minority = np.arange(30)[:, np.newaxis] < 2
+    if name == "even volumes":
+        generator, size = np.random.default_rng(seed), (21, lane_count)
+        costs, volumes = (
+            np.rint(center * generator.lognormal(0, spread, size) * np.where(is_minority[:21], factor, 1))
+            for center, spread, factor in ((170_000, 0.13, cost_factor), (12, 0.4, slope_factor))
+        )
+        spec = create_spec(
+            [(400, 6000)] * lane_count, mode="protected", max_volume=5000, objective=Objective("quadratic")
+        )
+        return PriceMarket(
+            spec,
+            np.ones(size, bool),
+            costs,
+            lambda prices: volumes * (prices - costs),
+            volumes.astype(np.int64),
+        )
     if name in WEIGHTED_MARKETS:
         table = generate_table(lane_count=lane_count * 8 // 5, seed=seed)
         is_minority = is_minority[: len(table.costs)]

@@ -333,8 +333,8 @@ def test_the_owner_sees_which_values_are_limited():
 @pytest.mark.parametrize(
     ("lane_count", "fields", "expected"),
     [
-        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "8d5e219525ac9f64"),
-        (600, {"objective": Objective("quadratic")}, "203f3efa4b29be94"),
+        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "4b604dbbc3b59fe2"),
+        (600, {"objective": Objective("quadratic")}, "74b69d1fdbd181d5"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(lane_count, fields, expected):

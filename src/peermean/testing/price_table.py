@@ -43,13 +43,18 @@ class LaneTable:
         count, minimizers = len(self.minimizers), np.sort(self.minimizers)
         decisive_slope = 0.35 * count - _SLOPE_ERROR
 
-        def find_gap(share: float) -> FloatArray | None:
+        def find_gap(share: float, min_distance: float = 0.6) -> FloatArray | None:
             ignored_count = min(max(int(share * count), 2), (count - 1) // 2)
             ends = minimizers[[ignored_count, -1 - ignored_count]]
-            return ends if self._measure_distance(*ends) > 0.6 else None
+            return ends if self._measure_distance(*ends) > min_distance else None
 
         ends = find_gap(0.4)
         if ends is not None and abs(self._get_slope(sum(map(self._locate_price, ends)) / 2)) < decisive_slope:
+            return True
+        levels = np.array([-1, 1]) * (min(3, 0.2 * count) + _SLOPE_ERROR)
+        roots = np.interp(levels, np.maximum.accumulate(self.slopes), self.prices)
+        ends = find_gap(0.4, 0)
+        if ends is not None and self._measure_distance(*np.clip(roots, *ends)) > 0.45:
             return True
         if find_gap(0.15) is None:
             return False

@@ -12,12 +12,21 @@ from peermean.statistics.price_table.axis import SIGNS, convert_to_prices
 from peermean.statistics.price_table.opened import OpenedTable
 from peermean.statistics.price_table.survey import QUARTILE_DISTANCE
 from peermean.statistics.pricing.hidden_weights import CappedWeights, compute_shift_factors
-from peermean.statistics.pricing.piecewise import find_crossings, interpolate_values
+from peermean.statistics.pricing.piecewise import find_crossings, find_roots, interpolate_values
 from peermean.statistics.spec import FloatArray
 
 _DEVIATION_COUNT = 2.1
-# The excess is capped too, so the optimum is a little beyond its root.
-_BIAS_FACTOR = 1.15
+# The excess is capped too, so the optimum is a little beyond its root. The second factor is added where the
+# limit on the steepness has also scaled curves down.
+_BIAS_FACTOR, _HIDDEN_BIAS_FACTOR = 1.15, 1.45
+# A table without hints weighs a curve by the inverse of its minimizer's magnitude. That moves the price by up
+# to this multiple of the minimizers' variance.
+_SCALING_BIAS_FACTOR = 0.6
+# Omissions change the summed slope by this many caps times the root of the count. In a table without hints,
+# the equal weights add to that. Minimizers with less than `_SATURATED_SPREAD` give smaller slopes.
+_SLOPE_ERROR, _GRID_SLOPE_ERROR, _SATURATED_SPREAD = 0.9, 1.4, 0.6
+# In squared levels, for one member.
+_DITHER_VARIANCE = 1 / 6
 # The share of the members that decide the optimum of curves with corners.
 _CORNER_SHARE = 0.3
 # Fewer members decide an optimum that is far from the median, by this factor on its squared standard score.
@@ -27,8 +36,8 @@ _RISE_DISTANCE = 0.15
 _OMISSION_VARIANCE_SHARE = 0.06
 # A larger variance of the minimizers is that between groups, of which only one is near the optimum.
 _MAX_VARIANCE = 0.2
-# The most that noise and rounding usually take an extreme minimizer inward.
-_EXTREME_SLACK = 0.25
+# The most that noise, rounding and an omission usually take the extreme minimizer inward.
+_EXTREME_SLACK = 0.35
 # Where the capped slopes are constant, the excess rises as if they gained this many caps per location.
 _PROGRESS_RATE = 1.0
 # A weighted median jumps across a gap, and a heavy member may have omitted itself. So the quantile is this
@@ -57,12 +66,18 @@ def estimate_optimum(table: OpenedTable, noise_variances: FloatArray) -> FloatAr
     weights, locations = table.weights, table.locate_prices(table.prices)
     minimizers, extremes = _extend_minimizers(table)
     shifts = locations - table.locate_prices(table.prices - table.shifts)
-    roots = np.clip(_locate_uncapped_roots(table), *extremes)
-    biases = _BIAS_FACTOR * np.maximum(SIGNS * (roots + shifts - locations), 0)
-    factors = compute_shift_factors(np.abs(extremes - table.survey.medians))
+    roots, *root_ends = np.clip(_locate_uncapped_roots(table), *extremes)
+    factors = compute_shift_factors(np.abs(extremes - table.survey.medians), has_measured_shift=True)
+    # The optimum of corners jumps to the heavy members, so a small measured shift excludes nothing.
+    factors = np.maximum(factors, table.survey.corner_shares)
     errors = np.square(factors * _estimate_weight_shifts(table, weights, minimizers)) + np.square(shifts)
     errors += np.square(_DEVIATION_COUNT) * _estimate_variances(table, weights, roots, noise_variances)
-    distances = np.where(table.find_flat_lanes(), np.inf, biases + np.sqrt(errors))
+    if not table.parameters.format.has_hints:
+        errors += np.square(
+            _SCALING_BIAS_FACTOR * np.square(table.survey.compute_spreads() / QUARTILE_DISTANCE)
+        )
+    distances = np.maximum(np.sqrt(errors), SIGNS * (np.array(root_ends) - roots))
+    distances = np.where(table.find_flat_lanes(), np.inf, distances + _estimate_biases(table, roots + shifts))
     # The optimum of any convex costs lies between their minimizers.
     distances = np.minimum(distances, np.maximum(SIGNS * (extremes - locations), 0) + _EXTREME_SLACK)
     return convert_to_prices(locations + SIGNS * distances, table.min_magnitudes)
@@ -80,11 +95,37 @@ def _extend_minimizers(table: OpenedTable) -> tuple[Distribution, FloatArray]:
 
 
 def _locate_uncapped_roots(table: OpenedTable) -> FloatArray:
-    """Return the root without cap and window that is nearest to the table's own, or else a range's end."""
+    """Return the root without cap and window that is nearest to the table's own, or else a range's end.
+
+    Two more rows have the lowest and the highest root under the summed slope's error. They are far apart if
+    the summed cost is nearly flat, as between two groups.
+    """
     parameters = table.parameters
     points = np.sort(np.vstack([parameters.bounds, parameters.points, parameters.excess_points]), axis=0)
-    roots = find_crossings(points, restore_slopes(table, points), 0.0)
-    return table.locate_prices(np.clip(table.prices - table.shifts, *roots))
+    slopes = restore_slopes(table, points)
+    roots = np.clip(table.prices - table.shifts, *find_crossings(points, slopes, 0.0))
+    return table.locate_prices(np.vstack([roots, find_roots(points, slopes, _estimate_slope_errors(table))]))
+
+
+def _estimate_slope_errors(table: OpenedTable) -> FloatArray:
+    """Return what omissions, equal weights and rounding can have added to the summed slope, in caps."""
+    table_format, survey = table.parameters.format, table.survey
+    errors = np.minimum(survey.compute_spreads() / _SATURATED_SPREAD, 1)
+    errors *= _SLOPE_ERROR if table_format.has_hints else _GRID_SLOPE_ERROR
+    squares = np.square(errors) + _DITHER_VARIANCE * np.square(_DEVIATION_COUNT / table_format.level_count)
+    slope_errors: FloatArray = np.sqrt(survey.counts * squares)
+    return slope_errors
+
+
+def _estimate_biases(table: OpenedTable, roots: FloatArray) -> FloatArray:
+    """Return how far the sums show the optimum below the price, and above it. `roots` are uncapped."""
+    weights, locations = table.weights, table.locate_prices(table.prices)
+    root_shifts = (_BIAS_FACTOR + _HIDDEN_BIAS_FACTOR * weights.significances) * (roots - locations)
+    tier_shifts = weights.tier_shift_factors * (
+        table.locate_prices(table.prices + table.hidden_shifts) - locations
+    )
+    biases: FloatArray = np.maximum(SIGNS * root_shifts, 0) + np.maximum(SIGNS * tier_shifts, 0)
+    return biases
 
 
 def _estimate_weight_shifts(

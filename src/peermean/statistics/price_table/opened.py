@@ -38,7 +38,8 @@ class OpenedTable:
     """Slopes and `excesses` are the members' sums in caps. Locations are linear within `min_magnitudes`.
 
     A table without hints weighs all members equally. `shifts` then estimate what their weights add to the
-    price, and `shift_influences` are one member's part of that.
+    price, and `shift_influences` are one member's part of that. `hidden_shifts` estimate what the weights
+    above the cap would add, and enter only the margin.
     """
 
     parameters: TableParameters
@@ -49,6 +50,7 @@ class OpenedTable:
     far_slopes: FloatArray
     shifts: FloatArray | float = 0.0
     shift_influences: FloatArray | float = 0.0
+    hidden_shifts: FloatArray | float = 0.0
 
     @classmethod
     def from_sums(

@@ -17,7 +17,7 @@ from peermean.statistics.spec import BooleanArray, FloatArray
 from peermean.statistics.vector.columns import LIAR_BOUND_COUNT
 
 # The radius is at most this multiple of the interquartile range, without the part from noise and rounding.
-_SPREAD_FACTOR, _NOISE_SPREAD = 1.45, 0.115
+_SPREAD_FACTOR, _NOISE_SPREAD = 1.5, 0.115
 _MIN_RADIUS, _SPLIT_RADIUS = 0.06, 0.1
 # A lane with more members than this affords a wider window, up to this factor.
 _BASE_COUNT, _MAX_COUNT_FACTOR = 30, 1.8
@@ -28,6 +28,9 @@ _SPLIT_CAP_COUNT, _SPLIT_CAP_SHARE, _SPLIT_DISTANCE = 3, 0.2, 0.6
 # Two groups that each have more than this share of the members are halves. A smaller group than the second
 # share does not conflict with any majority.
 _HALF_SHARE, _MINORITY_SHARE = 0.4, 0.15
+# Halves that are closer than `_SPLIT_DISTANCE` conflict if the summed cost is nearly flat over this distance.
+# It exceeds the inner steps of the widest survey, because one group can have both knots of a step.
+_FLAT_GAP_DISTANCE = 0.45
 # The most that noise and rounding take a minimizer from an end of the range.
 _MAX_END_DISTANCE = 0.2
 # If the slope there rises by fewer caps per member, those curves have no minimizer in the range.
@@ -79,6 +82,9 @@ class WindowRule:
         has_halves = (upper - lower > _SPLIT_DISTANCE) & (
             np.abs(slopes) < _DECISIVE_SHARE * survey.counts - 1e-9
         )
+        levels = np.minimum(_SPLIT_CAP_COUNT, _SPLIT_CAP_SHARE * survey.counts)
+        start, stop = np.clip(self._locate_roots(levels + 1e-9, 0), lower, upper)
+        has_halves |= stop - start > _FLAT_GAP_DISTANCE
         ends = convert_to_locations(self.points[[0, -1]], self.min_magnitudes)
         is_at_end = SIGNS * (ends - survey.medians) <= _MAX_END_DISTANCE
         inner_prices = convert_to_prices(ends - SIGNS * 2 * _MAX_END_DISTANCE, self.min_magnitudes)

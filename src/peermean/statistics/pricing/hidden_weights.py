@@ -18,13 +18,23 @@ from peermean.statistics.spec import FloatArray, IntegerArray
 _MIN_ROUNDING_FRACTION, _MAX_ROUNDING_FRACTION = 0.1, 0.6
 # The share of the worst case that a margin has, and the one if an extreme member is at the second of these
 # distances or beyond. A heavy member there decides the optimum, and both of its roundings matter.
-_NEAR_SHARE, _DISTANT_SHARE, _NEAR_DISTANCE, _DISTANT_DISTANCE = 0.75, 1.9, 0.45, 0.75
+_NEAR_SHARE, _DISTANT_SHARE, _NEAR_DISTANCE, _DISTANT_DISTANCE = 0.84, 1.9, 0.45, 0.7
+# `_NEAR_SHARE` of a margin that also has a measured shift toward the heavy members.
+_MEASURED_NEAR_SHARE = 0.38
+# A heavy member may have omitted itself or rounded down, so the weight above the cap counts this many times.
+# That matters only where it is not most of the weight already.
+_EXCESS_FACTOR = 5
+# From this hidden share of the weight, a measured shift is no longer mostly rounding noise.
+_SIGNIFICANT_SHARE = 0.2
+# The tier from which a grid's shift is measured still caps the heaviest members.
+_TIER_SHIFT_FACTOR = 1.45
 
 
-def compute_shift_factors(distances: FloatArray) -> FloatArray:
+def compute_shift_factors(distances: FloatArray, has_measured_shift: bool) -> FloatArray:
     """Return the factor on a worst-case shift, given the logarithmic distance to the extreme member."""
     fractions = np.clip((distances - _NEAR_DISTANCE) / (_DISTANT_DISTANCE - _NEAR_DISTANCE), 0, 1)
-    return _NEAR_SHARE + (_DISTANT_SHARE - _NEAR_SHARE) * fractions
+    near_share = _MEASURED_NEAR_SHARE if has_measured_shift else _NEAR_SHARE
+    return near_share + (_DISTANT_SHARE - near_share) * fractions
 
 
 def round_weights(knots: FloatArray, weights: FloatArray, fractions: FloatArray) -> IntegerArray:
@@ -50,6 +60,16 @@ class CappedWeights:
         return self.weights.compute_average(self.weights.locations) / self.counted_means
 
     @property
+    def significances(self) -> FloatArray:
+        """0 without weight above the caps, and 1 if that is at least `_SIGNIFICANT_SHARE` of the total."""
+        return np.minimum((1 - 1 / self.ratios) / _SIGNIFICANT_SHARE, 1)
+
+    @property
+    def tier_shift_factors(self) -> FloatArray:
+        """The factor with which `TierEstimate.hidden_shifts` enter a margin."""
+        return _TIER_SHIFT_FACTOR * self.significances
+
+    @property
     def effective_counts(self) -> FloatArray:
         """The number of equal members whose noise would average out as that of the counted weights does."""
         squares = self.weights.compute_average(np.square(np.minimum(self.weights.locations, self.caps)))
@@ -57,12 +77,13 @@ class CappedWeights:
         return counts
 
     def assign_weights(self, member_counts: FloatArray) -> list[FloatArray]:
-        """Return the true weight on each ascending knot with `member_counts`, in mean counted weights.
+        """Return a high estimate of the weight on each knot with `member_counts`, in mean counted weights.
 
         In the first array the heaviest members are the lowest, and in the second the highest.
         """
         counts = self.weights.counts[::-1]
         excesses = np.maximum(self.weights.locations[::-1] - self.caps, 0) / self.counted_means
+        excesses *= _EXCESS_FACTOR
         ranks, totals = (
             np.cumsum(np.vstack([0 * counts[0], rows]), axis=0) for rows in (counts, counts * excesses)
         )

@@ -99,7 +99,12 @@ class OpenedClass:
             return table
         shifts = 0.0 if self.encoding.spec.needs_curves else table.estimate_scaling_bias()
         for tier in sums.tiers.values():
-            return replace(table, shifts=shifts + tier.shifts, shift_influences=tier.influences)
+            return replace(
+                table,
+                shifts=shifts + tier.shifts,
+                shift_influences=tier.influences,
+                hidden_shifts=tier.hidden_shifts,
+            )
         return replace(table, shifts=shifts)
 
     def find_split_lanes(self) -> BooleanArray:

@@ -25,6 +25,8 @@ _MIN_WAVE_LENGTH = 0.6
 _ALIASED_WEIGHT = 0.6
 # A member can move the mean into an adjacent step of the grid, which scales the shift by this much more.
 _STEP_GROWTH = 0.18
+# The summed weight, in caps, of the tier that locates the heaviest members. A higher tier has more noise.
+_HEAVY_TIER_WEIGHT = 2
 
 
 def compute_waves(lane_format: LaneFormat) -> IntegerArray:
@@ -42,6 +44,8 @@ class TierEstimate:
     fills: FloatArray
     shifts: FloatArray
     influences: FloatArray
+    hidden_shifts: FloatArray
+    """What a far higher cap would add to `shifts`. One liar decides it, so only margins may use it."""
 
     @classmethod
     def from_sums(
@@ -76,7 +80,7 @@ class TierEstimate:
             angles = _compute_angles(tier_sums[0], selected)
             return np.clip(angles * costs_per_radian, lowest - means, highest - means)
 
-        tiers, selected = _select_tiers(tier_sums, fills, counts)
+        tiers, selected = _select_tiers(tier_sums, fills, compute_target_fills(counts))
         shifts = compute_shifts(selected)
         influences = (costs_per_radian + np.abs(shifts)) / selected[0] + _STEP_GROWTH * np.abs(shifts)
         quartiles = (lane_class.estimate_quantiles(segments / counts, share) for share in (0.25, 0.75))
@@ -85,17 +89,21 @@ class TierEstimate:
         # A member without weight, or with the largest, also changes which tier has the intended fill.
         other_counts, changes = np.maximum(counts - 1, 1), []
         for weight in (0, 1):
-            _, other = _select_tiers(tier_sums, (fills * counts - weight) / other_counts, other_counts)
+            other_fills = (fills * counts - weight) / other_counts
+            _, other = _select_tiers(tier_sums, other_fills, compute_target_fills(other_counts))
             changes.append(np.abs(compute_shifts(other) - shifts))
         influences += np.maximum(*changes)
-        return cls(tiers, selected[0] / counts, shifts, influences)
+        _, heavy = _select_tiers(tier_sums, fills, _HEAVY_TIER_WEIGHT / counts)
+        heavy_shifts = _compute_chords(tier_sums[0], heavy) * costs_per_radian
+        hidden_shifts = np.clip(heavy_shifts, lowest - means, highest - means) - shifts
+        return cls(tiers, selected[0] / counts, shifts, influences, hidden_shifts)
 
 
 def _select_tiers(
-    tier_sums: FloatArray, fills: FloatArray, counts: FloatArray
+    tier_sums: FloatArray, fills: FloatArray, target_fills: FloatArray
 ) -> tuple[FloatArray, FloatArray]:
-    """Return the fractional tiers with the intended fill, and the sums at those."""
-    excesses = fills[:-1] - compute_target_fills(counts)
+    """Return the fractional tiers with `target_fills`, and the sums at those."""
+    excesses = fills[:-1] - target_fills
     tiers = add_rows(np.clip(excesses / np.maximum(fills[:-1] - fills[1:], 1e-9), 0, 1))
     shares = np.maximum(1 - np.abs(tiers - np.arange(len(fills))[:, np.newaxis]), 0)
     return tiers, add_rows(shares[:, np.newaxis] * tier_sums)
@@ -108,6 +116,16 @@ def _compute_angles(unweighted: FloatArray, weighted: FloatArray) -> FloatArray:
     lengths = np.maximum(np.sqrt(np.square(cosines) + np.square(sines)), _MIN_WAVE_LENGTH)
     angles: FloatArray = (cosines * weighted_sines - sines * weighted_cosines) / lengths
     return angles
+
+
+def _compute_chords(unweighted: FloatArray, weighted: FloatArray) -> FloatArray:
+    """Return the signed chord between the mean waves. Unlike the sine, it grows up to 180 degrees."""
+    first, second = (sums[1:] - sums[0] * WAVE_AMPLITUDE for sums in (unweighted, weighted))
+    sines, cosines = first[0] * second[1] - first[1] * second[0], add_rows(first * second)
+    lengths = np.sqrt(np.square(sines) + np.square(cosines))
+    squares = 2 * np.maximum(lengths - cosines, 0) / np.maximum(lengths, 1e-9)
+    chords: FloatArray = np.copysign(np.sqrt(squares), sines)
+    return chords
 
 
 def _find_rows(lane_class: LaneClass, costs: FloatArray) -> IntegerArray:

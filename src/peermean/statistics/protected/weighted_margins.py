@@ -31,6 +31,9 @@ def estimate_weighted_optimum(item: OpenedClass, persistent_noise: float) -> Flo
     if "volume" in sums.weights:
         shifts = _estimate_volume_shifts(item)
         distances = np.sqrt(np.square(distances) + np.square(shifts) + np.square(sums.get_shifts("volume")))
+    if "volume" in sums.tiers:
+        tier_shifts = read_volumes(item).tier_shift_factors * sums.tiers["volume"].hidden_shifts
+        distances = distances + np.maximum(signs * tier_shifts, 0)
     ends: FloatArray = sums.weighted_means + signs * distances
     return ends
 
@@ -46,7 +49,9 @@ def _estimate_volume_shifts(item: OpenedClass) -> FloatArray:
         convert_to_locations(row, lane_class.min_magnitudes) for row in (costs, item.sums.means)
     )
     offsets = np.where(distribution.counts > 0, locations - centers, 0)
-    factors = compute_shift_factors(np.stack([-offsets.min(axis=0), offsets.max(axis=0)]))
+    factors = compute_shift_factors(
+        np.stack([-offsets.min(axis=0), offsets.max(axis=0)]), has_measured_shift="volume" in item.sums.tiers
+    )
     shifts: FloatArray = factors * (means - distribution.compute_average(costs))
     return shifts
 

@@ -1,0 +1,64 @@
+"""Markets whose optimum depends on heavy members or on a nearly flat summed cost."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from peermean.statistics.spec import Objective
+from peermean.testing.topic import Topic
+from tests.statistics.curve_markets import CurveLiar, generate_market
+from tests.statistics.price_markets import PriceMarket, create_market, score_session
+from tests.statistics.support import create_spec
+
+
+def create_curve_market(curves, bounds=(400, 8000)):
+    objective = Objective("curve", max_slope=500)
+    spec = create_spec([bounds] * curves.costs.shape[1], mode="protected", objective=objective)
+    return PriceMarket(spec, curves.present, curves.costs, curves.compute_slopes)
+
+
+def create_halves(factor, max_count=30):
+    """Return V-shaped curves, of which every second has its minimizer multiplied by `factor`."""
+    curves, members = generate_market("linear", 1, lane_count=400, seed=401), np.arange(30)[:, np.newaxis]
+    costs = np.rint(curves.costs * np.where(members % 2, factor, 1))
+    return create_curve_market(replace(curves, costs=costs, present=curves.present & (members < max_count)))
+
+
+def measure_coverage(market, period_count):
+    """Return the share of each period's published lanes on which `price_margin` covers the optimum."""
+    topic, submissions, optimum = Topic(), market.create_submissions(), market.find_optimum()
+    scores = [
+        score_session(topic.run_session(market.spec, submissions), optimum) for _ in range(period_count)
+    ]
+    return [score["is_covered"][~np.isnan(score["error"])].mean() for score in scores]
+
+
+def measure_steered_share(market):
+    """Return the share of all lanes on which one liar moves a first period's price by over 25%."""
+    submissions = market.create_submissions()
+    honest, *attacked = (
+        Topic().run_session(market.spec, submissions, liars).get_column("price")
+        for liars in ([], *([CurveLiar(cost, direction)] for cost in (0, 1e9) for direction in (-1, 1)))
+    )
+    return (np.abs(attacked / honest - 1) > 0.25).any(axis=0).mean()
+
+
+@pytest.mark.parametrize(
+    "name", ["steep parabolas at -35%", "steep minority at +90%", "cheap steep minority"]
+)
+def test_margin_covers_the_optimum_of_two_steep_members(name):
+    assert min(measure_coverage(create_market(name, 401), 2)) >= 0.93
+
+
+def test_margin_covers_the_optimum_between_two_halves_that_have_a_price():
+    assert min(measure_coverage(create_halves(1.7), 2)) >= 0.93
+
+
+def test_margin_covers_the_rounding_of_slopes_in_a_very_wide_range():
+    curves = generate_market("quadratic", 1, lane_count=510, seed=401)
+    assert min(measure_coverage(create_curve_market(curves, (-(10**6), 10**6)), 1)) >= 0.93
+
+
+def test_one_liar_rarely_steers_a_price_between_two_distant_halves():
+    assert measure_steered_share(create_halves(2.5)) <= 0.14  # The share in release 0.4.0.
