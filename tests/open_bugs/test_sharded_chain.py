@@ -1,4 +1,4 @@
-"""The sharded engine's histories and input states (journal/sharded-sweep.md)."""
+"""The sharded engine's histories, input states and progress (journal/sharded-sweep.md)."""
 
 from peermean.testing.sharded_network import ShardedNetwork
 from tests.open_bugs.support import parametrize_trigger
@@ -40,3 +40,17 @@ def test_backup_of_a_running_call_does_not_show_the_replaced_input(uptime_second
     network.replace_disk(member, disk)
     simulation.run_for(5.0)
     assert network.get_status(member, session_id).input_state == "pending"
+
+
+@parametrize_trigger(
+    "departed_members", (5, 8, 12), (5, 8, 12, 13), "a small alliance has no substitute witnesses"
+)
+def test_session_finishes_without_a_quarter_of_16_members(departed_members):
+    """Members 4 and 10 keep only 4 witnesses each, which leaves 10 of the required 11 votes."""
+    network = ShardedNetwork(16, seed=1, roster_seed=2, organizer_count=2)
+    session_id = network.open_session()
+    for member in departed_members:
+        network.simulation.crash(member)
+    network.close_session(session_id)
+    network.simulation.run_for(60.0)
+    assert network.get_status(0, session_id).status == "done"

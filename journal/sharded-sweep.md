@@ -1,0 +1,57 @@
+# An independent fault sweep of the sharded engine
+
+## Problem
+
+The [sharded engine](sharded-engine.md) promises that each member's latest acknowledged request holds. This check is model-made, by a model that did not write the engine.
+
+The history checker searches the combinations of pending inputs, which exceeds its limit of 20,000 once 15 members have a pending correction. It also excuses an input whose disk was lost.
+
+## Method
+
+`python -m benchmarks.sharded_sweep --run requests --first-seed 120 --seeds 540 --processes 6` takes 11 CPU-seconds per seed on a busy host.
+
+- **Each submission has its revision in a digit that belongs to its member,** so the published sums show which request counted. The history checker then gets exactly those inputs, and compares two further lanes with random costs too.
+- Owners submit, correct and withdraw in 1 to 4 concurrent sessions, up to and across the close. Requests overlap, and some sessions share a period. Each node's `input_state` is read 10 times a second, and each vote and decision is recorded.
+- Every seed has the transient faults and incidents of `fault_schedule`. In half, at most 2 members per neighborhood get old or empty disks. In a quarter, such members flip bits in their frames. In the rest, a random quarter departs for good, and nobody restarts.
+- The tests plant an omitted submission, correction and withdrawal in the holders' reports, a double count and a shifted sum. The checks report each.
+
+## Results
+
+| Engine | Seeds | Failed | Findings |
+|---|---|---|---|
+| Before the fixes, with a first workload without bit flips | 120 | 15 | 1 |
+| Before the fixes | About 190 | Not counted | 1; 5 in eight seeds; 6 in one |
+| After fixes 1, 2 and 5 | 0 to 119 | 0 | |
+| 13653b9f | 120 to 659 | 1 | 7 |
+
+The last row has 9 to 40 members (50 runs with 40), 980 results, 302 refusals, 552 old and 485 empty disks, and 70,206 votes.
+Of 48,889 requests, 25,774 were acknowledged, 17,943 were rejected and 5,172 stayed pending or lost their node. 281 of the latter counted.
+No seed of any row lost an acknowledged request, counted a rejected one or a member twice, or gave a wrong sum or two answers.
+
+## Findings
+
+| | Source | Fault | State |
+|---|---|---|---|
+| 1 | Sweep | After an empty disk, a node without the admission showed `none` for an input that counted | Fixed |
+| 2 | Reading | If a session with `allow_repeat` closed first, the original session dropped those members, without any fault | Fixed |
+| 3 | Reading | A session that is announced before its predecessor's result never gets those bands. An organizer can thus keep the bands off for a whole series | **Open** |
+| 4 | Reading | An organizer beyond its limit of forks blocked another's period for good: voters awaited the outcome of a fork that never ran | Fixed, except for voters that have ever lost a disk |
+| 5 | Sweep | A frame that only the default engine handles raised `AttributeError` | Fixed |
+| 6 | Sweep | A backup from during a call passed the disk check. The node then showed the replaced input as `committed` | The call's end now raises the witnessed counter. **Open** if the node stops before that arrives; it needs [rule 8](model-check.md#rules-for-the-engine) |
+| 7 | Seed 619 | Without 4 of 16 members, two others keep only 4 witnesses and cannot vote, so the chain waits. Small alliances have no [substitutes](substitute-witnesses.md), and the default engine waits too | **Open**; 1 of 135 runs with a departed quarter |
+
+The open ones have tests in `tests/open_bugs/test_sharded_chain.py`.
+
+Apart from 2 and 4, reading the close against rules 19 to 34 found no way for a coordinator, proposer or replica to omit an input, open two sets, open a withheld lane or too few inputs, forge totals or stall the chain. The parts of rules 29 to 33 on amendments and earlier releases are not built.
+
+## The default engine
+
+Its code moved into shared base classes (1fe8b6fd, and beabbda0 with 0eb54f5f). Before and after each, 20 seeds of `FaultRun` give the same frames at the same times, and the same statuses.
+A comparison of the function bodies found one difference: a node that is fetching outcomes or announcements now postpones deriving its relay keys in advance.
+
+## Not covered
+
+- Promise 4, on eavesdroppers. The sweep checks only that each session is decided once, and that a lane below the threshold has no figure.
+- Protected sessions and prices, running copies, replaced keys, amendments, read errors and real processes.
+- Cheaters with a strategy. Bit flips find only unhandled input and stalls.
+- Restarts while a quarter is absent, which is [a known limit](model-check.md#limits-that-remain).
