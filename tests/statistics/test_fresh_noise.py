@@ -56,7 +56,7 @@ def test_fresh_noise_completes_the_rounding_to_the_minimum(bounds, sign, lane_co
 
 @pytest.mark.parametrize("history_session_count", [0, 2])
 @pytest.mark.parametrize("shape", [np.square, np.abs])
-def test_the_slope_fields_of_a_curve_do_not_depend_on_its_minimizer(shape, history_session_count):
+def test_the_table_of_a_curve_shows_its_minimizer_only_with_fresh_noise(shape, history_session_count):
     spec = create_spec(
         [(400, 6000)] * LANE_COUNT, mode="protected", objective=Objective("curve", max_slope=99)
     )
@@ -65,15 +65,17 @@ def test_the_slope_fields_of_a_curve_do_not_depend_on_its_minimizer(shape, histo
         curves = (lambda price, cost=cost: cost * shape(price / cost - 1) for cost in costs)
         return tabulate_curves(spec, dict(zip(spec.lane_names, curves, strict=True)))
 
-    def read_slope_fields(submission):
-        total = layout.circuit.compute_output(layout.build_witness(submission, bytes(32), b"secret"))
-        classes = layout.open_classes(total, np.ones(LANE_COUNT, bool))
-        return np.hstack([item.sums.slopes[..., item.counts > 0].mean(axis=-1).ravel() for item in classes])
+    def estimate_minimizers(seed):
+        contribution = layout.compute_contribution(submission, seed.to_bytes(32), b"secret")
+        slopes, prices = contribution.slopes, contribution.slope_prices
+        return [np.interp(0, slopes[lane], prices[lane]) for lane in range(LANE_COUNT)]
 
-    topic = Topic()
+    topic = Topic(persistent_noise=0)
     for _ in range(history_session_count):
         topic.run_session(spec, [create_submission(np.full(LANE_COUNT, 1900))] * 7)
-    layout = topic.create_plan(spec).layout
-    first, second = (read_slope_fields(create_submission([cost] * LANE_COUNT)) for cost in (1500, 2300))
-    assert first.any()
-    assert first == pytest.approx(second, abs=0.02)
+    layout, submission = topic.create_plan(spec).layout, create_submission(COSTS)
+    errors = np.array([estimate_minimizers(seed) for seed in range(SAMPLE_COUNT)]) / submission.costs - 1
+    expected = np.minimum(0.04, 0.12 / np.sqrt(np.maximum(layout.bands.counts, 1)))
+    # A corner gives the middle of its cell, which one cost equals by chance. Each group spans 13% of costs.
+    ratios = np.sqrt(np.square(errors / expected).mean(axis=0).reshape(4, -1).mean(axis=1))
+    assert ratios.min() >= 0.95

@@ -168,4 +168,6 @@ def test_results_are_bit_identical_on_every_machine():
     )
     costs = 100_000 + np.arange(17 * 9).reshape(17, 9) ** 3 % 150_001
     lanes = aggregate_submissions(spec, create_submissions(costs, costs % 97 + 1)).decode_lanes()
-    assert hashlib.sha256(msgspec.json.encode(lanes)).hexdigest()[:16] == "c8a5bb67abf23fba"
+    assert hashlib.sha256(msgspec.json.encode(lanes)).hexdigest()[:16] == "e1faff0ea7874c4a"
+    version4_lanes = [msgspec.structs.replace(lane, price_margin=msgspec.UNSET) for lane in lanes]
+    assert hashlib.sha256(msgspec.json.encode(version4_lanes)).hexdigest()[:16] == "c8a5bb67abf23fba"

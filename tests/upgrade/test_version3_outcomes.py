@@ -13,6 +13,7 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.session_part import create_plan
 from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.outcome import decode_outcome, render_result, verify_outcome
+from peermean.statistics.protected.bands import has_price_table
 from peermean.statistics.spec import decode_encoded_spec
 from peermean.statistics.submission import Submission
 from peermean.testing.simulator import Simulation
@@ -75,7 +76,10 @@ def test_a_stored_history_and_submission_work_in_a_new_session(release, topic):
     spec = decode_encoded_spec(outcome.announcement.encoded_spec)
     bands = create_plan(roster, spec, history).layout.bands
     assert bands.has_band.any()
-    np.testing.assert_equal(vars(bands), vars(old_plan.layout.bands))
+    expected_bands = vars(old_plan.layout.bands).copy()
+    if has_price_table(spec):  # An old history lacks the unit of the table's cap.
+        expected_bands["is_provisional"] = np.ones(spec.lane_count, bool)
+    np.testing.assert_equal(vars(bands), expected_bands)
     submission = Submission.from_bytes((release / f"prices/{topic} 1.submission").read_bytes())
     session = Topic(MEMBER_COUNT, history=history).run_session(spec, [submission] * MEMBER_COUNT)
     expected = submission.costs[:SERVED_LANE_COUNT] / spec.scale
