@@ -36,6 +36,15 @@ A superseded entry names its replacement in its first line.
 | [substitute-witnesses](substitute-witnesses.md) | Two other neighborhoods may witness a vote, which tolerates 33% absent instead of 26% | |
 | [range-proof](range-proof.md) | A Ligero variant with one response and stratified queries | |
 | [batch-vector](batch-vector.md) | A batch's sessions share the rows of one proof | |
+| [model-check](model-check.md) | The quorums of 36 and 45 are sound and minimal; 15 faults of the first sharded design, and 41 rules | |
+| [sharing](sharing.md) | Verifiable packed sharing with X25519, one joint proof per batch, and fraud proofs | |
+| [register](register.md) | Versions, promises and compact reports on the home shard | |
+| [wire-format](wire-format.md) | An entry's frames, certificates, receipts and links, chosen by a replay; the goals that it predicts will be missed | |
+| [holder-log](holder-log.md) | Holders keep the store, because a segment log gains too little | |
+| [entry](entry.md) | From a submission to its acknowledgement in 9 hops, with bounds against floods | |
+| [snapshots](snapshots.md) | Two parallel proposers certify a snapshot in 5 hops; one keyed fetch repairs shares | |
+| [summation](summation.md) | The shards open, mix and unmask a manifest's sums in 7 hops | |
+| [sharded-engine](sharded-engine.md) | Admission, the manifest and the owner's requests; first figures, and what is not built | |
 
 ## Statistics and privacy
 
@@ -51,6 +60,10 @@ A superseded entry names its replacement in its first line.
 | [one-pass](one-pass.md) | Knots beyond the band, winsorizing and a persistent factor answer every session in one pass | In part |
 | [folding](folding.md) | Distant segments share fields, and a split lane keeps its grid so that liars cannot withhold it | |
 | [exposure-budget](exposure-budget.md) | The same costs may go to 60 sessions a year, instead of one in 144 hours | |
+| [wide-margins](wide-margins.md) | Attempts to narrow wide margins | |
+| [histogram-means](histogram-means.md) | Bands stay for means, with a certain bound for two liars; a histogram is longer and shows exact counts | |
+| [price-table](price-table.md) | Prices from a table of capped slopes, in one pass, and `price_margin`. It supersedes the bug entries on curve shapes | |
+| [price-review](price-review.md) | A model-made check of the table and its margins on other markets | |
 
 ## Node and interfaces
 
@@ -68,6 +81,9 @@ A superseded entry names its replacement in its first line.
 | [file-layouts](file-layouts.md) | Charges, rates, hidden cells and further sheets are read correctly or refused | |
 | [reports](reports.md) | Own costs go into a separate report, never into the result's export | |
 | [dashboard](dashboard.md) | The node copies sessions, and searches and pages their list | |
+| [frozen-formats](frozen-formats.md) | One package reads the released outcome formats, and imports no live formula | |
+| [value-meanings](value-meanings.md) | An unknown type, status or unit is an error until the member declares its meaning | |
+| [standing-files](standing-files.md) | A standing submission follows its file until the close | |
 
 ## Speed
 
@@ -106,3 +122,5 @@ A superseded entry names its replacement in its first line.
 | [security-review](security-review.md) | A model reviewed the proof, the dealing and the agreement | |
 | [batch-security-review](batch-security-review.md) | A model reviewed seed dealings, batches and guests | |
 | [protection-review](protection-review.md) | A model attacked the organizer's limits and protected sessions | In part |
+| [sharded-review](sharded-review.md) | A model attacked the sharing, the register and the entry: no wrong sum, but forward secrecy is lost | |
+| [sharded-sweep](sharded-sweep.md) | A model-made fault sweep of the sharded engine | |

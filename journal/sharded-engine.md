@@ -49,7 +49,7 @@ So 24 round trips after a slot's first totals, each finished session also gets a
 
 ## Measurements
 
-`python -m benchmarks.burst --nodes 12 --lanes 2000 --runs 8,1,8 --cheater-share 0 --paused-share 0`, on 4 cores of a host with a load average of up to 60, alternating the engines three times. The latencies are therefore rough. Nothing is tuned, and the engines were not compared above 12 nodes.
+`python -m benchmarks.burst --nodes 12 --lanes 2000 --runs 8,1,8 --cheater-share 0 --paused-share 0`, on 4 cores of a host with a load average of up to 60, alternating the engines three times. The latencies are therefore rough. Nothing is tuned.
 
 | | Deals after the close | Sharded |
 |---|---|---|
@@ -62,6 +62,21 @@ So 24 round trips after a slot's first totals, each finished session also gets a
 | Peak memory, MB | 56 to 72 | **107 to 136** |
 
 Each of 12 nodes holds about 21 share indexes, against 0.4 at 1,000 members, so the totals do not carry over. Shares and proofs are two thirds of the bytes, and the summation a quarter.
+
+`python -m benchmarks.burst --nodes 100 --runs 8,8,1 --cheater-share 0`, with 5% paused, on an otherwise idle 32-core AMD EPYC. Release 0.4.0 alternated three times with the sharded engine of a8926026. Every answer was checked.
+
+| | 0.4.0 | Sharded |
+|---|---|---|
+| Submitters counted | 95 to 97% | 100% |
+| p99 from close to result, one session, s | 3.96, 3.77, 2.20 | 0.46, 0.36, 0.48 |
+| The same for 8 sessions with history | 3.04, 4.39, 5.11 | 1.28, 1.28, 1.39 |
+| The same for 8 new topics | 3.28, 6.03, 5.05 | 1.35, 1.09, 1.46 |
+| CPU after the close per node, one session; each of 8 with history, ms | 163 to 194; 43 to 45 | 78 to 90; 39 to 46 |
+| All CPU, likewise | 208 to 249; 68 to 72 | **644 to 697; 494 to 530** |
+| MB sent, likewise | 0.82; 0.34 | **2.1 to 2.2; 2.3 to 2.4** |
+| Peak memory, MB | 50 to 60 | 70 to 87 |
+
+Each of 8 sessions costs nearly as much before the close as a lone one, so they were apparently not batched into one entry. The CPU after the close of a burst has not fallen: the gain is that nobody waits for paused members.
 
 In the simulator, with the history checker:
 

@@ -35,6 +35,7 @@
 | [corner-reveals-member](corner-reveals-member.md) | The corner fields of curves revealed a member's lanes and costs |
 | [correction-awaits-silent-neighbor](correction-awaits-silent-neighbor.md) | One paused neighbor made a timely correction miss the close |
 | [cost-function-rounding](cost-function-rounding.md) | A cost function with rounding errors was submitted as 0 |
+| [costs-in-diagnostics](costs-in-diagnostics.md) | `doctor` and `node status` printed costs |
 | [curve-points-as-text](curve-points-as-text.md) | Curve points given as strings were sorted as text |
 | [curve-price-rounding](curve-price-rounding.md) | A price from curves was rounding noise |
 | [curve-subtraction](curve-subtraction.md) | Subtraction revealed the minimizer of a curve |
@@ -94,6 +95,7 @@
 | [honest-coordinator-observed](honest-coordinator-observed.md) | `observations` blamed an honest coordinator |
 | [honest-proposer-blamed](honest-proposer-blamed.md) | An honest proposer was blamed for two compositions |
 | [identical-empty-replies](identical-empty-replies.md) | Three empty replies let a member be counted twice |
+| [ignored-attributes](ignored-attributes.md) | A removed column was published |
 | [implied-statistic-not-offered](implied-statistic-not-offered.md) | A published mean or median was said not to be published |
 | [incomplete-backup-succeeds](incomplete-backup-succeeds.md) | `node backup` exited with 0 although its copy lacked a value |
 | [incomplete-witnesses](incomplete-witnesses.md) | Every roster version inherited a witness's old loss |
@@ -119,6 +121,7 @@
 | [lost-disks-stop-chain](lost-disks-stop-chain.md) | Disks lost at over 3/8 of the members stop the chain |
 | [lost-earlier-result](lost-earlier-result.md) | A damaged result from `fetch-earlier` was never fetched again |
 | [lost-newest-roster](lost-newest-roster.md) | A member that had lost its state and the newest roster was counted twice |
+| [lost-sqlite-lock](lost-sqlite-lock.md) | A backup deleted the live write-ahead log |
 | [low-turnout-freezes-history](low-turnout-freezes-history.md) | Sessions with a quarter to half of the members never updated the history |
 | [malformed-document-memory](malformed-document-memory.md) | A malformed announcement took 30 times its size in memory |
 | [margin-after-fall](margin-after-fall.md) | `margin` missed high outliers after a fall of the market |
@@ -170,6 +173,8 @@
 | [price-tolerance](price-tolerance.md) | `price_tolerance` omitted the winsorizing |
 | [price-withheld-near-range-end](price-withheld-near-range-end.md) | Ordinary curves near an end of the range lost their price |
 | [privacy-rule-omits-live-members](privacy-rule-omits-live-members.md) | The privacy rule omitted the same live members from every session |
+| [process-environment](process-environment.md) | A damaged kernel cache or a full log pipe stopped a node |
+| [processor-without-adx](processor-without-adx.md) | SIGILL on processors without ADX |
 | [proposed-range-excludes-default-price](proposed-range-excludes-default-price.md) | `propose-ranges` wrote a document that `create` rejects |
 | [prover-memory-test](prover-memory-test.md) | The prover's memory test failed now and then |
 | [provisional-band-subtraction](provisional-band-subtraction.md) | A provisional band omitted too many costs, and still revealed too much |
