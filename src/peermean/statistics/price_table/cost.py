@@ -8,6 +8,7 @@ import numpy as np
 
 from peermean.statistics.price_table.axis import SIGNS
 from peermean.statistics.price_table.curves import STEEPNESS_DISTANCE
+from peermean.statistics.price_table.influence import bound_prices_without_one
 from peermean.statistics.price_table.margins import estimate_optimum, restore_slopes
 from peermean.statistics.price_table.opened import OpenedTable
 from peermean.statistics.pricing.constraints import PriceConstraints
@@ -26,11 +27,15 @@ _WINDOW_RAMP_WIDTH, _MIN_OUTER_SLOPE = 0.5, 0.05
 
 @dataclass(frozen=True)
 class ClassTable:
-    """The table on the catalog indexes `lanes`, where a member's cost factor has `noise_variances`."""
+    """The table on the catalog indexes `lanes`, where a member's cost factor has `noise_variances`.
+
+    Without any one member, fitted minimum magnitudes are within `magnitude_bounds`. Public ones have none.
+    """
 
     lanes: IntegerArray
     table: OpenedTable
     noise_variances: FloatArray
+    magnitude_bounds: tuple[FloatArray, ...]
 
 
 class TableCost(EstimatedCost):
@@ -42,7 +47,7 @@ class TableCost(EstimatedCost):
 
     def compute_columns(self, solution: Solution | None, byzantine_bound: int) -> Columns:
         columns, constraints = super().compute_columns(solution, byzantine_bound), self._constraints
-        prices = self._merge_columns(lambda item: item.table.bound_prices_without_one())
+        prices = self._merge_columns(self._bound_prices_without_one)
         changes = np.abs(np.clip(prices, constraints.min_prices, constraints.max_prices) - columns["price"])
         columns["price_influence"] = np.where(
             constraints.is_linked, columns["price_influence"], changes.max(axis=0)
@@ -58,6 +63,10 @@ class TableCost(EstimatedCost):
 
     def estimate_minimizers(self) -> FloatArray:
         return self._merge_columns(lambda item: item.table.prices)
+
+    def _bound_prices_without_one(self, item: ClassTable) -> FloatArray:
+        has_scaling_bias = not (self._spec.needs_curves or item.table.parameters.format.has_hints)
+        return bound_prices_without_one(item.table, item.magnitude_bounds, has_scaling_bias)
 
     def _bound_minimizers(self, liar_counts: IntegerArray) -> Interval:
         lower, upper = self._merge_columns(lambda item: item.table.bound_minimizers(liar_counts[item.lanes]))

@@ -8,7 +8,7 @@ from typing import Self
 import numpy as np
 
 from peermean.statistics.histogram.distribution import Distribution
-from peermean.statistics.price_table.axis import SIGNS, convert_to_locations, convert_to_prices
+from peermean.statistics.price_table.axis import convert_to_locations, convert_to_prices
 from peermean.statistics.price_table.parameters import (
     EXCESS_CAP,
     FAR_SLOPE_CAP,
@@ -18,11 +18,11 @@ from peermean.statistics.price_table.parameters import (
 from peermean.statistics.price_table.survey import QUARTILE_DISTANCE, Survey, compute_stretches
 from peermean.statistics.price_table.window import WindowRule
 from peermean.statistics.pricing.hidden_weights import CappedWeights
-from peermean.statistics.pricing.piecewise import find_crossings, find_roots, get_rows
+from peermean.statistics.pricing.piecewise import find_crossings, get_rows
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
 
-# In a step of up to this relative width, the price is the middle, which halves the tolerance.
-_MAX_FINE_STEP = 0.011
+MAX_FINE_STEP = 0.011
+"""In a step of up to this relative width, the price is the middle, which halves the tolerance."""
 # With a larger share of the members far below the hinted unit, one at the cap would outweigh too many others.
 _MAX_FLAT_SHARE = 0.65
 # Without hints, the shifts account for the weights up to this many units.
@@ -136,7 +136,7 @@ class OpenedTable:
     @cached_property
     def window(self) -> FloatArray:
         """The lowest and the highest price."""
-        return self._compute_window(0, 0)
+        return self.compute_window(0, 0)
 
     @property
     def median_prices(self) -> FloatArray:
@@ -148,20 +148,23 @@ class OpenedTable:
         points, medians, slopes = self.parameters.points, self.median_prices, self.slopes
         rows = np.clip((points < medians).sum(axis=0), (slopes < 0).sum(axis=0), (slopes <= 0).sum(axis=0))
         lower, upper = get_rows(points, rows - 1), get_rows(points, rows)
-        is_fine = self.locate_prices(upper) - self.locate_prices(lower) <= _MAX_FINE_STEP
+        is_fine = self.locate_prices(upper) - self.locate_prices(lower) <= MAX_FINE_STEP
         roots = np.where(is_fine, (lower + upper) / 2, np.clip(medians, *find_crossings(points, slopes, 0)))
         return np.clip(roots + self.shifts, *self.window)
 
-    def estimate_scaling_bias(self) -> FloatArray:
+    def estimate_scaling_bias(self, direction: int = 0, widening: int = 0) -> FloatArray:
         """Return how far equal parabolas' optimum moves toward 0 if each is scaled to a steepness of 1.
 
         That weighs each by the inverse of its minimizer's magnitude, which gives their harmonic mean.
+        `direction` and `widening` select a bound on the median and on the spread, as in `Survey`.
         """
-        survey = self.survey
-        variances = np.square(np.minimum(survey.compute_spreads() / QUARTILE_DISTANCE, _MAX_BIAS_DEVIATION))
-        biases: FloatArray = (
-            np.maximum(variances - _ROUNDING_VARIANCE, 0) * (np.abs(survey.medians) > 1) * self.median_prices
+        medians, spreads = (
+            self.survey.compute_quantiles(0.5, direction),
+            self.survey.compute_spreads(widening),
         )
+        variances = np.square(np.minimum(spreads / QUARTILE_DISTANCE, _MAX_BIAS_DEVIATION))
+        prices = convert_to_prices(medians, self.min_magnitudes)
+        biases: FloatArray = np.maximum(variances - _ROUNDING_VARIANCE, 0) * (np.abs(medians) > 1) * prices
         return biases
 
     def bound_minimizers(self, liar_counts: IntegerArray) -> FloatArray:
@@ -177,21 +180,8 @@ class OpenedTable:
             rows = np.stack([stops - 1, stops])
         return np.clip(get_rows(points, rows), *self.window)
 
-    def bound_prices_without_one(self) -> FloatArray:
-        """Return the lowest and the highest price without any one member, which also moves the window."""
-        roots = find_roots(self.parameters.points, self.slopes, 1 + 1e-9)
-        roots += self.shifts + SIGNS * (
-            self.shift_influences + 0.51 * _MAX_FINE_STEP * np.maximum(np.abs(roots), self.min_magnitudes)
-        )
-        ends = []
-        for root, direction in zip(roots, (-1, 1), strict=True):
-            (lower, _), (_, upper) = (
-                self._compute_window(direction, item) for item in (-direction, direction)
-            )
-            ends.append(np.sort([lower, root, upper], axis=0)[1])
-        return np.array(ends)
-
-    def _compute_window(self, direction: int, widening: int) -> FloatArray:
+    def compute_window(self, direction: int, widening: int) -> FloatArray:
+        """Return `WindowRule.compute_window` within the range."""
         ends = self._window_rule.compute_window(~self.find_flat_lanes(-widening), direction, widening)
         return np.clip(ends, *self.parameters.bounds)
 

@@ -291,7 +291,12 @@ class ProtectedLayout(Layout):
         totals = Totals(total, opened_groups[np.newaxis], has_price, np.where(has_price, counts, 1))
         arguments = self.spec, self._constraints, totals
         tables = [
-            ClassTable(item.lanes, item.table, item.encoding.compute_factor_variances(self.persistent_noise))
+            ClassTable(
+                item.lanes,
+                item.table,
+                item.encoding.compute_factor_variances(self.persistent_noise),
+                item.sums.remove_members(1, are_highest=True).magnitude_bounds,
+            )
             for item in classes
             if item.table is not None
         ]
