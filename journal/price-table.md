@@ -29,6 +29,7 @@ minority, and was under 1% for weighted prices that were 4% off. A model-made st
 | The worst-case weighted median as the margin | It covered 52% to 76% with a distant steep minority | A quantile farther out, and a factor that grows with the distance: 98% |
 | Capped slopes alone on linked lanes | Half budgets were over 8 off | Extending the table's own slope left 9 at slopes of 3 to 1, because the cap depends on the count. Two sums of distant slopes: 4.7 (0.4.0: 3.2) |
 | The level's own offset, or its whole rounding error, as the curve's noise | The subtraction attacker's cost error was 0.82 and 0.83. With the second, parabolas were 1.18 off on seeds 101 to 112 | An independent factor, and distant members omit themselves twice as often, as on unfolded bands: 0.85, and 1.06 on seeds 301 to 312 |
+| `price_influence` with a fixed scaling bias and a fixed axis | One member changes both in a first period, and moved prices by up to 1.16 times their influence | The bias is bounded by the extreme medians and spreads. It and the window are evaluated at both ends of the minimum magnitude's interval: no excess in 576 pairs of sessions |
 
 ## Limits
 
@@ -37,3 +38,6 @@ minority, and was under 1% for weighted prices that were 4% off. A model-made st
 - The margin of linked lanes is a first-order estimate.
 - An omitted member that alone decides the optimum is in no sum.
 - The excess still locates a member that is 30 times steeper than the others: a median error of 6.5 in a later period, against 9.9 in 0.4.0 and 10.2 for a guess. Computing the excess for a steepness of at most one cap was not tried.
+- A first period's `price_influence` is not proven: the weight tiers' part is an estimate, and a fitted axis is evaluated at three magnitudes.
+- With a penalty and costs around 0 on a wide range, every honest member can be on the second period's lowest steepness knot. The lane then counts as flat, and one liar got 2 of 60 prices withheld.
+  `tests/statistics/test_negative_ranges.py` has the expected failure.
