@@ -1,0 +1,73 @@
+# A model-made review of the price table
+
+A model that did not write the [price table](price-table.md) checked it with its own generator, seeds and bisection optimizer.
+Unless stated, vectors are added directly, on 510 lanes with 10 to 30 carriers, a spread of 13% and weights with a logarithmic deviation of 0.4.
+Pairs of figures are a first period and a third one, in percent. Coverage counts only the published lanes.
+
+## What held
+
+- **`price_tolerance` never missed** on about 60 markets with a table, budgets included. The reference evaluates each member's capped, dithered slope between the table's points. In a first period the tolerance is about 5, and after a move by 60% about 13. That of quadratic prices was checked only on one lane of node processes.
+- Ordinary lanes are published, and their margin covered 94 to 100: parabolas, V shapes, 100 to 1, floors, penalties, volumes, 5 to 9 carriers, negative ranges, moves by 60%, budgets, and histories that 0.4.0 wrote.
+- **The proof.** Of 2,800 witnesses with one or two changed values, 152 satisfied the circuit. All of those decode to ascending slopes within the cap.
+- `honest_lower` and `honest_upper` missed on none of 32,621 lanes, with 0 and 2 liars.
+- On 9 nodes, the table, CSV, xlsx and dashboard show the margin and the binding constraints. 5,000 linked lanes get their prices.
+
+## The margin's coverage
+
+Constants were chosen on one seed. The last column has two other seeds.
+
+| Market | Before | After |
+|---|---|---|
+| 2 of 21 parabolas 25 times steeper, at 2.5 times the cost | 99, 98 | 100, 100 |
+| 10 times steeper, at 1.5 times | 54, 81 | 97, **92** |
+| 10 times steeper, at 1.3 times | 61, 86 | 96, **92.5** |
+| 2 of 21 V shapes 12 times steeper, at 0.4 times | 93, 90 | 99, 95 |
+| 2 of 21 with 20 times the volume, at 1.5 times | 48, 50 | **91, 78** |
+| Steepness correlated with the cost | 82, 96 | 98, 96 |
+| Halves of V shapes, a factor of 2.5 apart | 61, 69 | 100, 99 |
+| A factor of 1.7 apart | 75, 91 | 99, 98 |
+| Flat bottoms of about 30% | 87, 90 | 96, **92.7** |
+| Parabolas near 1,700 in a range of ±1,000,000 | 44, 99 | 100, 98 |
+
+| Change | Gain |
+|---|---|
+| The margin reaches the roots of the summed slope plus and minus its error, and a first period adds the scaling bias | Halves 95 to 100; the wide range 100, where the dither decides the root |
+| A first period uses the shift of a high weight tier, which was opened already | Moderately distant steep parabolas from 51–63 to 87–93, with a narrower ordinary margin |
+| Weight above the cap counts five times, and measured shifts count more | Those to 93–99. Large volumes at 1.3 times the cost from 64 to 96 in later periods |
+| Curves with corners keep the whole worst-case shift | Steep V shapes at 1.5 times from 89, 79 to 100, 95 |
+
+The median margin of the benchmark's weighted markets, parabolas and slopes of 10 to 1 is 1.1 to 1.4 times the error's 95th percentile, over 12 seeds.
+The changes cost width where the weights have a logarithmic deviation of 1.2: a later weighted price went from 1.4 to 2.3 times, and a first one from 1.2 to 1.6. Such V shapes have 2.2 to 2.6.
+These were too wide before, and still are: curves under a mild budget (2 to 3 times), weighted prices with 100 carriers (at least 3.8), and a weighted price after a move by 60% (15 to 22).
+
+What failed:
+
+- Widening the margin where the worst-case shift is large. The ordinary freight market has larger ones than the minorities, and went to 3 times. A later weighted price opens only separate histograms of costs and volumes, so it cannot tell the two apart.
+- Smaller constants for linked lanes gave 1.7 to 2.2 times, but lost the coverage of lanes with different curves under a minimum.
+
+## One liar on split lanes
+
+The share of all lanes of V shapes on which the best of about six strategies moves the price by over 25%, on one seed:
+
+| Market | 0.4.0 | Before | After |
+|---|---|---|---|
+| Halves, a factor of 2.5 apart | 14, 9 | 29, 24 | 5, 5 |
+| The same with 5 to 9 carriers | 17, 27 | 48, 43 | **30, 30** |
+| Halves, a factor of 1.7 apart | 0, 4 | **7, 9** | Not measured; 99 are still published |
+| 30% at 3 times the cost, 20 times steeper | 0, 9 | 0, **18** | Not measured |
+
+Halves are now also withheld if the summed cost is nearly flat over a factor of 1.6 between them. On the 12 to 15% of the first row's lanes that remain, the median shift is 10 to 13, against 7 in 0.4.0.
+A factor of 1.5 left only 4%, but withheld some prices of a 70% majority. The table follows the true optimum of corners, which jumps between the groups.
+
+## What the sums show
+
+A regression on one session's sums estimates the minimizer of a member that is 30 times steeper than the others. Guessing the center is a median of 10.2 off.
+
+| | First period | Later |
+|---|---|---|
+| 0.4.0 | 6.1 | 9.9 |
+| The table | 6.9 | **6.5** |
+| With the excess computed for a steepness of at most one cap | | 7.5 |
+
+The last variant was not adopted. It closes under a third of the gap, and covers steep parabolas at 0.65 times the cost on 91 instead of 98.
+Averaging over periods was not measured, and probably gets closer.
