@@ -12,9 +12,9 @@ from tests.statistics.price_markets import PriceMarket, create_market, score_ses
 from tests.statistics.support import create_spec
 
 
-def create_curve_market(curves):
+def create_curve_market(curves, bounds=(400, 8000)):
     objective = Objective("curve", max_slope=500)
-    spec = create_spec([(400, 8000)] * curves.costs.shape[1], mode="protected", objective=objective)
+    spec = create_spec([bounds] * curves.costs.shape[1], mode="protected", objective=objective)
     return PriceMarket(spec, curves.present, curves.costs, curves.compute_slopes)
 
 
@@ -57,12 +57,7 @@ def test_margin_covers_the_optimum_between_two_halves_that_have_a_price():
 
 def test_margin_covers_the_rounding_of_slopes_in_a_very_wide_range():
     curves = generate_market("quadratic", 1, lane_count=510, seed=401)
-    spec = create_spec([(-(10**6), 10**6)] * 510, mode="protected", objective=Objective("quadratic", 3))
-
-    def compute_slopes(prices):
-        return curves.present * (prices - curves.costs) * np.where(prices < curves.costs, 3, 1)
-
-    assert min(measure_coverage(PriceMarket(spec, curves.present, curves.costs, compute_slopes), 1)) >= 0.93
+    assert min(measure_coverage(create_curve_market(curves, (-(10**6), 10**6)), 1)) >= 0.93
 
 
 def test_one_liar_rarely_steers_a_price_between_two_distant_halves():
