@@ -17,8 +17,8 @@ from typing import Any
 
 import msgspec
 
-from peermean.cluster.launcher import DEFAULT_ENGINE, ENGINE_VARIABLE
 from peermean.cluster.nodes import ClusterNode
+from peermean.node.runtime.engine_selection import DEFAULT_ENGINE, ENGINE_VARIABLE
 from peermean.protocol.core.frames import decode_frame
 from peermean.protocol.core.step import Message
 from peermean.protocol.instance.state_machine import Instance

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from peermean.cluster.launcher import ENGINE_VARIABLE
+from peermean.node.runtime.engine_selection import ENGINE_VARIABLE
 from tests.node.support import finish_session, open_session, run_cluster
 from tests.node.test_recovery import stop_node
 

@@ -14,7 +14,6 @@ import importlib
 import json
 import logging
 import os
-import pkgutil
 import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn
@@ -37,10 +36,6 @@ PRELOADED_MODULES = (
     "peermean.statistics.pricing.constraints",
 )
 """Modules that a node would otherwise import on first use, each into its own memory."""
-
-ENGINE_VARIABLE = "PEERMEAN_TEST_ENGINE"
-"""Names another class for the honest nodes, so that benchmarks can compare designs."""
-DEFAULT_ENGINE = "peermean.protocol.engine.engine:Engine"
 
 logger = logging.getLogger(__name__)
 
@@ -67,8 +62,9 @@ def launch_nodes(directory: Path, names: set[str]) -> None:
 
 def _get_engine_class(strategy: str | None) -> type["BaseEngine"]:
     if strategy is None:
-        engine_class: type[BaseEngine] = pkgutil.resolve_name(os.environ.get(ENGINE_VARIABLE, DEFAULT_ENGINE))
-        return engine_class
+        from peermean.node.runtime.engine_selection import load_engine_class
+
+        return load_engine_class()
     from peermean.testing.cheaters import get_engine_class
 
     return get_engine_class(strategy)

@@ -27,6 +27,7 @@ from peermean.node.archive import earlier_result_store
 from peermean.node.http.api import create_application
 from peermean.node.http.middleware import create_request_guard, create_unavailable_application
 from peermean.node.node import MAINTENANCE_INTERVAL_SECONDS, Node
+from peermean.node.runtime.engine_selection import load_engine_class
 from peermean.node.runtime.guarded_tasks import run_with_retries
 from peermean.node.runtime.logs import configure_logging
 from peermean.node.runtime.memory import configure_allocator, configure_garbage_collector
@@ -34,7 +35,6 @@ from peermean.node.runtime.roster_watcher import RosterWatcher
 from peermean.node.runtime.scheduler import configure_thread_switching
 from peermean.protocol.core.job_guard import AbortHistory
 from peermean.protocol.engine.base import BaseEngine
-from peermean.protocol.engine.engine import Engine
 from peermean.storage.database import quarantine_database
 from peermean.storage.migrations import open_database
 from peermean.storage.store import Store
@@ -51,7 +51,9 @@ logger = logging.getLogger(__name__)
 
 
 def run_node(
-    config: NodeConfig, engine_class: type[BaseEngine] = Engine, roster_watcher: RosterWatcher | None = None
+    config: NodeConfig,
+    engine_class: type[BaseEngine] | None = None,
+    roster_watcher: RosterWatcher | None = None,
 ) -> None:
     """Run a node until it receives a signal. A launcher passes a `roster_watcher` that it has loaded."""
     disable_core_dumps()
@@ -65,7 +67,7 @@ def run_node(
     configure_garbage_collector()
     configure_thread_switching()
     try:
-        uvloop.run(_Supervisor(config, identity, roster_watcher, engine_class).run())
+        uvloop.run(_Supervisor(config, identity, roster_watcher, engine_class or load_engine_class()).run())
     except StorageError as error:
         raise UnavailableError(f"cannot use state_directory {config.state_directory}: {error}") from error
 

@@ -12,10 +12,12 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from functools import lru_cache, partial
+from typing import cast
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Policy, Roster, create_local_roster
 from peermean.network.limits import TransportLimits
+from peermean.node.runtime.engine_selection import load_engine_class
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.sessions.outcome import compute_result
 from peermean.statistics.results import SessionResult
@@ -108,7 +110,8 @@ class Simulation:
         for index in range(member_count):
             if resources.costs is not None and index % resources.members_per_machine == 0:
                 machine = Machine(self.call_later, resources.cores_per_machine)
-            self.nodes.append(SimulatedNode(self, index, (cheaters or {}).get(index, Engine), machine))
+            engine_class = (cheaters or {}).get(index) or cast(type[Engine], load_engine_class())
+            self.nodes.append(SimulatedNode(self, index, engine_class, machine))
         for node in self.nodes:
             node.start()
 
