@@ -70,7 +70,7 @@ def test_only_ascending_slopes_within_the_cap_satisfy_the_constraints(levels):
 
 
 @pytest.mark.parametrize("direction", [-1, 1])
-def test_lower_and_upper_enclose_the_root_of_the_honest_members_with_two_liars(direction):
+def test_price_liar_bound_covers_the_root_of_the_honest_members_with_two_liars(direction):
     market, topic = create_market("linear 3", 0, lane_count=60), Topic()
     for _ in range(2):
         session = topic.run_session(market.spec, market.create_submissions(), [CurveLiar(1e9, direction)] * 2)
@@ -80,11 +80,17 @@ def test_lower_and_upper_enclose_the_root_of_the_honest_members_with_two_liars(d
                 item.present[index] * item.counts[index] * item.slopes[index] for item in contributions
             )
             root = np.interp(0, slopes, contributions[0].slope_prices[index]) / 100
-            assert (
-                lane.price_lower
-                <= np.clip(root, lane.price_window_min, lane.price_window_max)
-                <= lane.price_upper
-            )
+            honest_price = np.clip(root, lane.price_window_min, lane.price_window_max)
+            assert abs(lane.price - honest_price) <= lane.price_liar_bound
+
+
+def test_lower_and_upper_enclose_a_true_optimum_outside_the_window():
+    spec = create_spec([(400, 6000)], mode="protected", objective=Objective("quadratic", 100))
+    costs = np.array([[100_000]] * 8 + [[550_000]])
+    (lane,) = Topic().run_session(spec, create_submissions(costs)).lanes
+    optimum = (8 * 1000 + 100 * 5500) / 108
+    assert lane.price_window_max < optimum
+    assert lane.price_lower <= optimum <= lane.price_upper
 
 
 @pytest.mark.parametrize("mode", ["protected", "exact"])

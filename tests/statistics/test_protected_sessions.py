@@ -333,7 +333,7 @@ def test_the_owner_sees_which_values_are_limited():
 @pytest.mark.parametrize(
     ("lane_count", "fields", "expected"),
     [
-        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "43da2277cb40e15f"),
+        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "0bc07077082a37d4"),
         (600, {"objective": Objective("quadratic")}, "74b69d1fdbd181d5"),
     ],
 )

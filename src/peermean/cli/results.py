@@ -39,7 +39,16 @@ if TYPE_CHECKING:
     from peermean.membership.roster import Roster
     from peermean.protocol.sessions.outcome import VerifiedOutcome
 
-_BOUND_SUFFIXES = ("_influence", "_lower", "_upper", "_tolerance", "_window_min", "_window_max", "_slope_cap")
+_BOUND_SUFFIXES = (
+    "_influence",
+    "_lower",
+    "_upper",
+    "_tolerance",
+    "_window_min",
+    "_window_max",
+    "_slope_cap",
+    "_liar_bound",
+)
 _LEADING_COLUMNS = (
     "lane",
     "count",

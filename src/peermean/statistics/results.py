@@ -104,6 +104,8 @@ class LaneResult(msgspec.Struct, frozen=True, gc=False):
     price_window_max: Figure = UNSET
     price_slope_cap: Figure = UNSET
     """With the window, it defines the objective of a protected price from curves or with a penalty."""
+    price_liar_bound: Figure = UNSET
+    """The largest distance from `price` to the honest contributors' under that objective, with 2 liars."""
 
 
 class Protections(msgspec.Struct, frozen=True):

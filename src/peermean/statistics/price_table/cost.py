@@ -54,8 +54,12 @@ class TableCost(EstimatedCost):
         )
         parameters = self._merge_columns(lambda item: np.vstack([item.table.window, item.table.caps]))
         lower, upper, caps = np.where(np.isnan(columns["price"]), np.nan, parameters)
+        liar_bounds = np.maximum(
+            columns["price"] - columns["price_lower"], columns["price_upper"] - columns["price"]
+        )
         # The caller divides every column by the scale, which does not apply to a slope.
-        return columns | {
+        return self._widen_to_price_bounds(columns) | {
+            "price_liar_bound": liar_bounds,
             "price_window_min": lower,
             "price_window_max": upper,
             "price_slope_cap": caps * self._spec.scale,

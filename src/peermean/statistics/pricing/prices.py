@@ -120,6 +120,14 @@ class SummedCost(ABC):
 class EstimatedCost(SummedCost):
     """A sum of costs after noise and caps. Its margin estimates the distance to the true costs' optimum."""
 
+    def _widen_to_price_bounds(self, columns: Columns) -> Columns:
+        """Only the lane's price bounds certainly enclose the optimum of the honest members' true costs."""
+        is_withheld = np.isnan(columns["price"])
+        return columns | {
+            "price_lower": np.where(is_withheld, np.nan, self._constraints.min_prices),
+            "price_upper": np.where(is_withheld, np.nan, self._constraints.max_prices),
+        }
+
     def _compute_margins(self, solution: Solution | None, columns: Columns) -> FloatArray:
         prices, ends = columns["price"], self._estimate_optimum()
         if solution is not None:

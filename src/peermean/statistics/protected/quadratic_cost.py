@@ -28,12 +28,8 @@ class WinsorizedCost(QuadraticCost, EstimatedCost):
         self._classes, self._persistent_noise = classes, persistent_noise
 
     def compute_columns(self, solution: Solution | None, byzantine_bound: int) -> Columns:
-        """`price_lower` and `price_upper` are the lane's price bounds, because liars also move the caps."""
-        columns = super().compute_columns(solution, 0)
-        is_withheld = np.isnan(columns["price"])
-        columns["price_lower"] = np.where(is_withheld, np.nan, self._constraints.min_prices)
-        columns["price_upper"] = np.where(is_withheld, np.nan, self._constraints.max_prices)
-        return columns
+        """The volumes' caps depend on the liars' inputs, so no interval for liars is computed."""
+        return self._widen_to_price_bounds(super().compute_columns(solution, 0))
 
     def _estimate_optimum(self) -> FloatArray:
         return merge_columns(
