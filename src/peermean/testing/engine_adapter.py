@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from functools import lru_cache
-from typing import NamedTuple, get_args
+from typing import NamedTuple, cast, get_args
 from unittest.mock import patch
 
 from peermean.membership.roster import Roster
@@ -12,6 +12,7 @@ from peermean.protocol.core.frames import Direct, Frame, Gossip, Relayed, decode
 from peermean.protocol.core.quorum import get_leader
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_rotation_seed
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.engine.base import BaseEngine
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.endpoint import MESSAGE_TYPES, decode_message
 from peermean.protocol.instance.state_machine import Instance
@@ -47,11 +48,11 @@ def describe_frame(data: bytes) -> FrameDescription:
     return FrameDescription(type(content).__name__, subject_id)
 
 
-def list_consensus_ids(engine: Engine) -> list[bytes]:
+def list_consensus_ids(engine: BaseEngine) -> list[bytes]:
     return [slot.context.consensus_id for slot in engine.chain.slots.values()]
 
 
-def has_unverified_disk(engine: Engine) -> bool:
+def has_unverified_disk(engine: BaseEngine) -> bool:
     return engine.services.rollback_detector.loss_cause == "unverified-disk"
 
 
@@ -75,8 +76,8 @@ class DecisionRecorder:
         self._decided_slots: set[Slot] = set()
         self._certified_instances: set[Instance] = set()
 
-    def inspect_engine(self, engine: Engine) -> None:
-        for slot in engine.chain.slots.values():
+    def inspect_engine(self, engine: BaseEngine) -> None:
+        for slot in cast(Engine, engine).chain.slots.values():
             if slot.decided is not None and slot not in self._decided_slots:
                 self._decided_slots.add(slot)
                 self._record_manifest(f"slot {slot.number}", slot.decided)

@@ -18,7 +18,7 @@ from typing import Any
 import numpy as np
 
 from peermean.membership.roster import Roster
-from peermean.protocol.engine.engine import Engine
+from peermean.protocol.engine.base import BaseEngine
 from peermean.testing.cheaters import CHAIN_STRATEGIES, ORGANIZER_STRATEGIES, STRATEGIES, get_engine_class
 from peermean.testing.engine_adapter import (
     DecisionRecorder,
@@ -152,7 +152,7 @@ class FaultRun:
         self._trace = hashlib.sha256()
         self.simulation.frame_listeners += [self._recorder.handle_frame, self._hash_frame]
         self.simulation.engine_listeners.append(DecisionRecorder(self.history).inspect_engine)
-        self._unverified_engines: set[Engine] = set()
+        self._unverified_engines: set[BaseEngine] = set()
         if options.excess_disk_count:
             self.simulation.engine_listeners.append(self._record_unverified_disk)
         self.injector = FaultInjector(self.simulation, self.history)
@@ -320,7 +320,7 @@ class FaultRun:
                     self._client.submit_inputs(member, session_id, [market.get_submission(member)])
         self.simulation.call_later(POLL_SECONDS, self._poll_periodically)
 
-    def _record_unverified_disk(self, engine: Engine) -> None:
+    def _record_unverified_disk(self, engine: BaseEngine) -> None:
         """With more than F lost witnesses, a member cannot check its disk, and discards its inputs."""
         if has_unverified_disk(engine) and engine not in self._unverified_engines:
             self._unverified_engines.add(engine)

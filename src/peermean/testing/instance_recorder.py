@@ -1,6 +1,9 @@
 """Keeps the instances of one simulated member, whose manifests and certificates no outcome contains."""
 
+from typing import cast
+
 from peermean.protocol.chain.slot import Slot
+from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Instance
 from peermean.testing.simulator import Simulation
 
@@ -26,6 +29,7 @@ class InstanceRecorder:
             self._record_instances()
 
     def _record_instances(self) -> None:
-        self.slots.update(self._node.engine.chain.slots)
-        instances = self._node.engine.chain.list_instances()
+        chain = cast(Engine, self._node.engine).chain
+        self.slots.update(chain.slots)
+        instances = chain.list_instances()
         self._instances.update((instance.context.instance_id, instance) for instance in instances)

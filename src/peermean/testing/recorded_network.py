@@ -6,15 +6,16 @@ from functools import partial
 from typing import Any
 
 from peermean.protocol.core.frames import encode
-from peermean.protocol.engine.engine import Engine
+from peermean.protocol.engine.base import BaseEngine
 from peermean.protocol.sharded.slot import ShardedSlot
 from peermean.statistics.spec import decode_spec
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.history import Violation
 from peermean.testing.history_checks import find_violations
+from peermean.testing.input_call import InputCall, start_input_call
 from peermean.testing.lane_checks import Failure
 from peermean.testing.request_record import NO_INPUT, Request, RequestRecord
-from peermean.testing.sharded_network import InputCall, ShardedNetwork
+from peermean.testing.sharded_network import ShardedNetwork
 
 
 class RecordedNetwork(ShardedNetwork):
@@ -69,7 +70,7 @@ class RecordedNetwork(ShardedNetwork):
         if not is_withdrawal:
             submission = record.build_submission(member, request.revision)
             send = partial(owner.submit_input, session_id, submission, allows_repeat)
-        return self._start_call(member, session_id, send, record_response)
+        return start_input_call(self.simulation.nodes[member], session_id, send, record_response)
 
     def read_input_states(self) -> None:
         """Record the input that each live member shows as settled in each unfinished session."""
@@ -117,7 +118,7 @@ class RecordedNetwork(ShardedNetwork):
             for name in result["counted"]
         }
 
-    def _record_decisions(self, engine: Engine) -> None:
+    def _record_decisions(self, engine: BaseEngine) -> None:
         for slot in self.get_engine(engine.services.own_index).chain.slots.values():
             if slot.decided is not None and slot not in self._decided_slots:
                 self._decided_slots.add(slot)

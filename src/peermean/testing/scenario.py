@@ -16,7 +16,7 @@ COMMIT_MARGIN_SECONDS = 0.05
 
 
 class FreightSession:
-    """Announces a session with fresh data, and submits for `submitters`, by default every live member."""
+    """Announces a session with fresh data, and commits inputs of `submitters`, by default all live ones."""
 
     def __init__(
         self,
@@ -41,8 +41,9 @@ class FreightSession:
         )
         self.id = simulation.announce(self.spec, organizer)
         self.submitters = list(simulation.list_live_members() if submitters is None else submitters)
-        for member in self.submitters:
-            simulation.submit(member, self.id, self.market.get_submission(member))
+        simulation.submit_all(
+            self.id, {member: self.market.get_submission(member) for member in self.submitters}
+        )
         simulation.run_for(COMMIT_MARGIN_SECONDS)
 
     def close(self) -> None:

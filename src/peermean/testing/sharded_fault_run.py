@@ -13,9 +13,10 @@ from functools import partial
 
 from peermean.testing.freight import generate_market
 from peermean.testing.history import Violation
+from peermean.testing.input_call import InputCall
 from peermean.testing.placement import place_cheaters
 from peermean.testing.resources import Resources
-from peermean.testing.sharded_network import InputCall, ShardedNetwork
+from peermean.testing.sharded_network import ShardedNetwork
 from peermean.testing.simulated_client import create_spec
 from peermean.testing.simulator import SimulationTimeoutError
 

@@ -1,12 +1,9 @@
 """A simulated alliance of sharded engines, whose owners' requests and answers the history checker records."""
 
 import json
-from collections.abc import Callable, Collection, Iterable, Mapping
-from dataclasses import dataclass
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any, cast
 
-from peermean.errors import PeermeanError, UnavailableError
-from peermean.protocol.engine.engine import Engine
 from peermean.protocol.sharded.engine import ShardedEngine
 from peermean.protocol.sharded.slot import REPEAT_REASON
 from peermean.protocol.status import SessionStatus
@@ -15,20 +12,9 @@ from peermean.statistics.submission import Submission
 from peermean.testing.freight import Market, generate_market
 from peermean.testing.history import History, Violation
 from peermean.testing.history_checks import find_violations
+from peermean.testing.input_call import InputCall, start_input_call
 from peermean.testing.simulated_client import SimulatedClient
 from peermean.testing.simulator import Simulation
-
-
-@dataclass
-class InputCall:
-    """A submission or a withdrawal. It never ends if its node crashes."""
-
-    has_ended: bool = False
-    error: PeermeanError | None = None
-
-    @property
-    def is_acknowledged(self) -> bool:
-        return self.has_ended and self.error is None
 
 
 class ShardedNetwork:
@@ -42,10 +28,7 @@ class ShardedNetwork:
         **options: Any,
     ) -> None:
         self.members = range(member_count)
-        classes = {member: (engines or {}).get(member, ShardedEngine) for member in self.members}
-        simulation = Simulation(
-            member_count, seed, cheaters=cast(dict[int, type[Engine]], classes), **options
-        )
+        simulation = Simulation(member_count, seed, cheaters=engines, engine_class=ShardedEngine, **options)
         self.simulation, self.roster = simulation, simulation.roster
         self.history = History(self.roster, {}, simulation.identities)
         self.client = SimulatedClient(simulation, self.history)
@@ -97,10 +80,7 @@ class ShardedNetwork:
             self.wait_for_acknowledgement(call)
 
     def wait_for_acknowledgement(self, call: InputCall) -> None:
-        """Raise the error of `call`, if it has one."""
-        self.simulation.run_until(lambda: call.has_ended, step_seconds=0.001)
-        if call.error is not None:
-            raise call.error
+        self.simulation.wait_for_acknowledgement(call)
 
     def get_submission(self, member: int, session_id: str, revision: int = 0) -> Submission:
         market = self.markets[session_id]
@@ -117,8 +97,8 @@ class ShardedNetwork:
         def record_response(is_accepted: bool) -> None:
             attempt.response = "accepted" if is_accepted else "rejected"
 
-        return self._start_call(
-            member,
+        return start_input_call(
+            self.simulation.nodes[member],
             session_id,
             lambda: owner.submit_input(session_id, submission, allow_repeat),
             record_response,
@@ -127,8 +107,8 @@ class ShardedNetwork:
     def withdraw_input(self, member: int, session_id: str) -> InputCall:
         owner = self.get_engine(member).owner
         self.history.record_withdrawal(member, session_id, is_acknowledged=False)
-        return self._start_call(
-            member,
+        return start_input_call(
+            self.simulation.nodes[member],
             session_id,
             lambda: owner.withdraw_input(session_id),
             lambda is_accepted: self.history.record_withdrawal(member, session_id, is_accepted),
@@ -167,34 +147,3 @@ class ShardedNetwork:
                             Violation("omission", session_id, f"{name} has an acknowledged input")
                         )
         return violations
-
-    def _start_call(
-        self,
-        member: int,
-        session_id: str,
-        send_request: Callable[[], object],
-        on_response: Callable[[bool], None],
-    ) -> InputCall:
-        """`on_response` is called only for a definite answer, with whether that is a success."""
-        call, node = InputCall(), self.simulation.nodes[member]
-
-        def end_call(error: PeermeanError | None) -> None:
-            call.has_ended, call.error = True, error
-            if not isinstance(error, UnavailableError) or "is unchanged" in str(error):
-                on_response(error is None)
-
-        def handle_verdict(error: PeermeanError | None) -> None:
-            if node.host is not None:
-                node.host.call_when_durable(lambda: end_call(error))
-
-        def run_request() -> None:
-            try:
-                send_request()
-            except PeermeanError as error:
-                call.has_ended, call.error = True, error
-                on_response(False)
-            else:
-                node.engine.owner.call_when_input_confirmed(session_id, handle_verdict)
-
-        node.execute(node.host, run_request)
-        return call

@@ -16,6 +16,9 @@ from peermean.testing.lane_checks import is_exact_session
 from peermean.testing.simulated_node import SimulatedHost
 from peermean.testing.simulator import Simulation
 
+RETRY_DELAY_SECONDS = 1.0
+"""Before a submission that has stayed pending is sent again."""
+
 
 def create_spec(market: Market, period: str, **extra_fields: Any) -> SessionSpec:
     return decode_spec(json.dumps(market.get_spec_document("freight", period, **extra_fields)))
@@ -53,12 +56,17 @@ class SimulatedClient:
         node = self._simulation.nodes[member]
 
         def send_request(acknowledge: Callable[[], bool]) -> None:
-            is_replacement = node.engine.owner.may_have_earlier_input(session_id)
+            needs_confirmation = node.engine.owner.needs_confirmation(session_id)
             attempt = self._history.record_submission(member, session_id, submissions[0])
 
-            def handle_commit() -> None:
-                attempt.response = "accepted"
-                if acknowledge():
+            def handle_verdict(error: PeermeanError | None) -> None:
+                if isinstance(error, UnavailableError):
+                    if acknowledge():
+                        retry = partial(self.submit_inputs, member, session_id, submissions)
+                        self._simulation.call_later(RETRY_DELAY_SECONDS, retry)
+                    return
+                attempt.response = "rejected" if error else "accepted"
+                if acknowledge() and error is None:
                     self.submit_inputs(member, session_id, submissions[1:])
 
             try:
@@ -66,11 +74,14 @@ class SimulatedClient:
             except PeermeanError:
                 attempt.response = "rejected"
                 raise
-            assert node.host is not None
-            if is_replacement:
-                node.engine.owner.call_when_input_witnessed(session_id, handle_commit)
+            host = node.host
+            assert host is not None
+            if needs_confirmation:
+                node.engine.owner.call_when_input_confirmed(
+                    session_id, lambda error: host.call_when_durable(partial(handle_verdict, error))
+                )
             else:
-                node.host.call_when_durable(handle_commit)
+                host.call_when_durable(partial(handle_verdict, None))
 
         if submissions:
             self._add_request(member, send_request)

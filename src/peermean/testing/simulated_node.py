@@ -14,8 +14,9 @@ from typing import Protocol
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
+from peermean.node.runtime.batches import MAX_ENGINE_FRAME_SIZE
 from peermean.protocol.core.job_guard import AbortHistory, JobGuard
-from peermean.protocol.engine.engine import Engine
+from peermean.protocol.engine.base import BaseEngine
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
 from peermean.storage.store_format import StorageError
 from peermean.testing.resources import Machine, Resources
@@ -38,7 +39,7 @@ class Environment(Protocol):
     now_seconds: float
     write_listeners: list[Callable[[int, str], None]]
     commit_listeners: list[Callable[[int, list[str]], None]]
-    engine_listeners: list[Callable[[Engine], None]]
+    engine_listeners: list[Callable[[BaseEngine], None]]
 
     def call_later(self, delay_seconds: float, callback: Callback) -> None: ...
 
@@ -74,6 +75,8 @@ class SimulatedHost:
             self._simulation.call_later(RESTART_DELAY_SECONDS, partial(self._node.resume_after_abort, self))
 
     def send_frame(self, peer: int, frame: bytes) -> None:
+        if len(frame) > MAX_ENGINE_FRAME_SIZE:
+            raise ValueError(f"the frame has {len(frame)} bytes, more than MAX_ENGINE_FRAME_SIZE")
         if self._node.machine is None:
             self._simulation.transmit(self._node.index, peer, frame)
         else:
@@ -170,7 +173,7 @@ class SimulatedNode:
     """One member. Tests may replace `disk` while it is crashed, to simulate an old or empty disk."""
 
     def __init__(
-        self, simulation: Environment, index: int, engine_class: type[Engine], machine: Machine | None
+        self, simulation: Environment, index: int, engine_class: type[BaseEngine], machine: Machine | None
     ) -> None:
         self.index = index
         self.engine_class = engine_class
@@ -195,7 +198,7 @@ class SimulatedNode:
         self.sent_bytes = 0
         self.is_paused = False
         self.host: SimulatedHost | None = None
-        self.engine: Engine
+        self.engine: BaseEngine
         self._simulation = simulation
         self._backlog: list[tuple[SimulatedHost, Callback]] = []
         self._is_busy = False

@@ -12,19 +12,23 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from functools import lru_cache, partial
-from typing import cast
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Policy, Roster, create_local_roster
 from peermean.network.limits import TransportLimits
 from peermean.node.runtime.engine_selection import load_engine_class
+from peermean.protocol.engine.base import BaseEngine
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.sessions.outcome import compute_result
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
+from peermean.testing.input_call import InputCall, start_input_call
 from peermean.testing.resources import UNLIMITED_RESOURCES, Machine, Resources, Uplink
 from peermean.testing.simulated_node import Callback, SimulatedNode
+
+CHEATER_CALL_SECONDS = 1.0
+"""How long `submit_all` waits for a cheater, whose input may never be acknowledged."""
 
 FrameFilter = Callable[[int, int, bytes], bool]
 """Selects frames by source, destination and content."""
@@ -59,17 +63,21 @@ class _Link:
 
 
 class Simulation:
+    """Members run `engine_class`, by default the selected engine, unless `cheaters` gives them another."""
+
     def __init__(
         self,
         member_count: int,
         seed: int,
         degree: int = 8,
-        cheaters: Mapping[int, type[Engine]] | None = None,
+        cheaters: Mapping[int, type[BaseEngine]] | None = None,
         roster_seed: int = 0,
         max_delay_seconds: float = 0.005,
         organizer_count: int = 1,
         resources: Resources = UNLIMITED_RESOURCES,
+        engine_class: type[BaseEngine] | None = None,
     ) -> None:
+        self.engine_class = engine_class or load_engine_class()
         self.resources = resources
         self.random = random.Random(seed)
         self.now_seconds = 0.0
@@ -87,7 +95,7 @@ class Simulation:
         """Called with the member and the key of every write that is queued."""
         self.commit_listeners: list[Callable[[int, list[str]], None]] = []
         """Called with the member and the written keys of every commit, before the engine learns of it."""
-        self.engine_listeners: list[Callable[[Engine], None]] = []
+        self.engine_listeners: list[Callable[[BaseEngine], None]] = []
         """Called after every event and job that an engine has handled."""
         self._drop_filters: dict[FrameFilter, set[tuple[int, int]]] = {}
         """Each with the links on which it has dropped a frame."""
@@ -110,8 +118,8 @@ class Simulation:
         for index in range(member_count):
             if resources.costs is not None and index % resources.members_per_machine == 0:
                 machine = Machine(self.call_later, resources.cores_per_machine)
-            engine_class = (cheaters or {}).get(index) or cast(type[Engine], load_engine_class())
-            self.nodes.append(SimulatedNode(self, index, engine_class, machine))
+            member_class = (cheaters or {}).get(index) or self.engine_class
+            self.nodes.append(SimulatedNode(self, index, member_class, machine))
         for node in self.nodes:
             node.start()
 
@@ -157,13 +165,54 @@ class Simulation:
         statuses = self.nodes[member].engine.owner.list_sessions()
         return next((status.status for status in statuses if status.id == session_id), None)
 
+    def start_submission(
+        self, member: int, session_id: str, submission: Submission, allow_repeat: bool = False
+    ) -> InputCall:
+        """Wait until `member` is ready and knows the session, then submit without awaiting the answer."""
+        node = self.nodes[member]
+        self.run_until(lambda: node.engine.owner.accepts_submissions and self.get_status(member, session_id))
+        submit = partial(node.engine.owner.submit_input, session_id, submission, allow_repeat)
+        if isinstance(node.engine, Engine):  # It answers before it has sent anything.
+            node.execute(node.host, submit)
+            return InputCall(has_ended=True)
+        return start_input_call(node, session_id, submit)
+
+    def start_withdrawal(self, member: int, session_id: str) -> InputCall:
+        node = self.nodes[member]
+        return start_input_call(node, session_id, partial(node.engine.owner.withdraw_input, session_id))
+
+    def wait_for_acknowledgement(self, *calls: InputCall) -> None:
+        """Raise the first error of `calls`, if one has an error."""
+        for call in calls:
+            self.run_until(partial(getattr, call, "has_ended"), step_seconds=0.001)
+            if call.error is not None:
+                raise call.error
+
     def submit(
         self, member: int, session_id: str, submission: Submission, allow_repeat: bool = False
     ) -> None:
-        """Wait until `member` is ready and knows the session, then submit. It is durable a commit later."""
-        node = self.nodes[member]
-        self.run_until(lambda: node.engine.owner.accepts_submissions and self.get_status(member, session_id))
-        node.execute(node.host, lambda: node.engine.owner.submit_input(session_id, submission, allow_repeat))
+        """Return once the input is acknowledged, or raise the owner's error."""
+        self.wait_for_acknowledgement(self.start_submission(member, session_id, submission, allow_repeat))
+
+    def submit_all(
+        self, session_id: str, submissions: Mapping[int, Submission], allow_repeat: bool = False
+    ) -> None:
+        """Submit concurrently, and wait for the acknowledgements of all members but cheaters."""
+        calls = {
+            member: self.start_submission(member, session_id, submission, allow_repeat)
+            for member, submission in submissions.items()
+        }
+        for member, call in calls.items():
+            if self.nodes[member].engine_class is self.engine_class:
+                self.wait_for_acknowledgement(call)
+        deadline_seconds = self.now_seconds + CHEATER_CALL_SECONDS
+        self.run_until(
+            lambda: all(call.has_ended for call in calls.values()) or self.now_seconds >= deadline_seconds
+        )
+
+    def withdraw(self, member: int, session_id: str) -> None:
+        """Return once the withdrawal is acknowledged, or raise the owner's error."""
+        self.wait_for_acknowledgement(self.start_withdrawal(member, session_id))
 
     def close(self, session_id: str, organizer: int = 0) -> None:
         node = self.nodes[organizer]
