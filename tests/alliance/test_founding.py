@@ -9,7 +9,8 @@ from peermean.cli.common import ExitCode
 from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.documents import load_document
 from peermean.errors import InvalidInputError
-from peermean.membership.roster import derive_graph, load_roster, validate_draft, verify_document
+from peermean.membership.derivation import derive_document
+from peermean.membership.roster import load_roster, validate_draft, verify_document
 from tests.cli.support import run_command
 
 NAMES = [f"carrier-{number:02}" for number in range(16)]
@@ -88,14 +89,15 @@ def test_assembler_cannot_seed_the_graph_from_other_signatures(tmp_path, roster)
 
     for signers, kind in ((names, "seed"), (names[1:], "seed"), (names, "approval")):
         seed = aggregate_files(signers, kind)
-        neighbors = derive_graph(draft, seed, None)
-        variant = replace(document, founding_seed_signers=signers, seed_signature=seed, neighbors=neighbors)
+        derived = derive_document(draft, (), b"", seed, None)
+        fields = {"neighbors": derived.neighbors, "shards": derived.shards}
+        variant = replace(document, founding_seed_signers=signers, seed_signature=seed, **fields)
         if variant == document:
             continue
         with pytest.raises(InvalidInputError, match="seed"):
             verify_document(variant)
     with pytest.raises(InvalidInputError, match="does not derive"):
-        verify_document(replace(document, neighbors=neighbors))
+        verify_document(replace(document, **fields))
     approvers = document.approvers[2:]
     with pytest.raises(InvalidInputError, match="11 approvals instead of 12"):
         verify_document(

@@ -5,11 +5,11 @@ from peermean.alliance.approvals import approve_draft, assemble_roster
 from peermean.alliance.drafts import RosterChanges, create_first_draft, create_next_draft, describe_changes
 from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.errors import ConflictError, ForbiddenError, InvalidInputError
+from peermean.membership.derivation import derive_document
 from peermean.membership.identity import Identity
 from peermean.membership.roster import (
     Policy,
     Roster,
-    RosterDocument,
     derive_graph,
     save_roster,
     verify_succession,
@@ -111,9 +111,7 @@ def sign_without_checks(draft, names):
         return aggregate_signatures(IDENTITIES[name].sign_vote(draft.compute_statement()) for name in signers)
 
     seed = aggregate(draft.seed_signers)
-    return Roster(
-        RosterDocument(draft, tuple(names), aggregate(names), seed, derive_graph(draft, seed, FIRST))
-    )
+    return Roster(derive_document(draft, tuple(names), aggregate(names), seed, FIRST))
 
 
 def test_nodes_reject_unauthorized_successors():

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from peermean.errors import InvalidInputError
-from peermean.membership.policy import Policy, SessionPolicy, update_session_policy, validate_session_policy
+from peermean.membership.policy import Policy, SessionPolicy, update_session_policy, validate_settings
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec
@@ -46,4 +46,4 @@ def test_local_and_released_policies_allow_the_longest_grace_period(policy):
 )
 def test_setting_outside_its_range_is_rejected(assignment):
     with pytest.raises(InvalidInputError, match=assignment.replace("=", " is ")):
-        validate_session_policy(update_session_policy(SessionPolicy(), [assignment]))
+        validate_settings(update_session_policy(SessionPolicy(), [assignment]))

@@ -7,16 +7,16 @@ import msgspec
 from peermean.alliance.drafts import review_draft
 from peermean.crypto.multisignatures import VoteKeys, aggregate_signatures
 from peermean.errors import ForbiddenError, InvalidInputError
+from peermean.membership.derivation import derive_document
 from peermean.membership.identity import Identity
 from peermean.membership.member import Member
 from peermean.membership.roster import (
     Roster,
-    RosterDocument,
     RosterDraft,
-    derive_graph,
     verify_document,
     verify_succession,
 )
+from peermean.membership.versions import DraftExtension
 
 MAX_LISTED_NAMES = 20
 
@@ -32,6 +32,12 @@ class Approval(
 def approve_draft(identity: Identity, draft: RosterDraft, previous: Roster | None) -> Approval:
     """Check `draft` and sign it. The caller ensures that a member approves one draft per version."""
     review_draft(draft, previous)
+    old, new = previous.draft.get_extension() if previous else DraftExtension(), draft.get_extension()
+    if new.applied_proposals != old.applied_proposals or new.board_change_counts not in (
+        old.board_change_counts,
+        (0, 0),
+    ):
+        raise InvalidInputError("the draft alters applied_proposals or board_change_counts")
     records = {member.name: member for member in _get_voters(draft, previous)}
     if identity.name not in records or records[identity.name].signing_key != identity.signing_key:
         source = "the draft" if previous is None else f"roster version {previous.version}"
@@ -60,15 +66,8 @@ def assemble_roster(
             note += "; to proceed without some approvals, draft again with --allow-absent"
         raise InvalidInputError(f"{error}{note}") from None
     seed_signature = aggregate_signatures(signatures[name] for name in seed_signers)
-    roster = verify_document(
-        RosterDocument(
-            draft=draft,
-            approvers=tuple(signatures),
-            approval_signature=aggregate_signatures(signatures.values()),
-            seed_signature=seed_signature,
-            neighbors=derive_graph(draft, seed_signature, previous),
-        )
-    )
+    signature = aggregate_signatures(signatures.values())
+    roster = verify_document(derive_document(draft, tuple(signatures), signature, seed_signature, previous))
     if previous is not None:
         verify_succession(previous, roster)
     return roster, ignored_names

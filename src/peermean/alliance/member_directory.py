@@ -12,13 +12,13 @@ from pathlib import Path
 
 from peermean.addresses import parse_address
 from peermean.alliance.approvals import Approval, approve_draft
-from peermean.alliance.drafts import validate_public_address
 from peermean.alliance.seeding import SeedRequest, sign_seed
 from peermean.api.config import CONFIG_FILE_NAME, NodeConfig, generate_token, load_config, save_config
 from peermean.documents import create_directory, load_document, save_document
 from peermean.errors import ConflictError, ForbiddenError, InvalidInputError
 from peermean.membership.identity import Identity
-from peermean.membership.member import Member
+from peermean.membership.key_files import adopt_next_key, load_next_identity, prepare_next_identity
+from peermean.membership.member import Member, validate_public_address
 from peermean.membership.roster import Roster, RosterDraft
 from peermean.membership.roster_directory import install_roster, load_roster_directory
 from peermean.storage.store import initialize_state_directory
@@ -72,7 +72,6 @@ class MemberDirectory:
     def __init__(self, config_file: Path) -> None:
         self.config = load_config(config_file)
         self.identity = Identity.load(self.config.key_file)
-        self._next_key_file = self.config.key_file.with_name(f"{self.config.key_file.name}.next")
         self._approval_directory = self.config.key_file.with_name("approvals")
 
     def load_latest_roster(self) -> Roster | None:
@@ -93,13 +92,12 @@ class MemberDirectory:
         """Return a record with `address`, and with the new keys if a rotation is pending."""
         if address is not None:
             validate_public_address(address)
-        return (self._load_next_identity() or self.identity).describe_member(address)
+        return (load_next_identity(self.config.key_file) or self.identity).describe_member(address)
 
     def rotate_key(self) -> Member:
         """Generate new keys, unless some are pending, and return the request that publishes them."""
         address = self.load_own_record().address
-        if self._load_next_identity() is None:
-            self.identity.generate_successor().save(self._next_key_file)
+        prepare_next_identity(self.config.key_file)
         return self.create_request(address)
 
     def approve_draft(self, draft: RosterDraft, replaces_earlier: bool = False) -> Approval:
@@ -118,7 +116,7 @@ class MemberDirectory:
 
     def install_roster(self, roster: Roster) -> Installation:
         """Add `roster` to the roster directory, and switch to the pending keys if it lists them."""
-        next_identity = self._load_next_identity()
+        next_identity = load_next_identity(self.config.key_file)
         index = roster.find_index(self.identity.name)
         has_own_key = index is not None and any(
             identity and identity.find_identity(roster.members[index].signing_key)
@@ -134,13 +132,9 @@ class MemberDirectory:
             self._check_founding_approved(roster.draft, roster.document.approvers)
         is_new = install_roster(self.config.roster_directory, roster)
         latest = self.load_latest_roster() or roster
-        # A suspended member finishes its sessions with the key of its newest record.
-        latest_keys = {member.signing_key for member in latest.members + latest.draft.suspended}
-        if next_identity is not None and next_identity.signing_key in latest_keys:
-            next_identity.save(self.config.key_file)
-            self._next_key_file.unlink()
-            self.identity = next_identity
-        return Installation(is_new, is_listed(latest, self.identity), self.identity is next_identity)
+        adopted_identity = adopt_next_key(self.config.key_file, latest)
+        self.identity = adopted_identity or self.identity
+        return Installation(is_new, is_listed(latest, self.identity), adopted_identity is not None)
 
     def _read_approved_digest(self, name: str) -> bytes | None:
         path = self._approval_directory / f"{name}.json"
@@ -166,9 +160,6 @@ class MemberDirectory:
                 f"{self.identity.name} has not approved draft {draft.compute_statement().hex()[:32]}; "
                 "review it with `peermean roster approve` first"
             )
-
-    def _load_next_identity(self) -> Identity | None:
-        return Identity.load(self._next_key_file) if self._next_key_file.exists() else None
 
 
 def is_listed(roster: Roster, identity: Identity) -> bool:

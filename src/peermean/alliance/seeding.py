@@ -8,13 +8,12 @@ from peermean.alliance.approvals import Approval, require_approvals, select_vali
 from peermean.alliance.drafts import review_draft
 from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.errors import ForbiddenError
+from peermean.membership.derivation import derive_document
 from peermean.membership.founding import compute_seed_statement, get_approval_threshold, get_seed_signer_count
 from peermean.membership.identity import Identity
 from peermean.membership.roster import (
     Roster,
-    RosterDocument,
     RosterDraft,
-    derive_graph,
     verify_document,
     verify_founding_approvals,
 )
@@ -71,7 +70,5 @@ def finish_roster(request: SeedRequest, seeds: Iterable[Approval]) -> Roster:
     signatures = select_valid_signatures(request.compute_statement(), draft.members, seeds)
     require_approvals(signatures, names, len(names), "seed signers")
     seed_signature = aggregate_signatures(signatures[name] for name in names)
-    neighbors = derive_graph(draft, seed_signature, None)
-    return verify_document(
-        RosterDocument(draft, request.approvers, request.approval_signature, seed_signature, neighbors, names)
-    )
+    document = derive_document(draft, request.approvers, request.approval_signature, seed_signature, None)
+    return verify_document(msgspec.structs.replace(document, founding_seed_signers=names))

@@ -3,8 +3,8 @@
 The generator is the pairing model with repair: it joins two random stubs, and if that would create a loop,
 a double edge or a triangle, it splits a random edge between them instead. The same procedure completes a
 partial graph after a roster change, so that few links move. Graphs with fewer than `8 * degree` vertices
-may contain triangles. `independent_vertices` get no edge among themselves, if they are few enough, except
-in some dense graphs, which `redraw_until_independent` replaces.
+may contain triangles. `independent_vertices` get no edge among themselves, except in some dense graphs,
+which `redraw_until_independent` replaces. The caller passes at most `get_max_separable_count` of them.
 Randomness comes from BLAKE3, because library generators change between versions.
 """
 
@@ -63,8 +63,7 @@ class _GraphBuilder:
         self._avoids_triangles = vertex_count >= TRIANGLE_FREE_VERTICES_PER_DEGREE * degree
         self._adjacency: list[set[int]] = [set() for _ in range(vertex_count)]
         self._edges: list[tuple[int, int]] = []
-        is_feasible = len(independent_vertices) <= get_max_independent_count(vertex_count, degree)
-        self._independent_vertices = independent_vertices if is_feasible else frozenset()
+        self._independent_vertices = independent_vertices
 
     def is_permitted(self, first: int, second: int) -> bool:
         return first not in self._independent_vertices or second not in self._independent_vertices
@@ -135,7 +134,13 @@ class _GraphBuilder:
 
 
 def get_max_independent_count(vertex_count: int, degree: int) -> int:
+    """Return how many outbound-only members a roster admits. Removals can leave it with more."""
     return min(vertex_count // 4, vertex_count - degree)
+
+
+def get_max_separable_count(vertex_count: int, degree: int) -> int:
+    """Return the largest number of `independent_vertices` for which the generator finds a graph quickly."""
+    return min(vertex_count // 3, vertex_count - degree)
 
 
 def generate_graph(
@@ -170,8 +175,7 @@ def update_graph(
 def redraw_until_independent(neighbors: Neighbors, seed: bytes | int, vertices: Set[int]) -> Neighbors:
     """Return `neighbors`, or a new graph if it joins two of `vertices`. About half of the draws succeed."""
     vertex_count, degree = len(neighbors), len(neighbors[0])
-    is_feasible = len(vertices) <= get_max_independent_count(vertex_count, degree)
-    while is_feasible and not all(vertices.isdisjoint(neighbors[vertex]) for vertex in vertices):
+    while not all(vertices.isdisjoint(neighbors[vertex]) for vertex in vertices):
         seed = compute_digest("graph redraw", seed)
         neighbors = generate_graph(vertex_count, degree, seed, vertices)
     return neighbors

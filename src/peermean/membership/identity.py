@@ -19,7 +19,7 @@ from peermean.crypto.signatures import SigningKey
 from peermean.crypto.tls_certificates import encode_certificate, encode_certificate_body
 from peermean.documents import load_document, save_document
 from peermean.errors import InvalidInputError
-from peermean.membership.member import Member, validate_name
+from peermean.membership.member import LightMember, Member, validate_name
 
 SEED_SIZE = 32
 
@@ -124,6 +124,10 @@ class Identity:
             possession_proof=self._vote_key.prove_possession(),
             certificate_signature=self._sign_certificate(),
         )
+        return msgspec.structs.replace(member, signature=self.sign(member.compute_statement()))
+
+    def describe_light_member(self) -> LightMember:
+        member = LightMember(self.name, self.signing_key, self.exchange_key)
         return msgspec.structs.replace(member, signature=self.sign(member.compute_statement()))
 
     def _sign_certificate(self) -> bytes:

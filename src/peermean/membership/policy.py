@@ -1,12 +1,16 @@
 """The rules that members sign with the roster. They bound what an organizer, a competitor, may ask."""
 
 import math
-from typing import Any
+from collections.abc import Mapping
+from typing import Any, TypeVar
 
 import msgspec
 from msgspec import UNSET, UnsetType
+from msgspec.structs import asdict, force_setattr, replace
 
 from peermean.errors import InvalidInputError
+
+Settings = TypeVar("Settings", bound=msgspec.Struct)
 
 MIN_DEGREE = 8
 MAX_GRACE_SECONDS = 600.0
@@ -14,6 +18,11 @@ _SETTING_RANGES = {
     "max_grace_seconds": (2, MAX_GRACE_SECONDS),
     "persistent_noise": (0, 0.1),
     "exposure_budget": (1, 10**6),
+    "min_data_age_days": (0, 3650),
+    "board_veto_hours": (0, 14 * 24),
+    "board_veto_count": (1, 10**6),
+    "board_change_share": (0, 0.25),
+    "light_liar_share": (0, 0.5),
 }
 """The lowest `max_grace_seconds` admits a session with the default grace period of 0.2.0."""
 
@@ -46,6 +55,7 @@ class StoredSessionPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     max_grace_seconds: float | UnsetType = UNSET
     persistent_noise: float | UnsetType = UNSET
     exposure_budget: int | UnsetType = UNSET
+    min_data_age_days: int | UnsetType = UNSET
 
 
 class SessionPolicy(StoredSessionPolicy, frozen=True):
@@ -56,6 +66,8 @@ class SessionPolicy(StoredSessionPolicy, frozen=True):
     """The standard deviation of the secret factor on each of a member's costs in protected sessions."""
     exposure_budget: int = 60
     """The protected sessions a year to which a node contributes nearly equal costs without `allow_repeat`."""
+    min_data_age_days: int = 0
+    """A node submits only for a calendar period that ended at least this many days ago. 0 turns it off."""
 
 
 IMPLIED_SESSION_POLICY = SessionPolicy(
@@ -73,6 +85,30 @@ IMPLIED_SESSION_POLICY = SessionPolicy(
 """Applies to a roster without `sessions`: a local cluster's, or one that version 0.1.0 wrote."""
 
 
+class MembershipPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Who may change the roster besides a quorum of the members (journal/roster-proposals.md)."""
+
+    board: tuple[str, ...] = ()
+    """The members that may add members, suspend them and change their addresses without a quorum."""
+    board_threshold: int = 0
+    """The board's approvals that a change needs. 0 means more than half of the board."""
+    board_veto_hours: float = 48.0
+    board_veto_count: int = 3
+    """After this many vetoes, a change by the board needs a quorum's approvals."""
+    board_change_share: float = 0.05
+    """The share of the members that the board may change, until a quorum renews its allowance."""
+    light_liar_share: float = 0.25
+    """The share of the light members that may lie, for the bounds of results."""
+
+    @property
+    def board_quorum(self) -> int:
+        return self.board_threshold or len(self.board) // 2 + 1
+
+
+ASSIGNABLE_SETTINGS = (*SessionPolicy.__struct_fields__, *MembershipPolicy.__struct_fields__[1:])
+"""The names that `--policy NAME=VALUE` takes."""
+
+
 class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     degree: int = MIN_DEGREE
     contributor_threshold: int = 5
@@ -83,6 +119,17 @@ class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The members that may announce and close sessions."""
     sessions: StoredSessionPolicy | UnsetType = UNSET
     """UNSET is not encoded, so a roster without this field keeps its ID and signatures."""
+    membership: MembershipPolicy | UnsetType = UNSET
+
+    def __post_init__(self) -> None:
+        """A `min_data_age_days` of 0 is not encoded, so that the setting alters no roster that lacks it."""
+        if isinstance(self.sessions, SessionPolicy) and not self.sessions.min_data_age_days:
+            sessions = StoredSessionPolicy(**asdict(self.sessions))
+            force_setattr(self, "sessions", replace(sessions, min_data_age_days=UNSET))
+
+    @property
+    def membership_policy(self) -> MembershipPolicy:
+        return self.membership or MembershipPolicy()
 
     @property
     def session_policy(self) -> SessionPolicy:
@@ -92,28 +139,48 @@ class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return SessionPolicy(**{"max_grace_seconds": MAX_GRACE_SECONDS} | msgspec.to_builtins(self.sessions))
 
     def list_settings(self) -> dict[str, Any]:
-        """Return every effective setting by name, with those of `session_policy` at the top level."""
-        settings = msgspec.structs.asdict(self) | msgspec.structs.asdict(self.session_policy)
-        del settings["sessions"]
+        """Return every effective setting by name, with those of the nested policies at the top level."""
+        settings = asdict(self) | asdict(self.session_policy) | asdict(self.membership_policy)
+        del settings["sessions"], settings["membership"]
         return settings
 
 
-def validate_session_policy(policy: SessionPolicy) -> None:
-    for name, value in msgspec.structs.asdict(policy).items():
+def validate_settings(policy: SessionPolicy | MembershipPolicy) -> None:
+    for name, value in asdict(policy).items():
         minimum, maximum = _SETTING_RANGES.get(name, (0, 1 if name.endswith("_share") else 10**9))
-        if not (math.isfinite(value) and minimum <= value <= maximum):
+        if name != "board" and not (math.isfinite(value) and minimum <= value <= maximum):
             raise InvalidInputError(f"{name} is {value}, expected {minimum} to {maximum:.10g}")
+
+
+def parse_assignments(assignments: list[str]) -> dict[str, str]:
+    """Return the values in `assignments` of the form `NAME=VALUE`, by name."""
+    pairs = (assignment.partition("=") for assignment in assignments)
+    return {name.strip().replace("-", "_"): value for name, _, value in pairs}
 
 
 def update_session_policy(policy: SessionPolicy, assignments: list[str]) -> SessionPolicy:
     """Return `policy` with `assignments` of the form `NAME=VALUE` applied."""
-    values = {
-        name.strip().replace("-", "_"): value for name, _, value in (a.partition("=") for a in assignments)
-    }
-    try:
-        return msgspec.convert(msgspec.structs.asdict(policy) | values, SessionPolicy, strict=False)
-    except msgspec.ValidationError as error:
+    return update_policy(Policy(sessions=policy), parse_assignments(assignments)).session_policy
+
+
+def update_policy(policy: Policy, settings: Mapping[str, Any]) -> Policy:
+    """Return `policy` with `settings`, which are named as in `list_settings`. A value may be text."""
+    if unknown_names := sorted(settings.keys() - policy.list_settings().keys()):
         raise InvalidInputError(
-            f"invalid session policy: {error}; expected NAME=VALUE with one of "
-            f"{', '.join(SessionPolicy.__struct_fields__)}"
-        ) from error
+            f"invalid session policy: unknown setting {unknown_names[0]!r}; expected NAME=VALUE with one of "
+            f"{', '.join(ASSIGNABLE_SETTINGS)}"
+        )
+    fields = {}
+    for field, nested in (("sessions", policy.session_policy), ("membership", policy.membership_policy)):
+        if not settings.keys().isdisjoint(nested.__struct_fields__):
+            fields[field] = _update_fields(nested, settings)
+    own_values = _update_fields(replace(policy, sessions=UNSET, membership=UNSET), settings)
+    return replace(own_values, **{"sessions": policy.sessions, "membership": policy.membership, **fields})
+
+
+def _update_fields(policy: Settings, settings: Mapping[str, Any]) -> Settings:
+    values = {name: settings[name] for name in policy.__struct_fields__ if name in settings}
+    try:
+        return msgspec.convert(msgspec.to_builtins(policy) | values, type(policy), strict=False)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid session policy: {error}; expected NAME=VALUE") from error

@@ -1,19 +1,20 @@
 """A node's roster directory: one file per version, each authorized by the previous one.
 
-The lowest version is the trust anchor. Other files in the directory are ignored.
+The lowest version is the trust anchor. Other files in the directory are ignored. A version that the chain
+decided is stored as a delta, except every `WHOLE_FILE_INTERVAL`th one.
 """
 
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
-from peermean.documents import create_directory
+from peermean.documents import create_directory, save_document
 from peermean.errors import ConflictError, InvalidInputError
-from peermean.membership.roster import Roster, load_roster, save_roster, verify_succession
+from peermean.membership.roster import Roster, RosterDelta, load_roster, save_roster, verify_succession
+from peermean.membership.roster import get_roster_path as get_roster_path
 
-
-def get_roster_path(directory: Path, version: int) -> Path:
-    return directory / f"roster-{version:06d}.json"
+WHOLE_FILE_INTERVAL = 64
+"""It bounds the number of deltas that `load_roster` applies to read one version."""
 
 
 def list_roster_paths(directory: Path) -> list[Path]:
@@ -52,9 +53,19 @@ def install_roster(directory: Path, roster: Roster) -> bool:
                 f"is {installed[-1].version + 1}"
             )
         verify_succession(installed[-1], roster)
-    create_directory(directory)
-    save_roster(roster, get_roster_path(directory, roster.version))
+    write_roster_file(directory, roster)
     return True
+
+
+def write_roster_file(directory: Path, roster: Roster) -> None:
+    """Store `roster`, which the caller has verified against the versions in `directory`."""
+    create_directory(directory)
+    path, decision = get_roster_path(directory, roster.version), roster.document.decision
+    has_previous = get_roster_path(directory, roster.version - 1).exists()
+    if decision and has_previous and roster.version % WHOLE_FILE_INTERVAL:
+        save_document(RosterDelta(roster.version, decision), path)
+    else:
+        save_roster(roster, path)
 
 
 def repair_roster(directory: Path, roster: Roster) -> bool:

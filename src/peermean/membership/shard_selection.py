@@ -10,6 +10,7 @@ from itertools import product
 
 import numpy as np
 
+from peermean.crypto.hashing import compute_digest
 from peermean.crypto.sharing.parameters import GROUP_SIZE, GROUPS_PER_SHARD
 from peermean.membership.graph import Neighbors, RandomStream
 from peermean.membership.shards import Group, Placement, Shard, ShardAssignment
@@ -84,6 +85,20 @@ def update_shards(
         issuer_loads[issuers[0]] += not kept
         placements[member] = Placement(home_index, mask_index, issuers)
     return ShardAssignment(shards, tuple(placements[member] for member in range(len(neighbors))))
+
+
+def place_light_member(assignment: ShardAssignment, seed: bytes) -> Placement:
+    """Return the placement of the light member with `seed`, which depends on no other light member.
+
+    Rendezvous hashing ranks the shards, so an added shard moves only the members that rank it high.
+    The issuers are a group of a third shard: they share a neighborhood, and amendments keep them.
+    """
+    home_index, mask_index, issuer_index, *_ = sorted(
+        range(len(assignment.shards)), key=lambda index: compute_digest("light shard", seed, index)
+    )
+    stream = RandomStream("light issuers", seed)
+    group = assignment.shards[issuer_index].groups[stream.draw_index(GROUPS_PER_SHARD)]
+    return Placement(home_index, mask_index, tuple(stream.shuffle_items(group)))
 
 
 def _order_issuers(

@@ -46,7 +46,7 @@ class Placement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     mask_shard_index: int
     """The shard that holds the masks. It differs from the home shard."""
     issuers: tuple[int, ...]
-    """All neighbors, in the order in which the member asks them for a mask."""
+    """In the order in which the member asks them for a mask: all neighbors, or a light member's group."""
 
 
 class ShardAssignment(msgspec.Struct, frozen=True, dict=True):

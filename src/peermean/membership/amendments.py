@@ -1,0 +1,82 @@
+"""An approved proposal with the seed for one roster version: what the chain decides.
+
+The seed is the aggregate signature of F + 1 members with a common neighbor, as in an amendment by files.
+They sign only once a quorum has approved, so nobody knows it while the proposal can still be varied. So that
+no particular member is needed, the previous version fixes `SEED_SET_COUNT` such sets. Honest coordinators
+take the first complete one, and a cheating coordinator can choose among that many graphs.
+"""
+
+from functools import lru_cache
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from peermean.crypto.hashing import compute_digest
+from peermean.errors import InvalidInputError
+from peermean.membership.decisions import RosterDecision
+from peermean.membership.derivation import derive_document
+from peermean.membership.graph import FAULT_BOUND, RandomStream
+from peermean.membership.proposals import Proposal, apply_proposal
+from peermean.membership.versions import Roster
+
+SEED_SET_COUNT = 16
+"""With a quarter of the members absent, all of them are incomplete with a probability of 0.00016."""
+
+
+class Amendment(msgspec.Struct, frozen=True, array_like=True):
+    proposal: Proposal
+    approvers: bytes
+    """A bitmap over the members of the previous version."""
+    approval_signature: bytes
+    seed_set_index: int
+    seed_signature: bytes
+
+
+def list_seed_sets(roster: Roster) -> list[tuple[int, ...]]:
+    stream = RandomStream("seed signers", roster.roster_id)
+    rows = [roster.neighbors[stream.draw_index(roster.member_count)] for _ in range(SEED_SET_COUNT)]
+    return [tuple(sorted(stream.shuffle_items(row)[: FAULT_BOUND + 1])) for row in rows]
+
+
+def compute_seed_statement(roster: Roster, proposal_id: bytes) -> bytes:
+    return compute_digest("amendment seed", roster.roster_id, proposal_id)
+
+
+@lru_cache(maxsize=4)
+def apply_amendment(previous: Roster, amendment: Amendment) -> Roster:
+    """Return the next version, still without its proof. Raise InvalidInputError for an invalid amendment."""
+    proposal_id = amendment.proposal.proposal_id
+    if not previous.verify_quorum(proposal_id, amendment.approvers, amendment.approval_signature):
+        raise InvalidInputError(f"no quorum of roster version {previous.version} has approved the amendment")
+    if amendment.seed_set_index not in range(SEED_SET_COUNT):
+        raise InvalidInputError(
+            f"seed_set_index is {amendment.seed_set_index}, expected less than {SEED_SET_COUNT}"
+        )
+    seed_set = list_seed_sets(previous)[amendment.seed_set_index]
+    signers = np.isin(np.arange(previous.member_count), seed_set)
+    statement = compute_seed_statement(previous, proposal_id)
+    if not previous.vote_keys.verify(statement, signers, amendment.seed_signature):
+        raise InvalidInputError("the amendment has an invalid seed_signature")
+    names = tuple(previous.members[index].name for index in seed_set)
+    draft = apply_proposal(previous, amendment.proposal, names)
+    return Roster(derive_document(draft, (), b"", amendment.seed_signature, previous))
+
+
+def verify_decision(previous: Roster, decision: RosterDecision) -> None:
+    if not previous.verify_quorum(decision.compute_statement(), decision.signers, decision.signature):
+        raise InvalidInputError(f"no quorum of roster version {previous.version} has signed the decision")
+
+
+def apply_decision(previous: Roster, decision: RosterDecision) -> Roster:
+    """Return the version that `decision` proves. Raise InvalidInputError unless it succeeds `previous`."""
+    verify_decision(previous, decision)
+    roster_id, encoded = decision.decode_value()
+    try:
+        amendment = msgspec.msgpack.decode(encoded, type=Amendment)
+    except msgspec.DecodeError as error:
+        raise InvalidInputError(f"the decision has no valid amendment: {error}") from error
+    roster = apply_amendment(previous, amendment)
+    if roster.roster_id != roster_id:
+        raise InvalidInputError(f"the amendment does not give the decided roster {roster_id.hex()[:16]}")
+    return Roster(replace(roster.document, decision=decision))

@@ -1,0 +1,231 @@
+"""A signed set of changes. It names no roster version, so its approvals stay valid when others overtake it.
+
+Every proposal needs the vote signatures of a quorum. `authority` only says when a node signs without its
+operator: after the board's approvals and the veto period, or at once for a member's own new key. What such a
+proposal may contain is checked here, without a clock, when it is applied.
+"""
+
+import math
+from collections.abc import Iterable
+from enum import StrEnum
+from functools import cached_property
+
+import msgspec
+from msgspec.structs import replace
+
+from peermean.crypto.hashing import compute_digest
+from peermean.crypto.signatures import verify_signature
+from peermean.errors import InvalidInputError
+from peermean.membership.changes import RosterChanges, apply_changes
+from peermean.membership.identity import Identity
+from peermean.membership.member import LightMember, Member, Record
+from peermean.membership.validation import review_draft
+from peermean.membership.versions import AppliedProposal, Roster, RosterDraft
+
+MAX_PROPOSAL_BYTES = 2**18
+PROPOSAL_ID_SIZE = 32
+PROPOSAL_LIFETIME_SECONDS = 30 * 86_400
+OWN_ROTATION_INTERVAL_SECONDS = 86_400
+
+
+class Authority(StrEnum):
+    MEMBERS = "members"
+    BOARD = "board"
+    OWN_KEY = "own-key"
+
+
+class RecordList(msgspec.Struct, frozen=True, array_like=True):
+    full: tuple[Member, ...] = ()
+    light: tuple[LightMember, ...] = ()
+
+    @classmethod
+    def from_records(cls, records: Iterable[Record]) -> "RecordList":
+        records = list(records)
+        full = tuple(item for item in records if isinstance(item, Member))
+        return cls(full, tuple(item for item in records if isinstance(item, LightMember)))
+
+    def list_records(self) -> tuple[Record, ...]:
+        return self.full + self.light
+
+
+class Proposal(msgspec.Struct, frozen=True, array_like=True, dict=True):
+    alliance: str
+    proposer: str
+    created_at: int
+    """In Unix seconds."""
+    authority: Authority
+    added: RecordList = RecordList()
+    rotated: RecordList = RecordList()
+    readdressed: tuple[Member, ...] = ()
+    """Records with a new address and the current keys. They cannot undo a rotation that overtakes them."""
+    suspended: tuple[str, ...] = ()
+    reinstated: tuple[str, ...] = ()
+    expelled: tuple[str, ...] = ()
+    settings: tuple[tuple[str, bool | int | float | tuple[str, ...]], ...] = ()
+    renews_board: bool = False
+    signature: bytes = b""
+
+    @cached_property
+    def proposal_id(self) -> bytes:
+        """The digest of all fields but `signature`. The proposer and the approvers sign it."""
+        return compute_digest("roster proposal", msgspec.structs.astuple(self)[:-1])
+
+    @property
+    def expires_at(self) -> int:
+        return self.created_at + PROPOSAL_LIFETIME_SECONDS
+
+    @property
+    def changes(self) -> RosterChanges:
+        return RosterChanges(
+            added=self.added.list_records(),
+            updated=self.rotated.list_records() + self.readdressed,
+            suspended=self.suspended,
+            reinstated=self.reinstated,
+            expelled=self.expelled,
+            policy=dict(self.settings),
+            renews_board=self.renews_board,
+        )
+
+    def is_signed(self, roster: Roster) -> bool:
+        """Return whether the proposer is a full member of `roster`, and has signed with its key there."""
+        index = roster.find_index(self.proposer)
+        return index is not None and verify_signature(
+            roster.members[index].signing_key, self.proposal_id, self.signature
+        )
+
+
+def create_proposal(roster: Roster, identity: Identity, changes: RosterChanges, created_at: int) -> Proposal:
+    """Return the signed proposal of `changes`, with the authority that needs the fewest operators."""
+    records, policy = roster.draft.map_records(), apply_changes(roster, changes).policy.list_settings()
+    readdressed = [item for item in changes.updated if _is_address_change(records[item.name], item)]
+    proposal = Proposal(
+        alliance=roster.draft.alliance,
+        proposer=identity.name,
+        created_at=created_at,
+        authority=Authority.MEMBERS,
+        added=RecordList.from_records(changes.added),
+        rotated=RecordList.from_records(item for item in changes.updated if item not in readdressed),
+        readdressed=RecordList.from_records(readdressed).full,
+        suspended=tuple(changes.suspended),
+        reinstated=tuple(changes.reinstated),
+        expelled=tuple(changes.expelled),
+        settings=tuple((name, policy[name]) for name in sorted(changes.policy)),
+        renews_board=changes.renews_board,
+    )
+    for authority in (Authority.OWN_KEY, Authority.BOARD):
+        try:
+            apply_proposal(
+                roster, candidate := sign_proposal(replace(proposal, authority=authority), identity)
+            )
+        except InvalidInputError:
+            continue
+        return candidate
+    apply_proposal(roster, proposal)
+    return sign_proposal(proposal, identity)
+
+
+def sign_proposal(proposal: Proposal, identity: Identity) -> Proposal:
+    return replace(proposal, signature=identity.sign(proposal.proposal_id))
+
+
+def apply_proposal(previous: Roster, proposal: Proposal, seed_signers: tuple[str, ...] = ()) -> RosterDraft:
+    """Return the checked next draft. Raise InvalidInputError if `proposal` does not apply to `previous`."""
+    if (size := len(msgspec.msgpack.encode(proposal))) > MAX_PROPOSAL_BYTES:
+        raise InvalidInputError(f"the proposal has {size} bytes, at most {MAX_PROPOSAL_BYTES}; split it")
+    if proposal.alliance != previous.draft.alliance:
+        raise InvalidInputError("the proposal is for another alliance")
+    applied_proposals = _record_proposal(previous, proposal)
+    draft, records = apply_changes(previous, proposal.changes), previous.draft.map_records()
+    for member in proposal.readdressed:
+        if not _is_address_change(records[member.name], member):
+            raise InvalidInputError(f"cannot change the address of {member.name}: it has another key")
+    if not has_changes(previous.draft, draft):
+        raise InvalidInputError(f"the proposal does not differ from roster version {previous.version}")
+    extension = replace(draft.get_extension(), applied_proposals=applied_proposals)
+    if proposal.authority is Authority.BOARD:
+        extension = replace(extension, board_change_counts=_count_board_changes(previous, proposal))
+    elif proposal.authority is Authority.OWN_KEY:
+        _check_own_rotation(previous, proposal)
+    seed_signers = seed_signers or tuple(previous.members[index].name for index in previous.neighbors[0])
+    draft = replace(draft, extension=extension, seed_signers=seed_signers)
+    review_draft(draft, previous)
+    return draft
+
+
+def has_changes(previous: RosterDraft, draft: RosterDraft) -> bool:
+    """Return whether the drafts differ in a member, in an effective setting or in the board's allowance."""
+    old, new = (
+        (
+            sorted(item.list_active_records(), key=lambda record: record.name),
+            set(item.list_suspended_records()),
+            item.policy.list_settings(),
+            item.get_extension().board_change_counts,
+        )
+        for item in (previous, draft)
+    )
+    return old != new
+
+
+def get_board_allowance(roster: Roster) -> tuple[int, int]:
+    """Return how many full and light members the board may change between two renewals."""
+    share = roster.policy.membership_policy.board_change_share
+    total_count = roster.member_count + len(roster.light_members)
+    return math.ceil(share * roster.member_count), math.ceil(share * total_count)
+
+
+def _is_address_change(old: Record, new: Record) -> bool:
+    return isinstance(new, Member) and old.compute_fingerprint() == new.compute_fingerprint()
+
+
+def _record_proposal(previous: Roster, proposal: Proposal) -> tuple[AppliedProposal, ...]:
+    """The newest applied proposal serves as the clock by which older ones expire."""
+    applied = previous.draft.get_extension().applied_proposals
+    for item in applied:
+        if item.proposal_id == proposal.proposal_id:
+            raise InvalidInputError(f"roster version {item.version} has applied the proposal")
+        if item.created_at >= proposal.expires_at:
+            raise InvalidInputError("the proposal has expired")
+    rotated_name = proposal.proposer if proposal.authority is Authority.OWN_KEY else ""
+    entry = AppliedProposal(proposal.proposal_id, proposal.created_at, previous.version + 1, rotated_name)
+    kept = [item for item in applied if item.created_at + PROPOSAL_LIFETIME_SECONDS > proposal.created_at]
+    return (*kept, entry)
+
+
+def _count_board_changes(previous: Roster, proposal: Proposal) -> tuple[int, int]:
+    """Return the new `board_change_counts`, or raise InvalidInputError if the board exceeds its powers."""
+    board, changes = previous.policy.membership_policy.board, proposal.changes
+    if not board:
+        raise InvalidInputError("the policy names no board")
+    if changes != RosterChanges(changes.added, proposal.readdressed, changes.suspended):
+        raise InvalidInputError("the board may only add members, suspend them and change their addresses")
+    if not set(proposal.suspended).isdisjoint(board + previous.policy.organizers):
+        raise InvalidInputError("the board may suspend no organizer and none of its own members")
+    suspended_count = sum(previous.find_index(name) is not None for name in proposal.suspended)
+    full_count, light_count = previous.draft.get_extension().board_change_counts
+    full_count += len(proposal.added.full) + len(proposal.readdressed) + suspended_count
+    light_count += len(proposal.added.light) + len(proposal.suspended) - suspended_count
+    full_limit, light_limit = get_board_allowance(previous)
+    if full_count > full_limit or light_count > light_limit:
+        raise InvalidInputError(
+            f"the board may change {full_limit} full and {light_limit} light members "
+            "until the members renew its allowance"
+        )
+    return full_count, light_count
+
+
+def _check_own_rotation(previous: Roster, proposal: Proposal) -> None:
+    records, index = proposal.rotated.full, previous.find_index(proposal.proposer)
+    if (
+        index is None
+        or proposal.changes != RosterChanges(updated=records)
+        or [(item.name, item.address) for item in records]
+        != [(proposal.proposer, previous.members[index].address)]
+        or not proposal.is_signed(previous)
+    ):
+        raise InvalidInputError(
+            "without approvals, a member may only replace its key, signed with the current one"
+        )
+    for item in previous.draft.get_extension().applied_proposals:
+        is_recent = proposal.created_at < item.created_at + OWN_ROTATION_INTERVAL_SECONDS
+        if item.rotated_name == proposal.proposer and is_recent:
+            raise InvalidInputError("without approvals, a member may replace its key once a day")

@@ -1,0 +1,234 @@
+"""The documents of one roster version, and the constants that derive from them.
+
+A draft with an `extension` has format 2. Unset fields are not encoded, so format 1 keeps its digests.
+"""
+
+import math
+from collections.abc import Iterable
+from functools import cached_property, lru_cache, partial
+
+import msgspec
+import numpy as np
+from msgspec import UNSET, UnsetType
+from numpy.typing import NDArray
+
+from peermean.crypto.hashing import compute_digest
+from peermean.crypto.multisignatures import VoteKeys
+from peermean.errors import NotFoundError
+from peermean.membership import founding
+from peermean.membership.decisions import RosterDecision
+from peermean.membership.graph import FAULT_BOUND, Neighbors, compute_distances
+from peermean.membership.mask_ring import MaskRing, extend_neighbors, pad_rows
+from peermean.membership.member import LightMember, Member, Record, compute_member_id
+from peermean.membership.policy import Policy
+from peermean.membership.shard_selection import place_light_member, select_shards
+from peermean.membership.shards import Placement, ShardAssignment
+
+LIGHT_SEED_SIZE = 8
+
+
+class AppliedProposal(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    proposal_id: bytes
+    created_at: int
+    version: int
+    rotated_name: str
+    """The member that rotated its key without approvals, or empty."""
+
+
+class DraftExtension(
+    msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag_field="format", tag="peermean-draft/2"
+):
+    """What format 2 adds to a draft."""
+
+    light_members: tuple[LightMember, ...] = ()
+    """In the order of their admission, so that an addition moves no index."""
+    suspended_light_members: tuple[LightMember, ...] = ()
+    key_generations: tuple[tuple[str, int], ...] = ()
+    """Per name, the number of key rotations under format 2, unless it is 0."""
+    applied_proposals: tuple[AppliedProposal, ...] = ()
+    """The recent proposals, none of which may apply again. Older ones have expired."""
+    board_change_counts: tuple[int, int] = (0, 0)
+    """The full and the light members that the board has changed since its allowance was renewed."""
+
+
+class RosterDraft(
+    msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag_field="format", tag="peermean-draft/1"
+):
+    """What members approve."""
+
+    alliance: str
+    version: int
+    previous_id: bytes
+    policy: Policy
+    members: tuple[Member, ...]
+    suspended: tuple[Member, ...] = ()
+    """Members outside the graph whose records are kept for reinstatement."""
+    seed_signers: tuple[str, ...] = ()
+    """In version 1, empty if every member is a seed signer, and otherwise the seed committee."""
+    separates_outbound_only: bool | UnsetType = UNSET
+    """Whether a graph that joins two outbound-only members is drawn again. Unset before 0.4.0."""
+    extension: DraftExtension | UnsetType = UNSET
+
+    def compute_statement(self) -> bytes:
+        return compute_digest("roster draft", self)
+
+    @property
+    def has_seed_committee(self) -> bool:
+        return self.version == 1 and bool(self.seed_signers)
+
+    def get_extension(self) -> DraftExtension:
+        """Format 1 has an empty one."""
+        return self.extension or DraftExtension()
+
+    def list_active_records(self) -> tuple[Record, ...]:
+        return self.members + self.get_extension().light_members
+
+    def list_suspended_records(self) -> tuple[Record, ...]:
+        return self.suspended + self.get_extension().suspended_light_members
+
+    def map_records(self) -> dict[str, Record]:
+        """Return every record by name, also the suspended ones."""
+        return {item.name: item for item in self.list_active_records() + self.list_suspended_records()}
+
+    def find_outbound_only_members(self) -> set[int]:
+        return {index for index, member in enumerate(self.members) if member.address is None}
+
+    def select_seed_committee(self) -> tuple[str, ...]:
+        digest = msgspec.structs.replace(self, seed_signers=()).compute_statement()
+        return founding.select_committee([member.name for member in self.members], digest)
+
+
+class RosterDocument(
+    msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag_field="format", tag="peermean-roster/1"
+):
+    """The content of a roster file."""
+
+    draft: RosterDraft
+    approvers: tuple[str, ...]
+    approval_signature: bytes
+    seed_signature: bytes
+    neighbors: Neighbors
+    founding_seed_signers: tuple[str, ...] | UnsetType = UNSET
+    """The members of the draft's seed committee that signed the seed, if it has one."""
+    shards: ShardAssignment | UnsetType = UNSET
+    """Format 2 stores them, because they depend on earlier versions, which a later member may lack."""
+    light_seeds: bytes | UnsetType = UNSET
+    """Per light member, the `LIGHT_SEED_SIZE` random bytes that determine its placement."""
+    decision: RosterDecision | UnsetType = UNSET
+    """If the chain decided the version, this is its proof, and `approvers` and its signature are empty."""
+
+
+def compute_roster_id(document: RosterDocument) -> bytes:
+    """It excludes the approvers: any quorum of approvals of one draft gives the same roster."""
+    parts = document.draft.compute_statement(), document.neighbors
+    if document.draft.extension is UNSET:
+        return compute_digest("roster", *parts)
+    return compute_digest("roster", *parts, document.shards or None, document.light_seeds or b"")
+
+
+class Roster:
+    """One roster version with its derived constants. Members are addressed by their index in `members`.
+
+    Those are the full members. Light members have their own indexes, in `light_members`.
+    """
+
+    def __init__(self, document: RosterDocument) -> None:
+        self.document = document
+        self.draft = document.draft
+        self.version = self.draft.version
+        self.members = self.draft.members
+        self.member_count = len(self.members)
+        self.policy = self.draft.policy
+        self.light_members = self.draft.get_extension().light_members
+        self.light_liar_bound = math.floor(
+            self.policy.membership_policy.light_liar_share * len(self.light_members)
+        )
+        self.neighbors = document.neighbors
+        self.roster_id = compute_roster_id(document)
+        self.byzantine_bound = FAULT_BOUND * self.member_count // self.policy.degree
+        self.quorum = (self.member_count + self.byzantine_bound) // 2 + 1
+        self.neighbor_array: NDArray[np.int32] = np.array(self.neighbors, dtype=np.int32)
+        self.neighbor_array.flags.writeable = False
+        self._indexes = {member.name: index for index, member in enumerate(self.members)}
+        self.organizers = frozenset(map(self.get_index, self.policy.organizers))
+        self._get_cached_distances = lru_cache(maxsize=256)(partial(compute_distances, self.neighbor_array))
+
+    @cached_property
+    def vote_keys(self) -> VoteKeys:
+        return VoteKeys([member.vote_key for member in self.members])
+
+    @cached_property
+    def shard_assignment(self) -> ShardAssignment:
+        """In format 1 its seed is `roster_id`, which is as unpredictable as the graph that it covers."""
+        return self.document.shards or select_shards(
+            self.neighbors, self.draft.find_outbound_only_members(), self.roster_id
+        )
+
+    @cached_property
+    def member_ids(self) -> tuple[bytes, ...]:
+        """The stable ID of each full member; see `compute_member_id`."""
+        return tuple(compute_member_id(member.name) for member in self.members)
+
+    @cached_property
+    def _light_indexes(self) -> dict[str, int]:
+        return {member.name: index for index, member in enumerate(self.light_members)}
+
+    @cached_property
+    def ring(self) -> MaskRing:
+        return MaskRing(self.neighbors)
+
+    @cached_property
+    def mask_issuers(self) -> Neighbors:
+        """Per member, who may issue it a mask. The neighbors come first, and the rows differ in length."""
+        return extend_neighbors(self.neighbors, self.ring.issuer_groups)
+
+    @cached_property
+    def mask_users(self) -> Neighbors:
+        """Per member, whom it may issue a mask. The neighbors come first, and the rows differ in length."""
+        return extend_neighbors(self.neighbors, self.ring.user_groups)
+
+    @cached_property
+    def mask_issuer_array(self) -> NDArray[np.int32]:
+        return pad_rows(self.mask_issuers, max(map(len, self.mask_issuers)))
+
+    def find_index(self, name: str) -> int | None:
+        return self._indexes.get(name)
+
+    def get_index(self, name: str) -> int:
+        if name not in self._indexes:
+            raise NotFoundError(f"{name} is not a member of roster version {self.version}")
+        return self._indexes[name]
+
+    def find_light_index(self, name: str) -> int | None:
+        return self._light_indexes.get(name)
+
+    def get_light_seed(self, light_index: int) -> bytes:
+        start = light_index * LIGHT_SEED_SIZE
+        return (self.document.light_seeds or b"")[start : start + LIGHT_SEED_SIZE]
+
+    def compute_light_placement(self, light_index: int) -> Placement:
+        return place_light_member(self.shard_assignment, self.get_light_seed(light_index))
+
+    def get_key_generation(self, name: str) -> int:
+        """Return how often `name` has changed its key. It is 0 in format 1, where the count starts."""
+        return dict(self.draft.get_extension().key_generations).get(name, 0)
+
+    def get_distances(self, origin: int) -> NDArray[np.uint8]:
+        """Return the read-only hop count from `origin` to every member."""
+        return self._get_cached_distances(origin)
+
+    def verify_approval(self, draft: RosterDraft, names: Iterable[str], signature: bytes) -> bool:
+        """Return whether `signature` aggregates the approvals of `draft` by the members `names`."""
+        signers = np.zeros(self.member_count, dtype=np.bool_)
+        for name in names:
+            index = self.find_index(name)
+            if index is None or signers[index]:
+                return False
+            signers[index] = True
+        return self.vote_keys.verify(draft.compute_statement(), signers, signature)
+
+    def verify_quorum(self, statement: bytes, bitmap: bytes, signature: bytes) -> bool:
+        """Return whether `bitmap` has a quorum of members, whose votes for `statement` sum to `signature`."""
+        signers = np.unpackbits(np.frombuffer(bitmap, np.uint8), count=self.member_count).view(np.bool_)
+        is_quorum = np.packbits(signers).tobytes() == bitmap and int(signers.sum()) >= self.quorum
+        return is_quorum and self.vote_keys.verify(statement, signers, signature)

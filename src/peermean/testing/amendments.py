@@ -1,0 +1,46 @@
+"""Approves and decides roster proposals when one process holds all keys."""
+
+from collections.abc import Iterable, Mapping
+
+import msgspec
+import numpy as np
+
+from peermean.crypto.multisignatures import aggregate_signatures
+from peermean.membership.amendments import Amendment, apply_amendment, compute_seed_statement, list_seed_sets
+from peermean.membership.decisions import RosterDecision
+from peermean.membership.identity import Identity
+from peermean.membership.proposals import Proposal
+from peermean.membership.roster import Roster
+from peermean.protocol.consensus.decision import compute_value_digest, compute_vote_statement
+from peermean.protocol.consensus.messages import Phase
+from peermean.protocol.core.quorum import encode_bitmap
+
+Identities = Mapping[str, Identity]
+"""By name."""
+
+
+def sign_jointly(
+    roster: Roster, identities: Identities, statement: bytes, signers: Iterable[int]
+) -> tuple[bytes, bytes]:
+    """Return the bitmap of `signers` and the sum of their votes for `statement`."""
+    signers = list(signers)
+    votes = (identities[roster.members[index].name].sign_vote(statement) for index in signers)
+    return encode_bitmap(np.isin(np.arange(roster.member_count), signers)), aggregate_signatures(votes)
+
+
+def approve_proposal(
+    roster: Roster, identities: Identities, proposal: Proposal, seed_set_index: int = 0
+) -> Amendment:
+    """Return the amendment that the first quorum of `roster` has approved."""
+    approval = sign_jointly(roster, identities, proposal.proposal_id, range(roster.quorum))
+    statement = compute_seed_statement(roster, proposal.proposal_id)
+    _, seed_signature = sign_jointly(roster, identities, statement, list_seed_sets(roster)[seed_set_index])
+    return Amendment(proposal, *approval, seed_set_index, seed_signature)
+
+
+def decide_amendment(roster: Roster, identities: Identities, amendment: Amendment) -> RosterDecision:
+    """Return a commit certificate for `amendment`, without a chain."""
+    value = msgspec.msgpack.encode(("sharded", apply_amendment(roster, amendment).roster_id, amendment))
+    statement = compute_vote_statement(roster.roster_id, "slot", 0, Phase.COMMIT, compute_value_digest(value))
+    certificate = sign_jointly(roster, identities, statement, range(roster.quorum))
+    return RosterDecision(roster.roster_id, "slot", 0, value, *certificate)
