@@ -62,7 +62,11 @@ def expect_attacks(trial, members=None):
 
 def test_every_strategy_has_one_module():
     modules = {module.name for module in pkgutil.iter_modules(cheaters.__path__)}
-    assert {name.replace("_", "-") for name in modules if name[0] != "_"} == {*CLUSTER_STRATEGIES, "trials"}
+    assert {name.replace("_", "-") for name in modules if name[0] != "_"} == {
+        *CLUSTER_STRATEGIES,
+        "trials",
+        "sharded",
+    }
     assert all(issubclass(get_engine_class(strategy), Engine) for strategy in CLUSTER_STRATEGIES)
 
 

@@ -20,6 +20,7 @@ from peermean.protocol.status import FINAL_STATUSES
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
+from peermean.testing.cheaters import is_sharded_selected
 
 Response = Literal["accepted", "rejected", "unknown"]
 """`unknown`: the request timed out or its connection broke, so it may have taken effect."""
@@ -81,8 +82,16 @@ class History:
     """Members are roster indexes. `strategies` names the cheaters, whose answers are ignored."""
 
     def __init__(
-        self, roster: Roster, strategies: Mapping[int, str], identities: Sequence[Identity] = ()
+        self,
+        roster: Roster,
+        strategies: Mapping[int, str],
+        identities: Sequence[Identity] = (),
+        excuses_lost_disks: bool | None = None,
     ) -> None:
+        self.excuses_lost_disks = (
+            not is_sharded_selected() if excuses_lost_disks is None else excuses_lost_disks
+        )
+        """Only the engine that deals after the close loses an input with its member's disk."""
         self.identities = identities
         self.sessions: dict[str, SessionHistory] = {}
         self.honest_members = [member for member in range(roster.member_count) if member not in strategies]
@@ -249,6 +258,8 @@ class History:
 
     def is_durable(self, session: SessionHistory, member: int, attempt: SubmissionAttempt) -> bool:
         """Return whether `attempt` was accepted on a disk that the member kept until the session's end."""
+        if not self.excuses_lost_disks:
+            return attempt.response == "accepted"
         generation = session.first_final_generations.get(member, self.disk_generations[member])
         return attempt.response == "accepted" and attempt.disk_generation >= generation
 

@@ -16,6 +16,7 @@ the outcome (`contribution_checks`).
 | `bound` | An interval does not contain the honest members' statistic, or differs from its formula |
 | `threshold` | A result has too few inputs, or a figure on a lane with too few contributors |
 | `durability` | An acknowledged submission or close is missing although the member kept its disk |
+| `request` | A member's latest acknowledged request is an input, and no session of the period counts it |
 | `differencing` | Without an override, a member is counted twice for one period or with the same data |
 | `release` | A lock remains after its session was refused or excluded the member |
 | `refusal` | A session is refused although enough honest members kept an acknowledged input |
@@ -37,8 +38,10 @@ import numpy as np
 
 from peermean.protocol.chain.refusals import CANCELLATION_REASON
 from peermean.protocol.sessions.contributions import OpenedSession
+from peermean.protocol.sharded.slot import REPEAT_REASON
 from peermean.statistics.contribution import Contribution
 from peermean.statistics.submission import Submission, create_extreme_submission
+from peermean.testing.cheaters.sharded import STRATEGY_ALIASES
 from peermean.testing.contribution_checks import check_bias, check_figures, check_submission
 from peermean.testing.history import History, SessionHistory, Violation, compute_report_digest
 from peermean.testing.honest_bound_checks import check_honest_bounds
@@ -54,6 +57,8 @@ from peermean.testing.reference import NO_ROWS, Rows, extract_rows
 
 NO_INPUT_REASON = "no input"
 ACCUSATION_PREFIX = "invalid contribution"
+OPTIMISTIC_STRATEGIES = ("false-offsets", "false-repairs", "equivocating-versions", "request-flood")
+"""Their nodes acknowledge a request at once, so any of their submissions may count."""
 MAX_INPUT_COMBINATIONS = 20_000
 SessionMap = Callable[[Callable[[str], list[Failure]], Collection[str]], Iterable[list[Failure]]]
 """`map` over session IDs, or a parallel equivalent."""
@@ -94,7 +99,10 @@ def _list_result_failures(history: History, session_id: str) -> list[Failure]:
 def _check_refusal(history: History, session: SessionHistory) -> Iterator[Failure]:
     if session.organizer in history.strategies:
         return
-    input_count = len(history.list_submitters(session))
+    submitters = set(history.list_submitters(session))
+    input_count = len(
+        submitters if history.excuses_lost_disks else submitters - _find_period_members(history, session)
+    )
     policy = history.roster.policy
     # A protected session needs more inputs in a large alliance.
     history_input_count = policy.session_policy.min_history_share / 2 * history.roster.member_count
@@ -214,8 +222,26 @@ def _check_exclusions(
         if reason.startswith(ACCUSATION_PREFIX):
             yield "accusation", f"{name} is honest, but excluded with {reason!r}"
         attempts = session.attempts[member]
-        if reason == NO_INPUT_REASON and any(history.is_durable(session, member, item) for item in attempts):
-            yield "durability", f"{name} is excluded with {reason!r} after an acknowledged submission"
+        if not any(history.is_durable(session, member, item) for item in attempts):
+            continue
+        description = f"{name} is excluded with {reason!r} after an acknowledged submission"
+        if history.excuses_lost_disks:
+            if reason == NO_INPUT_REASON:
+                yield "durability", description
+        elif reason != REPEAT_REASON or member not in _find_period_members(history, session):
+            yield "request", description
+
+
+def _find_period_members(history: History, session: SessionHistory) -> set[int]:
+    """Return the members that other sessions with the topic and period of `session` have counted."""
+    return {
+        history.member_indexes[name]
+        for other in history.sessions.values()
+        if other is not session
+        and (other.spec.topic, other.spec.period) == (session.spec.topic, session.spec.period)
+        for result in other.list_results()
+        for name in history.member_indexes.keys() & result["counted"]
+    }
 
 
 def _check_figures(
@@ -302,15 +328,16 @@ def _search_inputs(
 def _list_possible_inputs(history: History, session: SessionHistory, member: int) -> list[bytes]:
     """Return the last accepted submission and each one that may have replaced it, the latest first."""
     strategy = history.strategies.get(member)
+    strategy = strategy if history.excuses_lost_disks else STRATEGY_ALIASES.get(strategy or "", strategy)
     if strategy == "max-input" or (strategy == "value-without-presence" and session.spec.mode != "exact"):
         return [create_extreme_submission(session.spec).to_bytes()]
-    if strategy in ("silent", "out-of-range"):
+    if strategy in ("silent", "out-of-range", "split-polynomials", "false-certificates"):
         return []
     inputs: dict[bytes, None] = {}
     for attempt in reversed(session.attempts[member]):
-        if attempt.response != "rejected" and not attempt.is_withdrawn:
+        if (attempt.response != "rejected" and not attempt.is_withdrawn) or strategy in OPTIMISTIC_STRATEGIES:
             inputs[attempt.encoded_submission] = None
-        if attempt.response == "accepted":
+        if attempt.response == "accepted" and strategy not in OPTIMISTIC_STRATEGIES:
             break
     return list(inputs)
 

@@ -5,9 +5,10 @@ Its docstring names the defense that stops it. `trials` runs sessions with cheat
 """
 
 from importlib import import_module
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, cast
 
 from peermean.errors import InvalidInputError
+from peermean.testing.cheaters import sharded
 
 if TYPE_CHECKING:
     from peermean.protocol.engine.engine import Engine
@@ -55,7 +56,17 @@ CLUSTER_STRATEGIES = (*STRATEGIES, *CHAIN_STRATEGIES, "flood", *ORGANIZER_STRATE
 """With those that attack the transport, which the simulator replaces, or that need to be an organizer."""
 
 
+def is_sharded_selected() -> bool:
+    from peermean.node.runtime.engine_selection import load_engine_class
+    from peermean.protocol.sharded.engine import ShardedEngine
+
+    return issubclass(load_engine_class(), ShardedEngine)
+
+
 def get_engine_class(strategy: str) -> type["Engine"]:
+    """Return the cheater that subclasses the selected engine."""
+    if is_sharded_selected():
+        return cast(type["Engine"], sharded.get_engine_class(strategy))
     if strategy not in CLUSTER_STRATEGIES:
         choices = ", ".join(CLUSTER_STRATEGIES)
         raise InvalidInputError(f"unknown cheater strategy {strategy!r}; choose from {choices}")

@@ -1,49 +1,42 @@
 """Simulated sessions with cheaters, and the comparison of each result with the promises."""
 
-import itertools
-import random
 from collections import Counter
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
-import msgspec
 import numpy as np
 
 from peermean.membership.roster import Roster
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
-from peermean.protocol.core.quorum import get_leader
-from peermean.protocol.core.slots import compute_rotation_seed
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.manifest.mixing_graph import MixingGraph
 from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.results import SessionResult
-from peermean.statistics.spec import Constraint, Objective
 from peermean.testing.cheaters import get_engine_class
-from peermean.testing.freight import MAX_VOLUME, Market, generate_market
+from peermean.testing.cheaters.sharded.trials import DEGREE as DEGREE
+from peermean.testing.cheaters.sharded.trials import LANE_COUNT as LANE_COUNT
+from peermean.testing.cheaters.sharded.trials import LINKED_LANES as LINKED_LANES
+from peermean.testing.cheaters.sharded.trials import LINKED_OBJECTIVE as LINKED_OBJECTIVE
+from peermean.testing.cheaters.sharded.trials import PRICE_FIELDS as PRICE_FIELDS
+from peermean.testing.cheaters.sharded.trials import SETTLING_SECONDS as SETTLING_SECONDS
+from peermean.testing.cheaters.sharded.trials import assign_strategies as assign_strategies
+from peermean.testing.cheaters.sharded.trials import (
+    generate_price_market_seeds as generate_price_market_seeds,
+)
+from peermean.testing.cheaters.sharded.trials import get_first_leader as get_first_leader
+from peermean.testing.cheaters.sharded.trials import get_roster as get_roster
+from peermean.testing.cheaters.sharded.trials import place_coalition as place_coalition
+from peermean.testing.cheaters.sharded.trials import place_excess as place_excess
+from peermean.testing.freight import Market
 from peermean.testing.instance_recorder import InstanceRecorder
-from peermean.testing.placement import place_cheaters
 from peermean.testing.scenario import FreightSession
-from peermean.testing.simulator import Simulation, SimulationTimeoutError, create_members
+from peermean.testing.simulator import Simulation, SimulationTimeoutError
 
-DEGREE = 8
-LANE_COUNT = 6
 TIMEOUT_SECONDS = 300.0
 READY_TIMEOUT_SECONDS = 30.0
-SETTLING_SECONDS = 3.0
-"""The pause after a session, in which its instance ends."""
-MAX_PLACEMENT_ATTEMPTS = 10_000
-LINKED_LANES = {"CHI-ATL": 1.0, "ATL-CHI": -1.0}
-LINKED_OBJECTIVE = Objective("quadratic", constraints=(Constraint(LINKED_LANES, 0, 0),))
-"""Requires one price for two lanes, so the members must agree on a solver's result."""
-PRICE_FIELDS = {
-    "objective": msgspec.to_builtins(LINKED_OBJECTIVE),
-    "max_volume": MAX_VOLUME,
-    "market_seed": 1,
-}
-"""Arguments of `FreightSession`. In that market, the ranges of the two lanes overlap."""
 
 
 @dataclass
@@ -88,52 +81,10 @@ def check_results(
     return report
 
 
-def generate_price_market_seeds(member_count: int) -> Iterator[int]:
-    """Yield the seeds of the markets in which the ranges of the lanes of `LINKED_OBJECTIVE` overlap."""
-    for seed in itertools.count(1):
-        market = generate_market(member_count, LANE_COUNT, seed, dense=True)
-        lanes = [market.lane_names.index(name) for name in LINKED_LANES]
-        if market.minimum_costs[lanes].max() < market.maximum_costs[lanes].min():
-            yield seed
-
-
-def get_roster(member_count: int, roster_seed: int = 0) -> Roster:
-    return create_members(member_count, DEGREE, roster_seed)[1]
-
-
-def get_first_leader(roster: Roster, role: str, view: int = 0) -> int:
-    """Return the leader of `view` in the first session that member 0 announces."""
-    return get_leader(roster, compute_rotation_seed(roster, 0), role, view)
-
-
 def get_largest_head(roster: Roster) -> int:
     """Return the head of the largest cluster if nobody is absent, other than member 0."""
     cluster_sizes = np.bincount(MixingGraph(roster, np.ones(roster.member_count, np.bool_)).heads)
     return 1 + int(cluster_sizes[1:].argmax())
-
-
-def place_coalition(
-    roster: Roster, count: int | None, seed: int, required: Collection[int] = ()
-) -> list[int]:
-    """Like `place_cheaters`, but draw again until the placement contains `required`."""
-    for attempt in range(MAX_PLACEMENT_ATTEMPTS):
-        members = place_cheaters(roster.neighbors, count, f"{seed}/{attempt}".encode())
-        if set(required).issubset(members):
-            return members
-    raise ValueError(f"no placement of {count} cheaters contains the members {sorted(required)}")
-
-
-def place_excess(roster: Roster, count: int, has_cheating_center: bool, leader: int) -> list[int]:
-    """Return `count` neighbors of one center, with `leader` among them unless it is member 0."""
-    center = next(vertex for vertex in roster.neighbors[leader] if vertex != 0)
-    neighbors = sorted(set(roster.neighbors[center]) - {0}, key=lambda member: member != leader)
-    return neighbors[:count] + [center] * has_cheating_center
-
-
-def assign_strategies(members: Sequence[int], strategies: Sequence[str], seed: int) -> dict[int, str]:
-    """Distribute `strategies` over `members` in a random order, as evenly as possible."""
-    shuffled = random.Random(seed).sample(strategies, len(strategies))
-    return dict(zip(members, itertools.cycle(shuffled), strict=False))
 
 
 class Trial:
