@@ -134,8 +134,8 @@ class EntryRoles:
             return
         if sharing.signed.member == self._endpoint.index:
             proof = bytes(int(self._settings.get_proof_cost(costs.PROOF_BYTES)))
-            writes = self._writer.begin_certification(self._attempt).writes
-            self._endpoint.commit_writes(writes, lambda: self._send_certify(sharing, proof))
+            self._writer.begin_certification(self._attempt)
+            self._send_certify(sharing, proof)
         else:
             self._send_certify(sharing, b"")
 

@@ -69,7 +69,7 @@ def test_input_out_of_range_gets_no_signature(network, session_id):
     witness, signatures = network.build_witness(), record_signatures(network)
     witness.blocks[0][1, 0] = 1000
     request = network.submit_input(OWNER, session_id, witness=witness)
-    assert network.wait_for_results([request]) == [WriteResult.UNDECIDED]
+    assert network.wait_for_results([request]) == [WriteResult.UNAVAILABLE]
     assert "the range proof is invalid for the shared vectors" in list_reasons(network)
     assert network.sum_counter("entry_self_issued_masks") == 1
     assert not any(signatures)
@@ -319,7 +319,7 @@ def test_self_issued_mask_without_its_signature_is_not_certified(network, sessio
 
     submitter = network.get_component(OWNER).submitter
     submitter.dealing_class, submitter._issuers.select_issuer = UnsignedDealing, lambda session_ids: OWNER
-    assert network.wait_for_results([network.submit_input(OWNER, session_id)]) == [WriteResult.UNDECIDED]
+    assert network.wait_for_results([network.submit_input(OWNER, session_id)]) == [WriteResult.UNAVAILABLE]
     assert list_reasons(network) == {"the header lacks the issuer's signature of the mask"}
 
 

@@ -1,6 +1,7 @@
 """Entries under pauses, crashes, lost links, partitions and old or damaged disks."""
 
 import random
+from functools import partial
 
 import pytest
 
@@ -15,7 +16,14 @@ from peermean.protocol.register.versions import Rank
 from peermean.protocol.register.writer import InputState
 from peermean.testing.entry_network import EntryNetwork
 from peermean.testing.simulated_node import DAMAGED_VALUE
-from tests.protocol.entry.support import OWNER, drop_type, list_issuers, open_ready_session, record_type
+from tests.protocol.entry.support import (
+    OWNER,
+    alter_frames,
+    drop_type,
+    list_issuers,
+    open_ready_session,
+    record_type,
+)
 
 
 def get_state(network, session_id):
@@ -97,19 +105,19 @@ def test_receipts_and_signatures_leave_only_after_their_writes():
     session_id, checked_types = open_ready_session(network), set()
     network.simulation.pause(network.assignment.get_home_shard(OWNER).holders[-1])
 
-    def check_disk(source, destination, data):
-        node = network.simulation.nodes[source]
-        frame = node.engine.decode_frame(data)
+    def check_disk(node, peer, frame):
         if isinstance(frame, frames.Receipt):
             prefix = f"entry/shares/record/{frame.sharing_id.version_digest.hex()}{frame.sharing_id.role:d}"
         elif isinstance(frame, frames.Signature):
             prefix = f"entry/offsets/record/{frame.version_digest.hex()}"
         else:
-            return
+            return frame
         checked_types.add(type(frame))
         assert any(key.startswith(prefix) for key in node.disk)
+        return frame
 
-    network.simulation.frame_listeners.append(check_disk)
+    for node in network.simulation.nodes:
+        alter_frames(node.engine.entry, partial(check_disk, node))
     network.check_committed(network.submit_input(OWNER, session_id))
     assert len(checked_types) == 2
 
@@ -200,8 +208,13 @@ def test_frozen_session_is_closed_and_blocks_no_other_of_its_batch():
     network.simulation.run_until(lambda: network.has_lane_masks(frozen_id))
 
 
-@pytest.mark.parametrize("end_session", [freeze_session, EntryNetwork.finish_session])
-def test_session_that_ends_during_the_certification_leaves_its_call_undecided(end_session):
+@pytest.mark.parametrize(
+    ("end_session", "expected_result"),
+    [(freeze_session, WriteResult.UNDECIDED), (EntryNetwork.finish_session, WriteResult.CLOSED)],
+)
+def test_session_that_ends_during_the_certification_is_pending_only_with_a_certificate(
+    end_session, expected_result
+):
     network = EntryNetwork(9)
     ended_id, open_id = open_ready_session(network), open_ready_session(network)
     evidence = record_type(network, OWNER, frames.Certify)
@@ -209,7 +222,7 @@ def test_session_that_ends_during_the_certification_leaves_its_call_undecided(en
     network.simulation.run_until(lambda: evidence, step_seconds=0.0005)
     end_session(network, ended_id)
     network.check_committed(other)
-    assert late.results == [WriteResult.UNDECIDED]
+    assert late.results == [expected_result]
 
 
 def test_restored_owner_replaces_a_forgotten_version_only_in_a_manual_call():

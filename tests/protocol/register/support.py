@@ -129,7 +129,7 @@ class WriterNode:
         if attempt.signed.is_withdrawal:
             self.apply_effects(self.core.register_withdrawal(attempt))
         else:
-            self.apply_effects(self.core.begin_certification(attempt))
+            self.core.begin_certification(attempt)
             certificate = sign_statement("group", attempt.signed.version.digest)
             self.apply_effects(self.core.register_entry(attempt, certificate))
 

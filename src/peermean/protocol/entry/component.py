@@ -39,6 +39,7 @@ class EntryComponent(Component):
         self.guard = RequestGuard(services)
         self.distributions = Distributions(context)
         self.submitter = self.submitter_class(context, self.distributions)
+        self.reader = self.submitter.reader
         self.issuer = self.issuer_class(context, self.distributions)
         self.registers = Registers(context)
         self.holder = self.holder_class(context, self.registers)
@@ -50,6 +51,7 @@ class EntryComponent(Component):
         self.channel.add_handlers(
             {
                 frames.MaskOffer: self.submitter.handle_offer,
+                frames.Signature: self._handle_signature,
                 frames.Share: guard_handler(self.holder.handle_share),
                 frames.Certify: guard_handler(self.verifier.handle_certify),
                 frames.OffsetReply: guard_handler(self.holder.handle_offset_reply),
@@ -58,7 +60,7 @@ class EntryComponent(Component):
 
     @property
     def is_active(self) -> bool:
-        return self.submitter.is_active or self.lane_masks.is_active
+        return self.submitter.is_active or self.reader.is_active or self.lane_masks.is_active
 
     def get_frame_handlers(self) -> FrameHandlers:
         wrap, get_request_id = self.guard.wrap_handler, attrgetter("request_id")
@@ -70,12 +72,13 @@ class EntryComponent(Component):
             frames.MaskRelease: self.issuer.handle_release,
             frames.Receipt: self._handle_receipt,
             frames.EvidenceRequest: self.distributions.handle_evidence_request,
-            frames.Signature: self._handle_signature,
             frames.PrepareWithdrawal: wrap(
                 self.registers.handle_prepare_withdrawal, attrgetter("signed.version.digest")
             ),
             frames.Register: wrap(self.registers.handle_register, attrgetter("entry.signed.version.digest")),
             frames.RegisterReply: self.submitter.handle_reply,
+            frames.RegisterQuery: wrap(self.registers.handle_query, attrgetter("nonce")),
+            frames.RegisterAnswer: self.reader.handle_answer,
             frames.Rejection: self._handle_rejection,
             frames.OffsetOffer: self.holder.handle_offset_offer,
             frames.OffsetRequest: self.offset_server.handle_request,
@@ -89,11 +92,13 @@ class EntryComponent(Component):
             self.context.sessions[session.session_id] = session
             self.registers.open_session(session)
             self.lane_masks.open_session(session.session_id)
+            self._read_register_if_lost(session)
 
     def finish_session(self, session_id: bytes) -> None:
         """Delete everything of a session at its outcome, and end its calls."""
         for role in (
             self.submitter,
+            self.reader,
             self.issuer,
             self.registers,
             self.holder,
@@ -132,11 +137,14 @@ class EntryComponent(Component):
         self.registers.handle_disk_check()
         self.submitter.start()
         self.offset_server.start()
+        for session_id in self.context.sessions:
+            self.reader.read_register(session_id)
 
     def handle_round(self) -> None:
         self.channel.handle_round()
         for role in (
             self.submitter,
+            self.reader,
             self.issuer,
             self.holder,
             self.verifier,
@@ -150,6 +158,12 @@ class EntryComponent(Component):
 
     def handle_disk_check(self) -> None:
         self.registers.handle_disk_check()
+        for session in self.context.sessions.values():
+            self._read_register_if_lost(session)
+
+    def _read_register_if_lost(self, session: AdmittedSession) -> None:
+        if self.services.rollback_detector.is_state_lost(session.slot_number):
+            self.reader.read_register(session.session_id)
 
     def _handle_receipt(self, holder: int, receipt: frames.Receipt) -> None:
         self.distributions.handle_receipt(holder, receipt)

@@ -9,7 +9,7 @@ from peermean.crypto.sharing.verifier import Evidence
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.entry.header import Header, LaneMask, Scope, SharingId
 from peermean.protocol.register.replies import Reply
-from peermean.protocol.register.versions import Entry, SignedVersion
+from peermean.protocol.register.versions import Entry, SignedVersion, Version
 
 MAX_IDS_PER_FRAME = 64
 
@@ -93,6 +93,8 @@ class EvidenceRequest(BaseFrame, tag=209, frozen=True):
 
 
 class Signature(BaseFrame, tag=210, frozen=True):
+    """It is encrypted, so that nobody can register an entry that its owner has abandoned."""
+
     version_digest: bytes
     signature: bytes
 
@@ -107,6 +109,19 @@ class Register(BaseFrame, tag=212, frozen=True):
 
 class RegisterReply(BaseFrame, tag=213, frozen=True):
     reply: Reply
+
+
+class RegisterQuery(BaseFrame, tag=150, frozen=True):
+    nonce: bytes
+    known_versions: dict[bytes, Version]
+    """By session. The sender asks for its own entries above these."""
+
+
+class RegisterAnswer(BaseFrame, tag=151, frozen=True):
+    nonce: bytes
+    session_ids: tuple[bytes, ...]
+    """Those for which the sender has all its records."""
+    entries: tuple[Entry, ...]
 
 
 class Cause(IntEnum):

@@ -3,11 +3,20 @@
 from collections.abc import Callable
 from functools import partial
 
+from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
 from peermean.protocol.entry.context import EntryContext, RefusalError
-from peermean.protocol.entry.frames import Cause, PrepareWithdrawal, Register, RegisterReply
+from peermean.protocol.entry.frames import (
+    MAX_IDS_PER_FRAME,
+    Cause,
+    PrepareWithdrawal,
+    Register,
+    RegisterAnswer,
+    RegisterQuery,
+    RegisterReply,
+)
 from peermean.protocol.entry.header import create_register_shard
 from peermean.protocol.entry.store import apply_writes
 from peermean.protocol.register.holder import Holder
@@ -63,7 +72,7 @@ class Registers:
 
     def prepare_version(self, signed: SignedVersion) -> Reply:
         """Run the first phase. The reply may leave once the writes are durable."""
-        writes, reply = self.holders[self._get_shard_index(signed)].handle_prepare(signed)
+        writes, reply = self.holders[self._get_shard_index(signed.member)].handle_prepare(signed)
         reply = self._store_reply(signed, writes, reply)
         if set(reply.verdicts) - {Verdict.ACCEPTED} == {Verdict.UNAVAILABLE}:
             raise RefusalError(Cause.UNAVAILABLE, "a session is not open, or the disk is not confirmed")
@@ -78,18 +87,31 @@ class Registers:
         self.send_reply(peer, self.prepare_version(frame.signed))
 
     def handle_register(self, peer: int, frame: Register) -> None:
-        shard_index = self._get_shard_index(frame.entry.signed)
+        shard_index = self._get_shard_index(frame.entry.signed.member)
         writes, reply = self.holders[shard_index].handle_register(frame.entry)
         self.send_reply(peer, self._store_reply(frame.entry.signed, writes, reply))
         for listener in self.entry_listeners:
             listener(shard_index, frame.entry)
 
-    def _get_shard_index(self, signed: SignedVersion) -> int:
+    def handle_query(self, member: int, query: RegisterQuery) -> None:
+        if len(query.known_versions) > MAX_IDS_PER_FRAME or len(query.nonce) != DIGEST_SIZE:
+            raise ProtocolViolationError(
+                f"a query must have a nonce and at most {MAX_IDS_PER_FRAME} sessions"
+            )
+        holder = self.holders[self._get_shard_index(member)]
+        versions = {
+            key: version for key in query.known_versions if (version := holder.find_registered(key, member))
+        }
+        later_versions = {version for key, version in versions.items() if version > query.known_versions[key]}
+        entries = tuple(filter(None, map(holder.find_entry, sorted(later_versions))))
+        if versions:
+            self._services.send_frame(member, RegisterAnswer(query.nonce, tuple(versions), entries))
+
+    def _get_shard_index(self, member: int) -> int:
         placements = self._context.roster.shard_assignment.placements
-        is_member = signed.member in range(len(placements))
-        if not is_member or placements[signed.member].home_shard_index not in self.holders:
-            raise ProtocolViolationError(f"the recipient is not in the home shard of member {signed.member}")
-        return placements[signed.member].home_shard_index
+        if member not in range(len(placements)) or placements[member].home_shard_index not in self.holders:
+            raise ProtocolViolationError(f"the recipient is not in the home shard of member {member}")
+        return placements[member].home_shard_index
 
     def _join_session(self, session: AdmittedSession) -> None:
         """Abstain if the disk may lack answers. Otherwise inform the witnesses before the first answer."""

@@ -27,6 +27,7 @@ from peermean.protocol.entry.header import KEY_GENERATION, create_register_shard
 from peermean.protocol.entry.input_dealing import InputDealing, is_offer_valid
 from peermean.protocol.entry.issuer import MAX_MASKS_PER_OWNER
 from peermean.protocol.entry.issuer_order import IssuerOrder
+from peermean.protocol.entry.register_reader import RegisterReader
 from peermean.protocol.entry.store import apply_writes
 from peermean.protocol.register.attempts import Attempt, Stage, WriteResult
 from peermean.protocol.register.writer import InputState, Writer, WriterEffects
@@ -56,6 +57,7 @@ class Submitter:
         shard_index = context.roster.shard_assignment.placements[services.own_index].home_shard_index
         shard = create_register_shard(context.roster, shard_index)
         self.writer = Writer(shard, services.own_index, services.identity.sign, services.host, KEY_GENERATION)
+        self.reader = RegisterReader(context, self.writer)
         self._context = context
         self._distributions = distributions
         self._calls = CallQueue()
@@ -115,6 +117,7 @@ class Submitter:
 
     def handle_reply(self, holder: int, frame: frames.RegisterReply | frames.Receipt) -> None:
         if frame.reply is not None:
+            self.reader.handle_reply(holder, frame.reply)
             self._apply_effects(self.writer.handle_reply(holder, frame.reply))
             if attempt := self.writer.find_attempt(frame.reply.version_digest):
                 self._certify_if_promised(attempt)
@@ -154,18 +157,10 @@ class Submitter:
         for call in self._calls.list_first_calls(None):
             batches.setdefault(call.batch_key, []).append(call)
         for calls in batches.values():
-            self._evict_orphaned_dealing()
             ages = [item.backoff.elapsed_round_trips for item in self._operations.values() if item.dealing]
             can_deal = len(ages) < MAX_MASKS_PER_OWNER and all(age > STALL_ROUND_TRIPS for age in ages)
             if can_deal or calls[0].build_witness is None:
                 self._begin_attempt(calls)
-
-    def _evict_orphaned_dealing(self) -> None:
-        """At the limit of concurrent dealings, end the oldest one whose calls have all ended."""
-        dealing_operations = [item for item in self._operations.values() if item.dealing]
-        orphans = [item for item in dealing_operations if not self._calls.list_first_calls(item.attempt)]
-        if orphans and len(dealing_operations) >= MAX_MASKS_PER_OWNER:
-            self._remove_operation(orphans[0])
 
     def _begin_attempt(self, calls: list[Call]) -> None:
         session_ids = self._context.select_batch([call.session_id for call in calls], MAX_BATCH_LENGTH)
@@ -221,8 +216,6 @@ class Submitter:
         def send_first_requests() -> None:
             if operation.attempt in self._operations:
                 operation.is_durable = True
-                if operation.dealing:
-                    operation.dealing.begin_certification()
                 self._send_requests(operation)
 
         operation.is_durable, operation.backoff = False, Backoff(self._services.clock, REQUEST_ROUND_TRIPS)
@@ -248,8 +241,10 @@ class Submitter:
             self._apply_effects(self.writer.register_withdrawal(attempt))
             self._begin_stage(operation)
         elif operation.dealing.distribution and operation.dealing.distribution.is_complete:
-            self._apply_effects(self.writer.begin_certification(attempt))
-            self._begin_stage(operation)
+            self.writer.begin_certification(attempt)
+            operation.backoff = Backoff(self._services.clock, REQUEST_ROUND_TRIPS)
+            operation.dealing.begin_certification()
+            self._send_requests(operation)
 
     def _check_timeouts(self, operation: _Operation) -> None:
         attempt, dealing, age = operation.attempt, operation.dealing, operation.backoff.elapsed_round_trips
@@ -260,7 +255,7 @@ class Submitter:
                     self._finish_call(call, WriteResult.UNDECIDED)
         # In the first phase, the attempt waits for the home shard, which no other issuer would change.
         awaits_issuer = dealing and dealing.scope.issuer != self._services.own_index
-        if calls and dealing and awaits_issuer and attempt.stage is not Stage.PREPARING:
+        if dealing and awaits_issuer and attempt.stage is not Stage.PREPARING:
             self._check_issuer(operation, dealing)
 
     def _check_issuer(self, operation: _Operation, dealing: InputDealing) -> None:
@@ -289,6 +284,8 @@ class Submitter:
     def _apply_effects(self, effects: WriterEffects) -> None:
         apply_writes(self._services.host, effects.writes)
         for attempt, session_id, result in effects.results:
+            if result is WriteResult.COMMITTED:
+                self.reader.record_commit(session_id)
             for call in self._calls.list_calls(session_id):
                 if call.attempt is attempt:
                     call.attempt = None

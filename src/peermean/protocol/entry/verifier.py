@@ -89,7 +89,9 @@ class Verifier:
             self._add_evidence(dealer, frame)
             self._judge_if_complete(header, batch)
         if answer := self._answers.get(header.digest):
-            self._services.clock.call_when_durable(partial(self._services.send_frame, scope.owner, answer))
+            is_secret = isinstance(answer, Signature)
+            send = self._context.channel.send_encrypted if is_secret else self._services.send_frame
+            self._services.clock.call_when_durable(partial(send, scope.owner, answer))
 
     def _add_evidence(self, dealer: int, frame: Certify) -> None:
         header, roster, tags = frame.header, self._context.roster, frame.evidence.tags

@@ -14,8 +14,9 @@ class Stage(Enum):
     """The version has its number. The caller builds the sharings and the header."""
     PREPARING = auto()
     CERTIFYING = auto()
-    """A read quorum has promised it, and a certificate may exist. From here on it can count."""
+    """A read quorum has promised it. The verifiers' signatures go only to the writer, encrypted."""
     REGISTERING = auto()
+    """The certificate is stored, and may have left. From here on it can count."""
 
 
 class WriteResult(Enum):
@@ -51,7 +52,7 @@ _REFUSAL_RESULTS = {
 
 
 class Attempt:
-    """Only `Writer` changes it."""
+    """Only its creator changes it."""
 
     signed: SignedVersion
     """Set from `Stage.PREPARING` on."""
@@ -69,6 +70,14 @@ class Attempt:
         """The sessions in which it has no result yet."""
         self._shard = shard
         self._reset_verdicts()
+
+    @classmethod
+    def from_entry(cls, shard: RegisterShard, entry: Entry, active_session_ids: set[bytes]) -> "Attempt":
+        """Return the second phase of an earlier process's `entry`, without a live call."""
+        attempt = cls(shard, entry.signed.session_ids, entry.signed.rank, entry.signed.number)
+        attempt.signed, attempt.entry, attempt.active_session_ids = entry.signed, entry, active_session_ids
+        attempt.stage, attempt.is_live = Stage.REGISTERING, False
+        return attempt
 
     def enter_stage(self, stage: Stage) -> None:
         if _PREVIOUS_STAGES[stage] is not self.stage or not self.active_session_ids:
@@ -93,7 +102,7 @@ class Attempt:
 
     @property
     def can_count(self) -> bool:
-        return self.stage in (Stage.CERTIFYING, Stage.REGISTERING)
+        return self.stage is Stage.REGISTERING
 
     @property
     def is_promised(self) -> bool:

@@ -186,6 +186,13 @@ class Holder:
             raise LocalUsageError(f"session {session_id.hex()} is not open")
         return self._sessions[session_id]
 
+    def find_registered(self, session_id: bytes, member: int) -> Version | None:
+        """Return the version in the table, or None if this holder may have lost an acknowledged one."""
+        registers = self._find_available_registers(session_id)
+        if registers is None or registers.state is TableState.ABSTAINING:
+            return None
+        return registers.get_registered(member)
+
     def find_entry(self, version: Version) -> Entry | None:
         """Return the stored entry of `version`, for a peer. Every row of this holder's tables has one."""
         record = self._find_record(version)

@@ -3,15 +3,16 @@
     attempt, effects = writer.begin_attempt(session_ids, rank)   # Deal with `attempt.number`.
     signed = writer.sign_version(attempt, header_digest)         # Send it, with the shares.
     effects = writer.handle_reply(holder, reply)                 # Until `attempt.is_promised`.
-    effects = writer.begin_certification(attempt)                # Send the receipts to a group.
+    writer.begin_certification(attempt)                          # Send the receipts to a group.
     effects = writer.register_entry(attempt, certificate)        # Send `attempt.entry`.
     effects = writer.handle_reply(holder, reply)                 # Until each session has a result.
 
 Send a request only once the writes before it are durable. Results need not wait for them. The caller owns
 the timers: it resends to `Attempt.list_unanswered_holders`, also for the attempts that a restart recovers.
 
-Only a live API call, which has the manual rank, goes above a version that a holder has shown. The first phase
-ends with its call or its process. A certified entry is resent unchanged, until refusals rule out a quorum.
+Only a live API call, which has the manual rank, goes above a version that a holder has shown. Without a
+certificate, an attempt ends with its call or its process: only the writer can assemble or release one. A
+certified entry is resent unchanged, until refusals rule out a quorum.
 The sessions of one attempt share a rank, so manual and automatic submissions are never batched together.
 Each of their calls must have begun before the attempt. Finish a session's migrated write before a manual one
 begins: even an abandoned manual attempt blocks every automatic one.
@@ -63,7 +64,7 @@ class InputRecord(msgspec.Struct, array_like=True, frozen=True):
     chosen: tuple[Rank, int, int] = (Rank.STANDING, 0, 0)
     """The rank, key generation and number of the latest attempt."""
     certified: Version = NO_VERSION
-    """The latest version for which this disk has requested or made a certificate."""
+    """The latest version for which this disk has had a certificate."""
     is_committed: bool = False
     shown: Version = NO_VERSION
     """The highest version of another disk or process that a holder has shown."""
@@ -99,8 +100,8 @@ class Writer:
         """Recover the inputs, and the pending entries as attempts without a live call."""
         self.attempts: list[Attempt] = []
         """Those with an active session. A session has at most one attempt that can count, and one other."""
-        self._shard = shard
-        self._member = member
+        self.shard = shard
+        self.member = member
         self._sign = sign
         self._key_generation = key_generation
         self._key_prefix = f"register-writer/{shard.shard_id.hex()}/"
@@ -122,7 +123,7 @@ class Writer:
         """
         records = [self.get_input(session_id) for session_id in sorted(set(session_ids))]
         number = _choose_number(records, rank, self._key_generation)
-        attempt = Attempt(self._shard, tuple(record.session_id for record in records), rank, number)
+        attempt = Attempt(self.shard, tuple(record.session_id for record in records), rank, number)
         effects = WriterEffects()
         for earlier in list(self.attempts):
             if not earlier.can_count:
@@ -140,7 +141,7 @@ class Writer:
         """Start the first phase. For a withdrawal, `header_digest` must be fresh random bytes."""
         attempt.enter_stage(Stage.PREPARING)
         unsigned = SignedVersion(
-            self._member,
+            self.member,
             attempt.session_ids,
             attempt.rank,
             self._key_generation,
@@ -152,11 +153,15 @@ class Writer:
         attempt.signed = replace(unsigned, signature=self._sign(unsigned.version.digest))
         return attempt.signed
 
-    def begin_certification(self, attempt: Attempt) -> WriterEffects:
-        """Make the inputs pending. Once a group has the receipts, the version can count without this node."""
+    def begin_certification(self, attempt: Attempt) -> None:
         if not attempt.is_promised:
             raise LocalUsageError("an attempt needs the promises of a read quorum before its certification")
         attempt.enter_stage(Stage.CERTIFYING)
+
+    def register_entry(self, attempt: Attempt, certificate: bytes) -> WriterEffects:
+        """Make the inputs pending, and start the second phase. The caller has verified `certificate`."""
+        attempt.enter_stage(Stage.REGISTERING)
+        attempt.entry = Entry(attempt.signed, certificate)
         effects = WriterEffects()
         for earlier in list(self.attempts):
             if earlier is not attempt:
@@ -166,25 +171,23 @@ class Writer:
         for session_id in attempt.session_ids:
             record = replace(self.get_input(session_id), certified=attempt.signed.version, is_committed=False)
             self._store_input(record, effects)
-        return effects
-
-    def register_entry(self, attempt: Attempt, certificate: bytes) -> WriterEffects:
-        """Start the second phase with the group's `certificate`, which the caller has verified."""
-        attempt.enter_stage(Stage.REGISTERING)
-        attempt.entry = Entry(attempt.signed, certificate)
-        effects = WriterEffects()
         self._store_attempt(attempt, effects)
         return effects
 
     def register_withdrawal(self, attempt: Attempt) -> WriterEffects:
         """Certify a promised withdrawal with the member's own key, and start the second phase."""
-        effects = self.begin_certification(attempt)
-        certificate = self._sign(compute_withdrawal_statement(attempt.signed.version))
-        effects.writes |= self.register_entry(attempt, certificate).writes
+        self.begin_certification(attempt)
+        return self.register_entry(attempt, self._sign(compute_withdrawal_statement(attempt.signed.version)))
+
+    def record_shown(self, session_id: bytes, shown: Version) -> WriterEffects:
+        """Note a verified version of another disk or process."""
+        effects, record = WriterEffects(), self.get_input(session_id)
+        if shown > record.shown:
+            self._store_input(replace(record, shown=shown), effects)
         return effects
 
     def handle_reply(self, holder: int, reply: Reply) -> WriterEffects:
-        self._shard.check_holder(holder)
+        self.shard.check_holder(holder)
         effects = WriterEffects()
         attempt = self.find_attempt(reply.version_digest)
         if attempt is None:
@@ -198,7 +201,7 @@ class Writer:
         }
         for shown in reply.shown:
             for session_id in sorted(attempt.active_session_ids.intersection(shown.session_ids)):
-                can_retry = self._record_shown(attempt, session_id, shown.version, effects)
+                can_retry = self._handle_shown(attempt, session_id, shown.version, effects)
                 if can_retry and results.get(session_id) is not WriteResult.COMMITTED:
                     results[session_id] = WriteResult.RETRY
         self._end_sessions(attempt, results, effects)
@@ -236,18 +239,18 @@ class Writer:
                 f"a reply does not match the {session_count} sessions of its version"
             )
         for shown in reply.shown:
-            verify_signed_version(self._shard, shown)
-            if shown.member != self._member or shown.version <= attempt.signed.version:
-                raise ProtocolViolationError(f"a reply shows no higher version of member {self._member}")
+            verify_signed_version(self.shard, shown)
+            if shown.member != self.member or shown.version <= attempt.signed.version:
+                raise ProtocolViolationError(f"a reply shows no higher version of member {self.member}")
 
-    def _record_shown(
+    def _handle_shown(
         self, attempt: Attempt, session_id: bytes, shown: Version, effects: WriterEffects
     ) -> bool:
         """Store `shown` unless it may be a later attempt of this disk. Return whether to retry above it."""
         record = self.get_input(session_id)
         is_latest = record.chosen == (attempt.rank, self._key_generation, attempt.number)
-        if shown > record.shown and (is_latest or shown.position > record.chosen):
-            self._store_input(replace(record, shown=shown), effects)
+        if is_latest or shown.position > record.chosen:
+            effects.writes |= self.record_shown(session_id, shown).writes
         return is_latest and attempt.is_live
 
     def _end_sessions(
@@ -278,10 +281,7 @@ class Writer:
 
     def _recover_attempt(self, value: bytes) -> None:
         entry, active_ids = msgspec.msgpack.decode(value, type=tuple[Entry, set[bytes]])
-        attempt = Attempt(self._shard, entry.signed.session_ids, entry.signed.rank, entry.signed.number)
-        attempt.signed, attempt.entry, attempt.active_session_ids = entry.signed, entry, active_ids
-        attempt.stage, attempt.is_live = Stage.REGISTERING, False
-        self.attempts.append(attempt)
+        self.attempts.append(Attempt.from_entry(self.shard, entry, active_ids))
 
     def _store_input(self, record: InputRecord, effects: WriterEffects) -> None:
         self._inputs[record.session_id] = record
