@@ -150,7 +150,7 @@ class Client:
         options: ReadOptions = DEFAULT_OPTIONS,
         allow_repeat: bool = False,
     ) -> SubmissionReceipt:
-        """Submit or correct this member's CSV, TSV or xlsx file."""
+        """Submit or correct this member's CSV, TSV or xlsx file. It returns once the input holds."""
         query = msgspec.to_builtins(options) | {"allow_repeat": allow_repeat}
         body = self._request_bytes("PUT", f"/v1/sessions/{session_id}/input", _read_source(file), query=query)
         return msgspec.json.decode(body, type=SubmissionReceipt)
@@ -288,6 +288,17 @@ class Client:
     def wait_for_announcement(self, session_id: str, timeout_seconds: float = math.inf) -> SessionInfo:
         """Return once the node knows the session."""
         return self._wait_for_status(session_id, timeout_seconds, until_final=False)
+
+    def wait_for_input(self, session_id: str, timeout_seconds: float = math.inf) -> SessionInfo:
+        """Return once `input_state` is not `pending`, from when on it is safe to switch the node off."""
+
+        def get_settled_session() -> SessionInfo:
+            session = self.get_session(session_id)
+            if session.input_state == "pending":
+                raise UnavailableError("the input is pending")
+            return session
+
+        return retry_requests(get_settled_session, session_id, timeout_seconds, time.monotonic())
 
     def wait_until_final(self, session_id: str, timeout_seconds: float = math.inf) -> SessionInfo:
         """Return once the session is done or refused. The node may restart in the meantime."""

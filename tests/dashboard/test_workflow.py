@@ -219,9 +219,7 @@ def test_history_follows_a_lane_across_periods_and_statistics(page, clients):
     expect(legend).to_contain_text(["2027-01", "Mean 1,100.00"])
     points.last.hover()
     expect(legend).to_contain_text(["2027-02", "Mean 1,200.00"])
-    expect(page.locator("main .warning")).to_contain_text(
-        "Your costs are not in this result. Your node held no"
-    )
+    expect(page.locator("main .warning")).to_contain_text("Your costs are not in this result. You had no")
     page.get_by_label("Statistic").select_option("median")
     expect(legend).to_contain_text(["2027-01", f"Median {result.lanes[0].median:,.2f}"])
     click_button(page, "DAL-LAX")

@@ -37,6 +37,7 @@ class Node:
             request_endorsement=lambda _: asyncio.sleep(0),
             select_standing_terms=lambda *_: SPEC,
             submit_automatic_input=self._reject_input,
+            has_automatic_call=lambda _: False,
             wait_until_durable=AsyncMock(),
         )
         self.sessions.uploads.parse_upload = AsyncMock(return_value=ParsedFile(create_empty_submission(SPEC)))

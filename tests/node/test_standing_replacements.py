@@ -12,6 +12,7 @@ from peermean.files.costs.submissions import describe_submission, parse_file
 from peermean.files.options import ReadOptions
 from peermean.node.automation.export_decisions import EarlierSession, find_export_period
 from peermean.node.automation.export_files import TRANSFER_BLOCK_BYTES
+from peermean.node.automation.standing import MAX_SILENT_PENDING_SECONDS
 from peermean.statistics.spec import encode_spec
 from tests.files.support import SPEC, create_workbook
 from tests.node.test_standing_passes import Node
@@ -58,7 +59,8 @@ class FollowingNode(Node):
 
     async def _accept_input(self, _session_id, automatic):
         self.submitted_costs += [lane.cost for lane in describe_submission(SPEC, automatic.parsed.submission)]
-        automatic.on_stored()
+        self.sessions.get_submission.return_value = automatic.parsed.submission
+        automatic.on_stored(automatic.parsed.submission)
 
 
 @pytest.fixture
@@ -108,6 +110,24 @@ def test_partial_export_keeps_the_input_until_a_complete_one_arrives(node, name,
     assert "an earlier export counts" in node.get_warning()
     assert cause in node.get_warning()
     assert node.export_loads([*WEEK, (10, 1500)]) == [700, 800]
+    assert not node.get_warning()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_export_whose_call_fails_is_submitted_again(node, restarts):
+    node.export_loads(WEEK[:3])
+    committed_submission = node.sessions.get_submission.return_value
+    node.sessions.has_automatic_call = lambda _: len(node.submitted_costs) == 2
+    assert node.export_loads(WEEK) == [500, 700]
+    assert not node.get_warning()
+    node.now_seconds += MAX_SILENT_PENDING_SECONDS + 1
+    node.run_passes()
+    assert "it is pending" in node.get_warning()
+    node.sessions.has_automatic_call = lambda _: False
+    node.sessions.get_submission.return_value = committed_submission
+    if restarts:
+        node.restart_automation()
+    assert node.run_passes() == [500, 700, 700]
     assert not node.get_warning()
 
 

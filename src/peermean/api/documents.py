@@ -101,7 +101,7 @@ class WebhookEvent(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class SubmissionReceipt(ReadReport, frozen=True):
-    """Confirms that a submission of `lane_count` served lanes is on stable storage, and reports its rows."""
+    """Confirms that a submission of `lane_count` served lanes holds, and reports its rows."""
 
     id: str
     lane_count: int
@@ -145,7 +145,8 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
     """The state of the node. `neighbors` maps each neighbor to its health.
 
     `duplicate_keys` names the members of which two nodes ran in the last minute, and `silent_links` those
-    whose connection is open but does not answer.
+    whose connection is open but does not answer. `pending_inputs` are the sessions whose `input_state` is
+    `pending`: while it has none, switching the node off changes no input.
     """
 
     name: str
@@ -159,6 +160,7 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
     state_loss: StateLoss | None = None
     duplicate_keys: list[str] = []
     silent_links: list[str] = []
+    pending_inputs: list[str] = []
 
 
 class MemberRecord(msgspec.Struct, frozen=True, kw_only=True):

@@ -16,6 +16,7 @@ from peermean.cli.common import (
     print_json,
     print_table,
 )
+from peermean.cli.sessions import SHORT_ID_LENGTH
 from peermean.client import Client
 from peermean.errors import ConflictError, InvalidInputError, UnavailableError
 from peermean.node.http.openapi import build_openapi_document
@@ -53,10 +54,17 @@ def show_status(
     print(f"Member:  {node.name}{' (organizer)' if node.is_organizer else ''}")
     print(f"Health:  {health.status}")
     print(f"Roster:  version {roster.version}, {roster.member_count} members")
+    print(f"Inputs:  {_describe_pending_inputs(node.pending_inputs)}")
     for warning in filter(None, (node.storage_error, *node.warnings)):
         print(f"Warning: {escape_text(warning)}")
     print()
     print_table(("neighbor", "health"), node.neighbors.items())
+
+
+def _describe_pending_inputs(session_ids: list[str]) -> str:
+    if not session_ids:
+        return "none is pending, so it is safe to switch the node off"
+    return f"pending in {', '.join(item[:SHORT_ID_LENGTH] for item in session_ids)}; keep the node running"
 
 
 @app.command("report")

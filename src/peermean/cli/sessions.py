@@ -33,6 +33,11 @@ from peermean.statistics.repeats.exposure_report import Exposure
 
 SESSION_ID_LENGTH = 64
 SHORT_ID_LENGTH = 12
+_INPUT_STATE_ADVICE = {
+    "none": "no input counts; it is safe to switch the node off",
+    "pending": "the latest submission or withdrawal is not confirmed; keep the node running",
+    "committed": "other members hold its shares; it is safe to switch the node off",
+}
 
 app = typer.Typer(no_args_is_help=True, help="Run sessions through your node.")
 
@@ -110,12 +115,24 @@ def _print_session_table(sessions: list[SessionInfo]) -> None:
             item.id[:SHORT_ID_LENGTH],
             item.topic,
             item.period,
-            "yes" if item.has_input else "no",
+            _describe_submission(item),
             describe_state(item),
         )
         for item in sessions
     )
     print_table(("id", "topic", "period", "submitted", "status"), rows)
+
+
+def _describe_submission(session: SessionInfo) -> str:
+    if session.input_state == "pending":
+        return "pending"
+    return "yes" if session.has_input or session.input_state == "committed" else "no"
+
+
+def _list_input_state_lines(session: SessionInfo) -> list[str]:
+    if session.is_final or session.input_state is msgspec.UNSET:
+        return []
+    return [f"Input:     {session.input_state} ({_INPUT_STATE_ADVICE[session.input_state]})"]
 
 
 @app.command("template")
@@ -164,6 +181,7 @@ def submit_file(
         )
         _print_report(receipt)
         _print_exposure(receipt.exposure)
+        print("The input is committed, so it counts even if you switch the node off.")
 
 
 @app.command("withdraw")
@@ -236,7 +254,8 @@ def _print_session(session: SessionInfo, as_json: bool) -> None:
         f"Session:   {session.id}",
         f"Topic:     {session.topic}, period {session.period}",
         f"Status:    {describe_state(session)}",
-        f"Submitted: {'yes' if session.has_input else 'no'}",
+        f"Submitted: {_describe_submission(session)}",
+        *_list_input_state_lines(session),
     ]
     if session.is_counted is not None:
         reason = f" ({session.exclusion_reason})" if session.exclusion_reason else ""

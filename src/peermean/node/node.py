@@ -161,6 +161,7 @@ class Node:
             state_loss=state_loss,
             duplicate_keys=duplicate_names,
             silent_links=self.engines.transport.list_silent_members(),
+            pending_inputs=self.sessions.list_pending_inputs(),
         )
 
     def _is_busy(self) -> bool:

@@ -1,6 +1,6 @@
 """The state of a session as a member's owner sees it. Clients import this module, so it loads no kernel."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -20,6 +20,11 @@ PHASES = (
     "finished",
 )
 """The values of `SessionStatus.phase`, in order. A session may skip some."""
+_INPUT_STATE_HELP = (
+    "committed: other members hold the shares of this member's input, so it counts even if the node is "
+    "switched off. none: there is no input, or its withdrawal holds. pending: the latest submission or "
+    "withdrawal is not confirmed, so keep the node running."
+)
 
 
 class Observation(msgspec.Struct, frozen=True):
@@ -48,8 +53,10 @@ class SessionStatus(msgspec.Struct, frozen=True):
     """While it runs, the time since this process learned of its close."""
     awaited_members: list[str] = []
     """Some of the members from which this node expects a message. They may be waiting for others."""
-    input_state: InputStatus | msgspec.UnsetType = msgspec.UNSET
-    """Whether other members hold this member's input. Only an engine that shares it at submission sets it."""
+    input_state: Annotated[InputStatus, msgspec.Meta(description=_INPUT_STATE_HELP)] | msgspec.UnsetType = (
+        msgspec.UNSET
+    )
+    """Only an engine that shares an input at its submission sets it."""
 
     @property
     def is_final(self) -> bool:

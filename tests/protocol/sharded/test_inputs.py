@@ -2,10 +2,13 @@
 
 import pytest
 
-from peermean.errors import ConflictError, UnavailableError
+from peermean.errors import ConflictError, LimitExceededError, UnavailableError
 from peermean.protocol.core.slots import compute_consensus_id
+from peermean.protocol.entry.submitter import Submitter
+from peermean.protocol.register.attempts import WriteResult
 from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.protocol.sharded.chain import ShardedChain
+from peermean.protocol.sharded.inputs import AUTOMATIC_RETRY_SECONDS
 from peermean.protocol.sharded.owner_api import UNKNOWN_INPUT_REASON
 from peermean.protocol.sharded.slot import ShardedSlot
 from peermean.statistics.repeats.differencing import summarize_submission
@@ -57,6 +60,11 @@ def submit_automatic_input(network, session_id, revision=0):
         lambda engine: engine.owner.submit_input(session_id, submission, False, standing=standing),
     )
     return submission
+
+
+def fail_call(network, call):
+    network.get_engine(MEMBER).services.host.call_later(0.0, lambda: call.on_result(WriteResult.OVER_BUDGET))
+    return lambda: None
 
 
 def test_input_state_follows_a_submission_a_correction_and_a_withdrawal(network):
@@ -140,17 +148,6 @@ def test_pending_withdrawal_keeps_its_lock_until_it_commits_in_the_background(ne
     assert finish_session(network, session_id) == OTHERS
 
 
-def test_correction_that_is_pending_at_the_outcome_gives_no_contribution_report(network):
-    session_id = network.open_session(mode="protected")
-    drop_frames(network, "Register", MEMBER)
-    call = network.submit_input(MEMBER, session_id, revision=1)
-    network.simulation.run_for(1)
-    assert finish_session(network, session_id) == MEMBERS
-    assert "is pending" in str(call.error)
-    with pytest.raises(ConflictError, match="cannot tell which submission"):
-        get_owner(network).prepare_contribution_report(session_id)()
-
-
 def test_only_the_committed_request_can_be_repeated_after_the_close(network):
     session_id = network.open_session()
     assert finish_session(network, session_id) == MEMBERS
@@ -182,6 +179,31 @@ def test_automatic_input_survives_a_restart_before_its_certificate(network, lost
     stop_dropping()
     wait_for_input_state(network, session_id, "committed")
     assert finish_session(network, session_id) == MEMBERS
+
+
+def test_automatic_input_shows_only_once_it_is_committed(network):
+    session_id = network.open_session(OTHERS)
+    for revision, earlier_revision in ((0, None), (1, 0)):
+        submit_automatic_input(network, session_id, revision)
+        assert get_stored_revision(network, session_id) == earlier_revision
+        assert network.get_status(MEMBER, session_id).has_input == (earlier_revision is not None)
+        assert get_owner(network).list_pending_inputs() == [session_id]
+        wait_for_input_state(network, session_id, "committed")
+        assert get_stored_revision(network, session_id) == revision
+        assert network.get_status(MEMBER, session_id).has_input
+
+
+def test_failed_automatic_input_gives_its_error_until_a_retry_is_due(network, monkeypatch):
+    session_id = network.open_session(OTHERS)
+    with monkeypatch.context() as patch:
+        patch.setattr(Submitter, "add_call", lambda _, call: fail_call(network, call))
+        submit_automatic_input(network, session_id)
+        wait_for_input_state(network, session_id, "none")
+    with pytest.raises(LimitExceededError, match="no further correction"):
+        submit_automatic_input(network, session_id)
+    network.simulation.run_for(AUTOMATIC_RETRY_SECONDS)
+    submit_automatic_input(network, session_id)
+    wait_for_input_state(network, session_id, "committed")
 
 
 def test_automatic_input_from_an_empty_disk_does_not_undo_a_withdrawal(network):

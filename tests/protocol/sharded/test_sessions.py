@@ -202,6 +202,7 @@ def test_outcome_deletes_the_shares(network, is_restarted):
     permanent_kinds = {
         "announcement",
         "announcement-counts",
+        "counted-versions",
         "decision",
         "finished",
         "lock",

@@ -74,6 +74,8 @@ class SubmittedExport(msgspec.Struct, frozen=True):
     version_count: int
     first_submitted_at: float
     first_modified_at: float
+    stored_digest: bytes = b""
+    """That of the input on the session's lanes, which is undone unless it commits. Empty up to 0.4.0."""
 
 
 class EarlierSession(NamedTuple):

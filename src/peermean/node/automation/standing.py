@@ -53,12 +53,14 @@ from peermean.node.automation.export_store import ExportStore
 from peermean.node.owner.private_text import mark_private
 from peermean.node.owner.sessions import AutomaticInput, SessionService
 from peermean.statistics.spec import SessionSpec, encode_spec
-from peermean.statistics.submission import create_empty_submission
+from peermean.statistics.submission import Submission, create_empty_submission
 
 MAX_QUEUE_SECONDS = 1.0
 """In one pass, no further session of an organizer and topic starts after its others have taken this long."""
 CLOSING_MARGIN_SECONDS = 600.0
 """From this long before `closes_at`, no export is deferred."""
+MAX_SILENT_PENDING_SECONDS = 20.0
+"""An input that is pending for longer gets a warning."""
 _DEFAULT_OPTIONS = {"unknown_lanes": "skip", "rounding": "nearest"}
 _SAFE_PERIOD = re.compile(r"\w[\w. -]*")
 _EARLIER_EXPORT_COUNTS = "an earlier export counts"
@@ -80,6 +82,10 @@ def get_action_name(session_id: str) -> str:
     return f"standing submission to session {session_id}"
 
 
+def _compute_input_digest(submission: Submission) -> bytes:
+    return compute_digest("stored input", submission.to_bytes())
+
+
 class _Reading(NamedTuple):
     """`key` covers the file and the terms. `result` is the error of a rejected file."""
 
@@ -97,7 +103,9 @@ class _Follower:
     attempted_seconds: float = 0.0
     reading: _Reading | None = None
     applied_version: bytes | None = None
-    """The version of the file whose values the input is known to have."""
+    """The version of the file whose values the committed input is known to have."""
+    settled_seconds: float = 0.0
+    """The monotonic time of the latest pass without a pending input, or else of the first pass."""
 
     @property
     def options(self) -> ReadOptions:
@@ -185,6 +193,12 @@ class StandingSubmitter:
 
     async def _follow_file(self, follower: _Follower) -> None:
         session_id = follower.session_id
+        if self._sessions.has_automatic_call(session_id):
+            follower.settled_seconds = follower.settled_seconds or time.monotonic()
+            if time.monotonic() - follower.settled_seconds > MAX_SILENT_PENDING_SECONDS:
+                raise UnavailableError("it is pending: too few members have stored it; keep the node running")
+            return
+        follower.settled_seconds = time.monotonic()
         await self._submit_pending_rows(follower)
         # An OSError after a write in the same step would count as an incomplete job, so the read comes first.
         file = self._watcher.read_export(get_source_file(follower.rule, follower.period))
@@ -216,7 +230,8 @@ class StandingSubmitter:
                     session_id, AutomaticInput(approved, placeholder, follower.rule.max_repeats)
                 )
             raise type(error)(f"the input has no lanes until this is resolved: {error}") from error
-        follower.applied_version = file.version
+        if not self._sessions.has_automatic_call(session_id):  # Otherwise a later pass checks the result.
+            follower.applied_version = file.version
 
     async def _select_terms(self, follower: _Follower) -> SessionSpec:
         await self._sessions.request_endorsement(follower.session_id)
@@ -231,6 +246,8 @@ class StandingSubmitter:
         submitted = self._exports.read_export(follower.session_id)
         final_at = self._compute_final_time(follower)
         decision = decide_export(submitted, summary, file, time.time(), final_at)
+        if submitted and decision is Decision.UNCHANGED and self._is_undone(follower.session_id, submitted):
+            decision = Decision.SUBMIT
         if submitted is None or decision is Decision.SUBMIT:
             await self._submit_rows(follower, approved, parsed, summary, file.version)
         elif decision is Decision.UNCHANGED:
@@ -245,6 +262,14 @@ class StandingSubmitter:
             )
         else:
             raise ConflictError(f"{_EARLIER_EXPORT_COUNTS}, because {_REJECTIONS[decision]}")
+
+    def _is_undone(self, session_id: str, submitted: SubmittedExport) -> bool:
+        """Return whether the session lacks the input of `submitted`, because its call has failed."""
+        try:
+            stored_digest = _compute_input_digest(self._sessions.get_submission(session_id))
+        except NotFoundError:
+            return bool(submitted.stored_digest)
+        return submitted.stored_digest not in (b"", stored_digest)
 
     async def _submit_rows(
         self,
@@ -262,7 +287,11 @@ class StandingSubmitter:
             are_dates_known = bool(earlier.file_version)  # See `_submit_pending_rows`.
             if are_dates_known and has_dropped_first_rows(earlier.summary, summary):
                 notice = "only the latest export counts, without the first rows of an earlier one"
-        save_export = partial(self._exports.save_export, follower.rule.topic, follower.session_id, export)
+
+        def save_export(submission: Submission) -> None:
+            stored = replace(export, stored_digest=_compute_input_digest(submission))
+            self._exports.save_export(follower.rule.topic, follower.session_id, stored)
+
         automatic = AutomaticInput(approved, parsed, follower.rule.max_repeats, notice, save_export)
         await self._sessions.submit_automatic_input(follower.session_id, automatic)
 

@@ -46,6 +46,8 @@ class _NodeCollector(Collector):
         is_ready = node.get_health().status == "ready"
         yield GaugeMetricFamily("peermean_ready", "1 if the node serves its owner.", is_ready)
         yield GaugeMetricFamily("peermean_storage_failing", "1 if commits fail.", store.error is not None)
+        pending_count = len(node.sessions.list_pending_inputs())
+        yield GaugeMetricFamily("peermean_pending_inputs", "Sessions with a pending input.", pending_count)
         yield _add_samples(
             CounterMetricFamily("peermean_engine_events", "Protocol events.", labels=["event"]),
             node.get_engine_counters(),

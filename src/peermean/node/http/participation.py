@@ -1,4 +1,8 @@
-"""Summarizes who was absent or accused in recent sessions, because absentees use up the privacy margin."""
+"""Summarizes who was absent or accused in recent sessions.
+
+No step waits for a particular member, so a result cannot tell an absent member from one that has submitted
+nothing, and both count as absent. The results of releases up to 0.4.0 did tell them apart.
+"""
 
 from collections import Counter, defaultdict
 from collections.abc import Sequence
@@ -7,6 +11,8 @@ import msgspec
 
 from peermean.api.documents import MemberRecord, ParticipationReport, SessionInfo
 from peermean.node.owner.sessions import SessionService
+from peermean.protocol.sessions.outcome import is_frozen_outcome
+from peermean.protocol.sharded.slot import NO_INPUT_REASON
 
 PERSISTENT_ABSENCE_COUNT = 3
 """A member is persistently absent if it missed at least this many of its sessions, and at least half."""
@@ -27,12 +33,16 @@ async def build_participation_report(sessions: SessionService, session_count: in
     finished = [
         sessions.get_session(row.id.hex()) for row in sessions.find_finished_rows(limit=session_count)
     ]
-    results = [
-        msgspec.json.decode(await sessions.render_result(session.id), type=Participation)
-        for session in finished
-        if session.status == "done"
-    ]
+    results = [await _read_participation(sessions, item) for item in finished if item.status == "done"]
     return summarize_participation(finished, results)
+
+
+async def _read_participation(sessions: SessionService, session: SessionInfo) -> Participation:
+    result = msgspec.json.decode(await sessions.render_result(session.id), type=Participation)
+    if is_frozen_outcome(sessions.get_outcome(session.id)):
+        return result
+    silent_names = (name for name, reason in result.excluded.items() if reason == NO_INPUT_REASON)
+    return Participation(result.counted, result.excluded | dict.fromkeys(silent_names, _ABSENCE_PREFIX))
 
 
 def summarize_participation(

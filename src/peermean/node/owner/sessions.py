@@ -86,8 +86,8 @@ class AutomaticInput(NamedTuple):
     parsed: ParsedFile
     max_repeats: int | None
     notice: str = ""
-    on_stored: Callable[[], None] = lambda: None
-    """Its writes commit atomically with the input."""
+    on_stored: Callable[[Submission], None] = lambda _: None
+    """It gets the input on the session's lanes. Its writes commit atomically with that."""
 
 
 class SessionService:
@@ -172,6 +172,15 @@ class SessionService:
         """See `SubmissionStore.accepts_automatic_input`."""
         return self._find_version(session_id).engine.owner.accepts_automatic_input(session_id)
 
+    def has_automatic_call(self, session_id: str) -> bool:
+        return self._find_version(session_id).engine.owner.has_automatic_call(session_id)
+
+    def list_pending_inputs(self) -> list[str]:
+        """Return the unfinished sessions whose `input_state` is `pending`."""
+        return [
+            item for version in self._engines.versions for item in version.engine.owner.list_pending_inputs()
+        ]
+
     def get_manual_submission_time(self, session_id: str) -> float | None:
         return self._find_version(session_id).engine.owner.get_manual_submission_time(session_id)
 
@@ -194,7 +203,8 @@ class SessionService:
     async def submit_automatic_input(self, session_id: str, automatic: AutomaticInput) -> None:
         """Submit on the lanes that the session has kept. It ranks below every request of the owner.
 
-        It acknowledges nothing to the owner, so it does not wait for witnesses.
+        It returns before the input is committed, so that the sessions of one pass share their entry. The
+        input is undone if that fails; see `has_automatic_call`.
         """
         spec, parsed = self.get_spec(session_id), automatic.parsed
         summary = summarize_submission(automatic.approved, parsed.submission)
@@ -204,7 +214,7 @@ class SessionService:
         await self._prepare_locks(session_id, parsed.submission, False, standing)
         request = InputRequest(0, partial(self._check_not_withdrawn, spec))
         receipt = self._store_input(session_id, parsed, False, request, standing)
-        automatic.on_stored()
+        automatic.on_stored(parsed.submission)
         changes = automatic.notice, describe_changes(receipt, int((indexes < 0).sum()))
         unfinished_ids = {session.id for session in self.list_unfinished_sessions()}
         notice = "; ".join(filter(None, changes))
@@ -459,7 +469,7 @@ class SessionService:
             await asyncio.sleep(0)
 
     async def _wait_until_confirmed(self, session_id: str) -> None:
-        """Wait until the input is durable, and no restored copy of the disk can revive an earlier one."""
+        """Wait until the latest request holds, whatever happens to this node and its disk."""
         verdicts: asyncio.Queue[PeermeanError | None] = asyncio.Queue()
         self._find_version(session_id).engine.owner.call_when_input_confirmed(session_id, verdicts.put_nowait)
         await self.wait_until_durable()
@@ -467,7 +477,7 @@ class SessionService:
             error = await asyncio.wait_for(verdicts.get(), WITNESS_TIMEOUT_SECONDS)
         except TimeoutError:
             raise UnavailableError(
-                f"the change is stored, but too few neighbors and their neighbors confirmed it within "
+                f"the change is stored, but too few members confirmed it within "
                 f"{WITNESS_TIMEOUT_SECONDS} s, so an earlier input could still count; retry"
             ) from None
         await self.wait_until_durable()  # A withdrawal releases its locks only now.

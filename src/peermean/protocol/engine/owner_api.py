@@ -88,6 +88,14 @@ class OwnerApi(ABC):
     def _annotate_input(self, record: SessionRecord, status: SessionStatus) -> SessionStatus:
         """Return `status` with the state of this member's input."""
 
+    def has_automatic_call(self, session_id: str) -> bool:
+        """Return whether a standing submission to the session is stored, and can still be undone."""
+        return False
+
+    def list_pending_inputs(self) -> list[str]:
+        """Return the unfinished sessions whose `input_state` is `pending`."""
+        return []
+
     def release_discarded_locks(self, period_digest: bytes, is_standing: bool) -> None:
         """Release the locks of the period's discarded inputs that can no longer count."""
         return

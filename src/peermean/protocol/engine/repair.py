@@ -24,11 +24,20 @@ from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore, set_submission_aside
 from peermean.protocol.status import SessionStatus
 
+COUNTED_VERSIONS_PREFIX = "counted-versions/"
+"""A lost key only costs a contribution report."""
 _SCRATCH_PREFIX = "scratch/"
 _SUBMISSION_PREFIX = "submission/"
 _UNCHECKED_INPUT_PREFIX = "unchecked-input/"
 _RETAINED_PREFIXES = ("node/", LOCK_PREFIX, _SUBMISSION_PREFIX)
-_REPAIRABLE_PREFIXES = (_SCRATCH_PREFIX, OUTCOME_PREFIX, _SUBMISSION_PREFIX, LOCK_PREFIX, "liars")
+_REPAIRABLE_PREFIXES = (
+    _SCRATCH_PREFIX,
+    OUTCOME_PREFIX,
+    _SUBMISSION_PREFIX,
+    LOCK_PREFIX,
+    COUNTED_VERSIONS_PREFIX,
+    "liars",
+)
 _LOST_SUBMISSION_REASON = "this node's submission was damaged on its disk; submit it again before the close"
 _DISCARDED_SUBMISSION_REASON = (
     "this node discarded its submission, because its disk may lack a correction or withdrawal; "

@@ -226,9 +226,15 @@ class ExposureLedger:
             self._write_set(charge.row, self._read_set(charge.row, charge))
 
     def record_lost_contribution(self, topic: str, closes_at: float | None) -> None:
-        if closes_at is None or closes_at > (self._get_day() - WINDOW_DAYS) * SECONDS_PER_DAY:
+        if self._is_in_window(closes_at):
             lost_count = min(len(self._list_lost_days(key := _get_lost_key(topic))) + 1, self._budget)
             self._host.write(key, encode((lost_count, self._get_day())))
+
+    def refund_lost_contribution(self, topic: str, closes_at: float | None) -> None:
+        """Undo `record_lost_contribution`. A count that has reached its cap may stand for more, and stays."""
+        lost_count = len(self._list_lost_days(key := _get_lost_key(topic)))
+        if self._is_in_window(closes_at) and 0 < lost_count < self._budget:
+            self._host.write(key, encode((lost_count - 1, self._get_day())))
 
     def build_report(self) -> ExposureReport:
         cost_sets = [cost_set for _, cost_set in self._read_sets() if cost_set.uses and not cost_set.parent]
@@ -353,6 +359,9 @@ class ExposureLedger:
         days = (recovery_day - index * WINDOW_DAYS // lost_count for index in range(lost_count))
         last_expired_day = self._get_day() - WINDOW_DAYS
         return [day for day in days if day > last_expired_day]
+
+    def _is_in_window(self, closes_at: float | None) -> bool:
+        return closes_at is None or closes_at > (self._get_day() - WINDOW_DAYS) * SECONDS_PER_DAY
 
     def _get_day(self) -> int:
         return int(self._host.get_unix_seconds() // SECONDS_PER_DAY)

@@ -34,6 +34,7 @@ from peermean.statistics.submission import Submission
 from peermean.statistics.validation import check_combination
 
 _RECENT_PREFIX = f"{LOCK_PREFIX}recent/"
+_SUBMISSION_PREFIX = "submission/"
 _MIGRATED_KEY = "locks-normalized"
 _WITHDRAWN = b"withdrawn"
 _DISCARDED = b"discarded"
@@ -75,6 +76,10 @@ class Savepoint(msgspec.Struct, array_like=True, frozen=True):
 
     has_input: bool
     values: dict[str, bytes]
+
+    def decode_submission(self) -> Submission | None:
+        stored = (value for key, value in self.values.items() if key.startswith(_SUBMISSION_PREFIX))
+        return _decode_submission(next(stored, None), includes_discarded=False)
 
 
 class SubmissionStore:
@@ -198,6 +203,9 @@ class SubmissionStore:
         stored = None if record.has_input else self._host.read(_get_submission_key(record))
         return stored is not None and stored.startswith(_DISCARDED)
 
+    def is_damaged(self, record: SessionRecord) -> bool:
+        return bool(self._host.list_lost_keys(_get_submission_key(record)))
+
     def has_owner_request(self, record: SessionRecord) -> bool:
         """Return whether the session has had a submission or a withdrawal, even one that is lost."""
         key = _get_submission_key(record)
@@ -222,12 +230,7 @@ class SubmissionStore:
         return record.announced_at
 
     def read_submission(self, record: SessionRecord, includes_discarded: bool = False) -> Submission | None:
-        stored = self._host.read(_get_submission_key(record)) or _WITHDRAWN
-        if stored in (_WITHDRAWN, _DISCARDED) or (stored.startswith(_DISCARDED) and not includes_discarded):
-            return None
-        stored = stored.removeprefix(_DISCARDED)
-        submission = Submission.from_bytes(stored.removeprefix(_EMPTY))
-        return submission if stored.startswith(_EMPTY) or submission.present.any() else None
+        return _decode_submission(self._host.read(_get_submission_key(record)), includes_discarded)
 
     def find_late_conflict(self, record: SessionRecord) -> str | None:
         """Return a session whose lock was restored after `record` got its submission, unless overridden."""
@@ -350,9 +353,18 @@ class SubmissionStore:
 
 def set_submission_aside(host: Host, session_id: bytes) -> None:
     """Keep the submission from counting. Its owner can still read it."""
-    stored = host.read(key := f"submission/{session_id.hex()}")
+    stored = host.read(key := _SUBMISSION_PREFIX + session_id.hex())
     if stored not in (None, _WITHDRAWN):
         host.write(key, _DISCARDED + (stored or b"").removeprefix(_DISCARDED))
+
+
+def _decode_submission(stored: bytes | None, includes_discarded: bool) -> Submission | None:
+    stored = stored or _WITHDRAWN
+    if stored in (_WITHDRAWN, _DISCARDED) or (stored.startswith(_DISCARDED) and not includes_discarded):
+        return None
+    stored = stored.removeprefix(_DISCARDED)
+    submission = Submission.from_bytes(stored.removeprefix(_EMPTY))
+    return submission if stored.startswith(_EMPTY) or submission.present.any() else None
 
 
 def _get_period_prefix(record: SessionRecord) -> str:
@@ -372,7 +384,7 @@ def _get_topic_prefix(topic: str) -> str:
 
 
 def _get_submission_key(record: SessionRecord) -> str:
-    return f"submission/{record.session_id.hex()}"
+    return _SUBMISSION_PREFIX + record.session_id.hex()
 
 
 def _get_lock_key(record: SessionRecord) -> str:

@@ -7,6 +7,7 @@ from peermean.protocol.engine.base import BaseEngine
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sharded.chain import ShardedChain
+from peermean.protocol.sharded.counted_versions import CountedVersionQuery
 from peermean.protocol.sharded.owner_api import ShardedOwnerApi
 
 
@@ -39,6 +40,9 @@ class ShardedEngine(BaseEngine):
     def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
         super().__init__(roster, identity, host)
         self.add_components(*self.chain.pipeline.components, self.chain.pool, self.chain.inputs)
+        self.add_components(counted_versions := self.chain.inputs.counted_versions)
+        self.add_request_handlers({CountedVersionQuery: counted_versions.handle_query})
+        self.chain.pipeline.snapshots.summand_listeners.append(self.chain.inputs.retain_counted_versions)
 
     def _create_sessions(self) -> tuple[ShardedLifecycle, ShardedOwnerApi]:
         lifecycle = self.lifecycle_class(self.services)

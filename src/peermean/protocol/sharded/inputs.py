@@ -2,14 +2,14 @@
 
 A request changes the stored submission, its locks and its exposure at once, so that concurrent requests see
 them. If its call ends before it can count, a savepoint undoes that. So the disk describes the input that
-counts, unless it has lost data, or a correction never gets its write quorum. A withdrawal releases its locks
-only when it is committed.
+counts, unless it has lost data, or a correction never gets its write quorum: `counted_versions` then settles
+that after the outcome. A withdrawal releases its locks only when it is committed.
 
 A session has at most one call. A later request takes it over, and its commit also acknowledges the earlier
 one, as a write that was replaced at once.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import TypeVar
@@ -26,12 +26,14 @@ from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
 from peermean.protocol.engine.owner_api import ConfirmationCallback
 from peermean.protocol.entry.component import EntryComponent
+from peermean.protocol.entry.header import SharingId
 from peermean.protocol.instance.context import Services
 from peermean.protocol.register.attempts import WriteResult
 from peermean.protocol.register.versions import NO_VERSION, Rank, Version
 from peermean.protocol.register.writer import InputState
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import Savepoint, SubmissionStore
+from peermean.protocol.sharded.counted_versions import MAX_CANDIDATE_COUNT, Candidates, CountedVersions
 from peermean.protocol.sharded.transitions import (
     REQUEST_TRANSITIONS,
     RequestEvent,
@@ -40,6 +42,8 @@ from peermean.protocol.sharded.transitions import (
 )
 from peermean.statistics.submission import Submission
 
+AUTOMATIC_RETRY_SECONDS = 3 * INPUT_CALL_SECONDS
+"""After an automatic call has failed, further ones get its error for this long."""
 _REQUEST_PREFIX = "input-request/"
 _Result = TypeVar("_Result")
 
@@ -55,6 +59,15 @@ class _Request(msgspec.Struct, array_like=True):
     is_ambiguous: bool = False
     """Whether the session can count another input than the stored one while that is not committed."""
     is_savepoint_ambiguous: bool = False
+    earlier_inputs: Candidates = {}
+    """The latest committed input and the pending ones after it, up to `base_version`."""
+
+    def retain_savepoint(self) -> None:
+        """Call it once a later version than `base_version` can count. One candidate remains for that."""
+        if self.savepoint and self.savepoint.has_input:
+            self.earlier_inputs[self.base_version.digest] = self.savepoint
+        if len(self.earlier_inputs) == MAX_CANDIDATE_COUNT:
+            del self.earlier_inputs[list(self.earlier_inputs)[1]]
 
 
 @dataclass
@@ -84,7 +97,10 @@ class InputRequests(Component):
         self._entry = entry
         self._find_session = find_session
         self._may_count_lost_input = may_count_lost_input
+        self.counted_versions = CountedVersions(services, registry, submissions)
         self._calls: dict[bytes, _Call] = {}
+        self._automatic_failures: dict[bytes, tuple[float, WriteResult | None]] = {}
+        """Per session, the monotonic time and the result of an automatic call that was undone."""
         self._requests: dict[bytes, _Request] = {}
         """Per session, the latest request unless it is settled."""
         for key in self._host.list_keys(_REQUEST_PREFIX):
@@ -111,17 +127,28 @@ class InputRequests(Component):
     def is_settled(self, session_id: bytes) -> bool:
         return session_id not in self._requests
 
+    def find_automatic_savepoint(self, session_id: bytes) -> Savepoint | None:
+        """Return the input before the session's automatic request, while the call for that is live."""
+        request = self._requests.get(session_id)
+        is_automatic = request is not None and request.rank is Rank.STANDING and session_id in self._calls
+        return request.savepoint if request and is_automatic else None
+
     def add_request(
         self, record: SessionRecord, store: Callable[[], _Result], rank: Rank, allows_repeat: bool = False
     ) -> _Result:
         """Call `store`, which changes the stored submission or raises, and write that to the home shard."""
         session_id, savepoint = record.session_id, self._submissions.create_savepoint(record)
+        if rank is Rank.STANDING and (failure := self._automatic_failures.get(session_id)):
+            failed_at_seconds, failed_result = failure
+            if self._host.get_monotonic_seconds() < failed_at_seconds + AUTOMATIC_RETRY_SECONDS:
+                raise create_error(session_id, failed_result)
         earlier_input, is_unknown = self._read_encoded_input(record), self.is_input_unknown(record)
         result = store()
         earlier_call = self._calls.get(session_id) or _Call()
         earlier_call.end()
         request = self._requests.setdefault(session_id, _Request())
         if session_id not in self._calls or self._can_count(session_id):
+            request.retain_savepoint()
             request.base_version = self._entry.get_input(session_id).certified
             request.savepoint, request.is_savepoint_ambiguous = savepoint, request.is_ambiguous
         request.rank, request.allows_repeat = rank, allows_repeat
@@ -160,17 +187,26 @@ class InputRequests(Component):
             self._settle_request(session_id)
 
     def finish_session(self, record: SessionRecord) -> None:
-        """End the request at the outcome. That names no version, so a pending correction is charged twice."""
+        """End the request at the outcome."""
         session_id = record.session_id
         if call := self._calls.get(session_id):
             self._end_call(session_id, call, WriteResult.CLOSED, record)
-        if request := self._requests.get(session_id):
-            if request.is_ambiguous and record.is_counted and self._is_pending(session_id):
-                self._submissions.discard_stale_submission(record, stays_readable=False)
-                self._submissions.exposure.record_lost_contribution(record.topic, record.closes_at)
-                record.has_input = True
-                self._registry.save_record(record)
+        self._automatic_failures.pop(session_id, None)
+        request, own_input = self._requests.get(session_id), self._entry.get_input(session_id)
+        is_ambiguous = request is not None and request.is_ambiguous and self._is_pending(session_id)
+        if record.is_counted and (is_ambiguous or (own_input.is_superseded and record.has_input)):
+            candidates = dict(request.earlier_inputs) if request else {}
+            if record.has_input:
+                candidates[own_input.certified.digest] = self._submissions.create_savepoint(record)
+            self.counted_versions.resolve_input(record, candidates)
+        if request:
             self._apply_event(session_id, RequestEvent.RESOLVED)
+
+    def retain_counted_versions(
+        self, session_id: bytes, shard_index: int, sharings: Sequence[SharingId]
+    ) -> None:
+        if session := self._find_session(session_id):
+            self.counted_versions.retain_list(session, shard_index, sharings)
 
     def _start_call(self, session: AdmittedSession, request: _Request) -> None:
         session_id, call = session.session_id, self._calls[session.session_id]
@@ -204,6 +240,8 @@ class InputRequests(Component):
             result = WriteResult.UNDECIDED
         elif self._can_count(session_id):
             result = WriteResult.COMMITTED
+        if self._requests[session_id].rank is Rank.STANDING and not self._can_count(session_id):
+            self._automatic_failures[session_id] = self._host.get_monotonic_seconds(), result
         self._conclude_request(session_id, record)
         for callback in call.replaced_callbacks:
             callback(
@@ -218,6 +256,7 @@ class InputRequests(Component):
         if self._can_count(session_id):
             # A backup from during the call would undo the request, so the witnesses must expose it as old.
             self.services.rollback_detector.record_action(on_witnessed=None)
+            request.retain_savepoint()
         else:
             if request.savepoint is None:
                 self._submissions.discard_stale_submission(record, stays_readable=False)

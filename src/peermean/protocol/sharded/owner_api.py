@@ -5,6 +5,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from peermean.errors import ConflictError, UnavailableError
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS
 from peermean.protocol.engine.owner_api import ConfirmationCallback, OwnerApi
 from peermean.protocol.engine.status import (
@@ -22,12 +23,18 @@ from peermean.protocol.sharded.chain import ShardedChain
 from peermean.protocol.sharded.inputs import create_error
 from peermean.protocol.sharded.transitions import SessionStage
 from peermean.protocol.status import InputStatus, SessionStatus
+from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.repeats.exposure_report import Exposure
+from peermean.statistics.submission import Submission
 
 UNKNOWN_INPUT_REASON = (
     "this node may lack its latest submission or withdrawal, which still holds; "
     "submit or withdraw to replace it"
 )
+_DAMAGED_INPUT_REASON = (
+    "this node's copy of its submission was damaged on its disk; what was acknowledged still holds"
+)
+_UNRESOLVED_VERSION_MESSAGE = "this node is asking the holders which of its submissions was counted; retry"
 
 
 class ShardedOwnerApi(OwnerApi):
@@ -47,6 +54,30 @@ class ShardedOwnerApi(OwnerApi):
             else:
                 callback(None)
 
+    def has_automatic_call(self, session_id: str) -> bool:
+        return (
+            self._chain.inputs.find_automatic_savepoint(self._find_record(session_id).session_id) is not None
+        )
+
+    def list_pending_inputs(self) -> list[str]:
+        records = self._registry.unfinished.values()
+        return [record.session_id.hex() for record in records if self._get_input_status(record) == "pending"]
+
+    def get_submission(self, session_id: str) -> Submission | None:
+        """Nobody awaits the answer to an automatic request, so it shows only once its call has ended."""
+        savepoint = self._chain.inputs.find_automatic_savepoint(self._find_record(session_id).session_id)
+        return savepoint.decode_submission() if savepoint else super().get_submission(session_id)
+
+    def prepare_contribution_report(self, session_id: str) -> Callable[[], ContributionReport]:
+        if self._chain.inputs.counted_versions.is_resolving(self._find_record(session_id).session_id):
+            raise UnavailableError(_UNRESOLVED_VERSION_MESSAGE)
+        return super().prepare_contribution_report(session_id)
+
+    def _create_closed_error(self, record: SessionRecord) -> ConflictError | UnavailableError:
+        if self._chain.inputs.counted_versions.is_resolving(record.session_id):
+            return UnavailableError(_UNRESOLVED_VERSION_MESSAGE)
+        return super()._create_closed_error(record)
+
     def _store_submission(
         self,
         record: SessionRecord,
@@ -65,8 +96,15 @@ class ShardedOwnerApi(OwnerApi):
         self._record_input_change(record, has_input=False)
 
     def _annotate_input(self, record: SessionRecord, status: SessionStatus) -> SessionStatus:
-        if record.finished_at is None and self._chain.inputs.is_input_unknown(record):
-            status = replace(status, reason="; ".join(filter(None, (status.reason, UNKNOWN_INPUT_REASON))))
+        if record.finished_at is None:
+            reasons = [status.reason]
+            if self._chain.inputs.is_input_unknown(record):
+                reasons.append(UNKNOWN_INPUT_REASON)
+            if not record.has_input and self._submissions.is_damaged(record):
+                reasons.append(_DAMAGED_INPUT_REASON)
+            status = replace(status, reason="; ".join(filter(None, reasons)) or None)
+        if savepoint := self._chain.inputs.find_automatic_savepoint(record.session_id):
+            status = replace(status, has_input=savepoint.has_input)
         return replace(status, input_state=self._get_input_status(record))
 
     def _get_input_status(self, record: SessionRecord) -> InputStatus:

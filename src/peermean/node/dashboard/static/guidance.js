@@ -4,7 +4,8 @@ import { createBadge, createElement, createMessage, formatIdentifier } from "./d
 
 const DOCTOR_ADVICE = "Ask your node's operator to run “peermean doctor” before the next session.";
 const EXCLUSIONS = [
-  [/^no input/, "Your node held no submission at the close. Submit before the next session closes."],
+  [/^no input/, "You had no committed submission at the close. Submit before the next session closes."],
+  [/^an earlier session/, "Another session has counted you for this topic and period. No action is needed."],
   [/^absent/, `Your node was offline or too slow when the session closed. ${DOCTOR_ADVICE}`],
   [/^omitted/, "Too many nodes near yours were offline to keep your costs private. No action is needed."],
   [/^invalid/, `Other nodes rejected the data that your node sent. ${DOCTOR_ADVICE}`],
@@ -76,8 +77,19 @@ function createGuidance(severity, title, text, reason, ...actions) {
   return createMessage(severity, createElement("b", {}, title), " ", text, ...actions, details);
 }
 
-export function createDelayGuidance({ reason, has_input }) {
-  const ownInput = has_input ? "Your submission is saved; do not send it again. " : "";
+/** Say whether switching the node off can change the member's input. */
+export function createInputStateGuidance({ input_state }) {
+  if (input_state === "pending") {
+    const text = "Other members have not confirmed your latest submission or withdrawal. Keep your node running.";
+    return createGuidance("warning", "Pending.", text);
+  }
+  const text = "Other members hold its shares, so it counts even if you switch your node off.";
+  return input_state === "committed" && createGuidance("success", "Committed.", text);
+}
+
+export function createDelayGuidance({ reason, has_input, input_state }) {
+  const isSaved = has_input && input_state !== "pending";
+  const ownInput = isSaved ? "Your submission is saved; do not send it again. " : "";
   const text =
     `The session continues by itself when enough nodes answer. ${ownInput}Keep your node running. ` +
     "If this lasts, ask the organizer to contact the members that are offline.";
@@ -92,7 +104,8 @@ export function createCancellationGuidance({ reason }) {
 }
 
 /** Say nothing if the session has, or will have, no result that counts the stored submission. */
-function describeStoredInput({ has_input, status, is_counted, is_cancellation_pending }) {
+function describeStoredInput({ has_input, input_state, status, is_counted, is_cancellation_pending }) {
+  if (input_state === "pending") return "";
   if (status === "refused" || is_cancellation_pending || (has_input && is_counted === false)) return "";
   return has_input ? "Your earlier submission still counts." : "You have no submission.";
 }

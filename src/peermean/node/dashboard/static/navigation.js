@@ -11,7 +11,8 @@ function createLink(href, ...children) {
   return createElement("a", { href, "aria-current": location.hash === href && "page" }, ...children);
 }
 
-function describeParticipation({ status, has_input, is_counted }) {
+function describeParticipation({ status, has_input, input_state, is_counted }) {
+  if (input_state === "pending") return " · pending";
   if (status === "open") return has_input ? " · submitted" : " · not submitted";
   return is_counted === false && " · not counted";
 }

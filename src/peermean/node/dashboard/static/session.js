@@ -148,7 +148,7 @@ export function createSessionView(sessionId) {
     if (renderedSession === null || getBodyKey(session) !== getBodyKey(renderedSession))
       body.replaceChildren(createAsyncContainer(() => createBody(session, node)));
     renderedSession = session;
-    submission.setOpen(session.status === "open");
+    submission.setSession(session);
     submission.setWarnings(node.warnings);
     renderRejection();
     poll();

@@ -9,8 +9,9 @@ import {
   createNumberFormatter,
   createToolbar,
   formatInteger,
+  replaceChildren,
 } from "./dom.js";
-import { formatSessionLabel } from "./guidance.js";
+import { createInputStateGuidance, formatSessionLabel } from "./guidance.js";
 import { PagedTable } from "./table.js";
 
 const PAGE_SIZE = 10;
@@ -25,7 +26,7 @@ export function createLaneTable(spec, lanes) {
 }
 
 /**
- * Return the element, `setOpen(isOpen)`, `setWarnings(nodeWarnings)`, `poll()`, and `refresh()`, which
+ * Return the element, `setSession(session)`, `setWarnings(nodeWarnings)`, `poll()`, and `refresh()`, which
  * resolves to whether the node holds a submission, or to undefined if it did not say. `onChange` is called
  * when a submission that the card has shown, or its absence, is outdated.
  */
@@ -43,6 +44,8 @@ export function createSubmissionCard(session, onChange) {
   const toolbar = createToolbar(withdrawButton);
   const standingNote = createNote("Your standing submission is pending. Withdraw to stop it for this period.");
   standingNote.hidden = true;
+  const inputStateElement = createElement("div", { class: "input-state" });
+  let inputState;
   let isStandingPending = false;
   let etag; // Undefined before the first answer, and null without a submission.
   let showsError = false;
@@ -66,7 +69,9 @@ export function createSubmissionCard(session, onChange) {
 
   function updateControls() {
     const isUnconfirmed = localStorage.getItem(unconfirmedWithdrawalKey) !== null;
-    withdrawButton.hidden = etag == null && !isUnconfirmed && !isStandingPending;
+    // The holders can have an input that this node has lost.
+    const mayHaveInput = etag != null || isStandingPending || ["pending", "committed"].includes(inputState);
+    withdrawButton.hidden = !mayHaveInput && !isUnconfirmed;
     standingNote.hidden = etag !== null || !isStandingPending;
   }
 
@@ -99,7 +104,14 @@ export function createSubmissionCard(session, onChange) {
     return showsError || etag === undefined ? undefined : etag !== null;
   }
 
-  const setOpen = (isOpen) => (toolbar.hidden = !isOpen);
-  const element = createCard("Your submission", content, standingNote, toolbar, output);
-  return { element, setOpen, setWarnings, poll, refresh };
+  function setSession(latestSession) {
+    toolbar.hidden = latestSession.status !== "open";
+    if (inputState === latestSession.input_state) return;
+    inputState = latestSession.input_state;
+    replaceChildren(inputStateElement, createInputStateGuidance(latestSession));
+    updateControls();
+  }
+
+  const element = createCard("Your submission", inputStateElement, content, standingNote, toolbar, output);
+  return { element, setSession, setWarnings, poll, refresh };
 }
