@@ -125,10 +125,23 @@ def test_proposals_apply_in_either_order_and_only_once():
     assert one.members == other.members
     with pytest.raises(InvalidInputError, match="version 2 has applied"):
         apply_proposal(amend(one, expelled=["m40"]), addition)
-    later = amend(one, created_at=NOW + PROPOSAL_LIFETIME_SECONDS, expelled=["m40"])
+    later = amend(one, created_at=NOW + 2 * PROPOSAL_LIFETIME_SECONDS, expelled=["m40"])
     assert len(later.draft.extension.applied_proposals) == 1
     with pytest.raises(InvalidInputError, match="has expired"):
         apply_proposal(later, addition)
+
+
+def test_a_duplicate_proposal_cannot_undo_a_later_expulsion():
+    addition, duplicate = (propose(FIRST, name, added=[REQUESTS["m40"]]) for name in ("m00", "m01"))
+    with pytest.raises(InvalidInputError, match="version 2 has changed the same member"):
+        apply_proposal(amend(decide(FIRST, addition), expelled=["m40"]), duplicate)
+
+
+def test_neither_a_new_key_nor_a_suspension_voids_an_expulsion():
+    expulsion = propose(FIRST, expelled=["m39"])
+    record = Identity.from_seed("m39", b"n" * 32).describe_member("m39.example:1")
+    for successor in (amend(FIRST, proposer="m39", updated=[record]), amend(FIRST, suspended=["m39"])):
+        assert "m39" not in apply_proposal(successor, expulsion).map_records()
 
 
 def test_concurrent_policy_changes_both_take_effect():

@@ -33,6 +33,7 @@ class Amendment(msgspec.Struct, frozen=True, array_like=True):
     seed_signature: bytes
 
 
+@lru_cache(maxsize=4)
 def list_seed_sets(roster: Roster) -> list[tuple[int, ...]]:
     stream = RandomStream("seed signers", roster.roster_id)
     rows = [roster.neighbors[stream.draw_index(roster.member_count)] for _ in range(SEED_SET_COUNT)]

@@ -1,4 +1,6 @@
-"""A signed set of changes. It names no roster version, so its approvals stay valid when others overtake it.
+"""A signed set of changes. Its approvals stay valid when other versions overtake it.
+
+It becomes void only if a proposal that applies after its base version changes one of the same subjects.
 
 Every proposal needs the vote signatures of a quorum. `authority` only says when a node signs without its
 operator: after the board's approvals and the veto period, or at once for a member's own new key. What such a
@@ -23,7 +25,7 @@ from peermean.membership.validation import review_draft
 from peermean.membership.versions import AppliedProposal, Roster, RosterDraft
 
 MAX_PROPOSAL_BYTES = 2**18
-PROPOSAL_ID_SIZE = 32
+SUBJECT_SIZE = 8
 PROPOSAL_LIFETIME_SECONDS = 30 * 86_400
 OWN_ROTATION_INTERVAL_SECONDS = 86_400
 
@@ -50,6 +52,7 @@ class RecordList(msgspec.Struct, frozen=True, array_like=True):
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True, dict=True):
     alliance: str
+    base_version: int
     proposer: str
     created_at: int
     """In Unix seconds."""
@@ -69,6 +72,31 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True, dict=True):
     def proposal_id(self) -> bytes:
         """The digest of all fields but `signature`. The proposer and the approvers sign it."""
         return compute_digest("roster proposal", msgspec.structs.astuple(self)[:-1])
+
+    @cached_property
+    def size(self) -> int:
+        return len(msgspec.msgpack.encode(self))
+
+    @cached_property
+    def subjects(self) -> frozenset[bytes]:
+        """The digests of what the proposal changes.
+
+        The kinds are separate, so that neither a suspension nor a new key voids a member's expulsion. A
+        rotation without approvals has no subject, so that the thief of a key cannot void its replacement.
+        """
+        changes = self.changes
+        names_by_kind = {
+            "membership": [*(item.name for item in changes.added), *self.expelled],
+            "suspension": [*self.suspended, *self.reinstated],
+            "key": [item.name for item in self.rotated.list_records() if self.authority != Authority.OWN_KEY],
+            "address": [item.name for item in self.readdressed],
+            "setting": [*changes.policy, *["board allowance"] * self.renews_board],
+        }
+        return frozenset(
+            compute_digest("proposal subject", kind, name)[:SUBJECT_SIZE]
+            for kind, names in names_by_kind.items()
+            for name in names
+        )
 
     @property
     def expires_at(self) -> int:
@@ -100,6 +128,7 @@ def create_proposal(roster: Roster, identity: Identity, changes: RosterChanges, 
     readdressed = [item for item in changes.updated if _is_address_change(records[item.name], item)]
     proposal = Proposal(
         alliance=roster.draft.alliance,
+        base_version=roster.version,
         proposer=identity.name,
         created_at=created_at,
         authority=Authority.MEMBERS,
@@ -130,10 +159,14 @@ def sign_proposal(proposal: Proposal, identity: Identity) -> Proposal:
 
 def apply_proposal(previous: Roster, proposal: Proposal, seed_signers: tuple[str, ...] = ()) -> RosterDraft:
     """Return the checked next draft. Raise InvalidInputError if `proposal` does not apply to `previous`."""
-    if (size := len(msgspec.msgpack.encode(proposal))) > MAX_PROPOSAL_BYTES:
-        raise InvalidInputError(f"the proposal has {size} bytes, at most {MAX_PROPOSAL_BYTES}; split it")
-    if proposal.alliance != previous.draft.alliance:
-        raise InvalidInputError("the proposal is for another alliance")
+    if proposal.size > MAX_PROPOSAL_BYTES:
+        raise InvalidInputError(
+            f"the proposal has {proposal.size} bytes, at most {MAX_PROPOSAL_BYTES}; split it"
+        )
+    if proposal.alliance != previous.draft.alliance or proposal.base_version > previous.version:
+        raise InvalidInputError("the proposal is for another alliance or a later roster version")
+    if reason := find_void_reason(previous, proposal):
+        raise InvalidInputError(reason)
     applied_proposals = _record_proposal(previous, proposal)
     draft, records = apply_changes(previous, proposal.changes), previous.draft.map_records()
     for member in proposal.readdressed:
@@ -150,6 +183,21 @@ def apply_proposal(previous: Roster, proposal: Proposal, seed_signers: tuple[str
     draft = replace(draft, extension=extension, seed_signers=seed_signers)
     review_draft(draft, previous)
     return draft
+
+
+def find_void_reason(roster: Roster, proposal: Proposal) -> str | None:
+    """Return why `proposal` applies neither to `roster` nor to any later version, or None.
+
+    The newest applied proposal serves as the clock by which older ones expire.
+    """
+    for item in roster.draft.get_extension().applied_proposals:
+        if item.proposal_id == proposal.proposal_id:
+            return f"roster version {item.version} has applied the proposal"
+        if item.created_at >= proposal.expires_at:
+            return "the proposal has expired"
+        if item.version > proposal.base_version and not proposal.subjects.isdisjoint(item.subjects):
+            return f"roster version {item.version} has changed the same member or setting"
+    return None
 
 
 def has_changes(previous: RosterDraft, draft: RosterDraft) -> bool:
@@ -178,17 +226,15 @@ def _is_address_change(old: Record, new: Record) -> bool:
 
 
 def _record_proposal(previous: Roster, proposal: Proposal) -> tuple[AppliedProposal, ...]:
-    """The newest applied proposal serves as the clock by which older ones expire."""
-    applied = previous.draft.get_extension().applied_proposals
-    for item in applied:
-        if item.proposal_id == proposal.proposal_id:
-            raise InvalidInputError(f"roster version {item.version} has applied the proposal")
-        if item.created_at >= proposal.expires_at:
-            raise InvalidInputError("the proposal has expired")
+    """An entry is needed until every proposal that could be pending when it applied has expired."""
     rotated_name = proposal.proposer if proposal.authority is Authority.OWN_KEY else ""
-    entry = AppliedProposal(proposal.proposal_id, proposal.created_at, previous.version + 1, rotated_name)
-    kept = [item for item in applied if item.created_at + PROPOSAL_LIFETIME_SECONDS > proposal.created_at]
-    return (*kept, entry)
+    subjects = tuple(sorted(proposal.subjects))
+    entry = AppliedProposal(
+        proposal.proposal_id, proposal.created_at, previous.version + 1, rotated_name, subjects
+    )
+    min_created_at = proposal.created_at - 2 * PROPOSAL_LIFETIME_SECONDS
+    applied = previous.draft.get_extension().applied_proposals
+    return (*(item for item in applied if item.created_at > min_created_at), entry)
 
 
 def _count_board_changes(previous: Roster, proposal: Proposal) -> tuple[int, int]:

@@ -33,6 +33,8 @@ class AppliedProposal(msgspec.Struct, frozen=True, array_like=True, gc=False):
     version: int
     rotated_name: str
     """The member that rotated its key without approvals, or empty."""
+    subjects: tuple[bytes, ...]
+    """See `Proposal.subjects`."""
 
 
 class DraftExtension(

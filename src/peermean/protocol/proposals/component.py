@@ -1,0 +1,227 @@
+"""A member's part in roster proposals: its owner's requests, its own signatures, and the amendments."""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from peermean.decoding import ProtocolViolationError
+from peermean.errors import ConflictError, LimitExceededError
+from peermean.membership.amendments import Amendment, compute_seed_statement, list_seed_sets
+from peermean.membership.changes import RosterChanges
+from peermean.membership.proposals import Authority, Proposal, create_proposal, sign_proposal
+from peermean.membership.roster import Roster
+from peermean.protocol.components.component import Component, FrameHandlers
+from peermean.protocol.instance.context import Services
+from peermean.protocol.proposals.delegation import find_approval_time, has_board_approval
+from peermean.protocol.proposals.frames import Opinion, ProposalInventory, ProposalUpdate, Verdict
+from peermean.protocol.proposals.pool import ProposalPool
+from peermean.protocol.proposals.tally import Tally
+
+SEED_SET_DELAY_ROUND_TRIPS = 20
+"""Each further set of seed signers waits this much longer, so that normally only one graph can result."""
+
+
+class ProposalComponent(Component):
+    def __init__(self, services: Services) -> None:
+        super().__init__(services)
+        self.amendment_listeners: list[Callable[[], None]] = []
+        """Called when `list_amendments` may have a new item."""
+        self._pool = ProposalPool(services)
+        self.tallies = self._pool.tallies
+        self._is_stopped = False
+        self._seeded_id = b""
+        """The approved proposal that is next, and the clock's round trips at which it became that."""
+        self._seeded_at_round_trips = 0.0
+
+    @property
+    def roster(self) -> Roster:
+        return self._pool.roster
+
+    def get_frame_handlers(self) -> FrameHandlers:
+        return {ProposalInventory: self._handle_inventory, ProposalUpdate: self._handle_update}
+
+    def start(self) -> None:
+        """The store may hold proposals of later versions, so only void ones are deleted."""
+        for proposal in () if self._is_stopped else list(self._pool.storage.list_proposals()):
+            if self._pool.is_void(proposal):
+                self._pool.remove_proposal(proposal.proposal_id)
+            elif self._pool.is_current(proposal):
+                self._resume_proposal(proposal)
+        for peer in self.services.neighbors:
+            self.handle_link_loss(peer)
+
+    def stop(self) -> None:
+        """Leave the proposals to the engine of a later version."""
+        self._is_stopped = True
+        self.tallies.clear()
+
+    def set_roster(self, roster: Roster) -> None:
+        """Continue under the later version `roster`, which has the same full members and keys."""
+        self._pool.roster, self._seeded_id = roster, b""
+        for tally in list(self.tallies.values()):
+            tally.set_roster(roster)
+            if self._pool.is_void(tally.proposal):
+                self._pool.remove_proposal(tally.proposal_id)
+        for peer in self.services.neighbors:
+            self._pool.gossip.request_sync(peer)
+
+    def list_amendments(self) -> list[Amendment]:
+        """Return the amendments that are valid for `roster`, the oldest proposal first."""
+        amendments = ((tally, tally.find_amendment()) for tally in self._list_approved())
+        return [item for tally, item in amendments if item and tally.review_proposal()[1] is None]
+
+    def propose_changes(self, changes: RosterChanges) -> Tally:
+        """Create and approve a proposal. A repeated call returns the pending proposal of these changes."""
+        services = self.services
+        proposal = create_proposal(
+            self.roster, services.identity, changes, int(services.host.get_unix_seconds())
+        )
+        for tally in self.tallies.values():
+            fields = {name: getattr(proposal, name) for name in ("base_version", "created_at", "signature")}
+            if replace(tally.proposal, **fields) == proposal and not tally.is_withdrawn:
+                return tally
+        if proposal.proposal_id in self.tallies:
+            proposal = sign_proposal(replace(proposal, created_at=proposal.created_at + 1), services.identity)
+        if not self._pool.has_quota(proposal):
+            raise LimitExceededError(
+                f"{proposal.proposer} has too many pending proposals; an organizer or the board may have more"
+            )
+        tally = self._pool.add_proposal(proposal, services.own_index)
+        self.give_verdict(tally, Verdict.APPROVAL)
+        return tally
+
+    def give_verdict(self, tally: Tally, verdict: Verdict) -> None:
+        """Sign the owner's approval or veto. An approval is final, except that a proposer can withdraw."""
+        if verdict is Verdict.APPROVAL:
+            if (
+                reason := "its proposer has withdrawn it"
+                if tally.is_withdrawn
+                else tally.review_proposal()[1]
+            ):
+                raise ConflictError(f"cannot approve the proposal: {reason}")
+        elif tally.certificate is not None:
+            raise ConflictError("cannot veto the proposal: a quorum has approved it")
+        self._pool.storage.write_own_verdict(tally.proposal_id, verdict)
+        self._sign_opinion(tally, verdict)
+        self._advance_tally(tally)
+
+    def handle_round(self) -> None:
+        if self._is_stopped:
+            return
+        self._pool.gossip.handle_round()
+        now_seconds, can_review = self.services.host.get_unix_seconds(), True
+        for tally in list(self.tallies.values()):
+            if now_seconds >= tally.proposal.expires_at:
+                self._pool.remove_proposal(tally.proposal_id)
+            elif self._is_approval_due(tally) and (tally.is_reviewed or can_review):
+                can_review &= tally.is_reviewed  # A review takes time in proportion to the roster.
+                if tally.review_proposal()[1] is None:
+                    self._sign_opinion(tally, Verdict.APPROVAL)
+                    self._advance_tally(tally)
+        self._sign_seed()
+
+    def handle_link_loss(self, peer: int) -> None:
+        if self.tallies:
+            self._pool.gossip.request_sync(peer)
+
+    def handle_peer_change(self, peer: int) -> None:
+        if self.services.failure_detector.peers[peer].is_down:
+            self.handle_link_loss(peer)
+
+    def _resume_proposal(self, proposal: Proposal) -> None:
+        """After a key rotation, the member signs its proposals and its owner's verdicts again."""
+        identity, storage = self.services.identity, self._pool.storage
+        is_own = (
+            proposal.proposer == identity.name and storage.read_own_verdict(proposal.proposal_id) is not None
+        )
+        if is_own and proposal.authority is not Authority.OWN_KEY:
+            proposal = sign_proposal(proposal, identity)
+        if proposal.is_signed(self.roster):
+            tally = self.tallies[proposal.proposal_id] = storage.load_tally(self.roster, proposal)
+            self._restore_own_opinion(tally)
+            self._advance_tally(tally)
+
+    def _restore_own_opinion(self, tally: Tally) -> None:
+        if (verdict := self._pool.storage.read_own_verdict(tally.proposal_id)) is not None:
+            self._sign_opinion(tally, verdict)
+
+    def _handle_inventory(self, peer: int, inventory: ProposalInventory) -> None:
+        if self._accepts_frames(peer):
+            self._pool.gossip.add_inventory(peer, inventory)
+
+    def _handle_update(self, peer: int, update: ProposalUpdate) -> None:
+        if not self._accepts_frames(peer):
+            return
+        is_known = update.proposal_id in self.tallies
+        try:
+            if self._pool.receive_update(peer, update) and update.has_more:
+                self._pool.gossip.request_sync(peer)
+        finally:  # The items before an invalid one are kept.
+            if tally := self.tallies.get(update.proposal_id):
+                if not is_known:
+                    self._restore_own_opinion(tally)
+                self._advance_tally(tally)
+
+    def _accepts_frames(self, peer: int) -> bool:
+        if peer not in self.services.neighbors:
+            raise ProtocolViolationError(f"member {peer} exchanges roster proposals but is not a neighbor")
+        return not self._is_stopped
+
+    def _sign_opinion(self, tally: Tally, verdict: Verdict) -> None:
+        identity, own_index = self.services.identity, self.services.own_index
+        if own_index not in tally.opinions[verdict]:
+            vote = identity.sign_vote(tally.proposal_id) if verdict is Verdict.APPROVAL else b""
+            opinion = Opinion(verdict, vote, b"")
+            opinion = replace(opinion, signature=identity.sign(opinion.compute_statement(tally.proposal_id)))
+            self._pool.add_opinion(tally, own_index, opinion, own_index)
+
+    def _advance_tally(self, tally: Tally) -> None:
+        if tally.board_approved_at is None and has_board_approval(tally):
+            tally.board_approved_at = self.services.host.get_unix_seconds()
+            self._pool.storage.write_board_approval_time(tally)
+        if (
+            tally.certificate is None
+            and not tally.is_withdrawn
+            and (certificate := tally.create_certificate())
+        ):
+            self._pool.add_certificate(tally, certificate, self.services.own_index)
+        if tally.certificate is not None:
+            self._sign_seed()
+            if tally.find_amendment():
+                self._notify_listeners()
+
+    def _is_approval_due(self, tally: Tally) -> bool:
+        if tally.certificate or any(self.services.own_index in item for item in tally.opinions.values()):
+            return False
+        now_seconds = self.services.host.get_unix_seconds()
+        approval_time = find_approval_time(tally, now_seconds)
+        return approval_time is not None and approval_time <= now_seconds
+
+    def _list_approved(self) -> list[Tally]:
+        approved = (tally for tally in self.tallies.values() if tally.certificate)
+        return sorted(approved, key=lambda tally: (tally.proposal.created_at, tally.proposal_id))
+
+    def _sign_seed(self) -> None:
+        """Sign the seed of the oldest approved proposal, unless some amendment is complete."""
+        own_index, approved = self.services.own_index, self._list_approved()
+        seed_sets = list_seed_sets(self.roster) if approved else []
+        rank = next((index for index, signers in enumerate(seed_sets) if own_index in signers), None)
+        if rank is None or self.list_amendments():
+            return
+        tally = next((item for item in approved if item.review_proposal()[1] is None), None)
+        if tally is None or own_index in tally.seeds:
+            return
+        round_trip_count = self.services.clock.count_round_trips()
+        if self._seeded_id != tally.proposal_id:
+            self._seeded_id, self._seeded_at_round_trips = tally.proposal_id, round_trip_count
+        if round_trip_count >= self._seeded_at_round_trips + rank * SEED_SET_DELAY_ROUND_TRIPS:
+            signature = self.services.identity.sign_vote(
+                compute_seed_statement(self.roster, tally.proposal_id)
+            )
+            self._pool.add_seed(tally, own_index, signature, own_index)
+            if tally.find_amendment():
+                self._notify_listeners()
+
+    def _notify_listeners(self) -> None:
+        for listener in self.amendment_listeners:
+            listener()

@@ -1,0 +1,35 @@
+"""When a node approves a proposal without its operator. `membership.proposals` limits such proposals."""
+
+from peermean.membership.proposals import Authority
+from peermean.protocol.proposals.tally import Tally
+
+MAX_OWN_ROTATION_AGE_SECONDS = 2 * 86_400
+"""Otherwise a member could backdate a month's rotations, and cause as many versions at once."""
+
+
+def has_board_approval(tally: Tally) -> bool:
+    policy = tally.roster.policy.membership_policy
+    return (
+        tally.proposal.authority is Authority.BOARD and tally.count_board_approvals() >= policy.board_quorum
+    )
+
+
+def is_vetoed(tally: Tally) -> bool:
+    """Return whether so many have vetoed the board's proposal that only operators approve it."""
+    veto_count = tally.roster.policy.membership_policy.board_veto_count
+    return tally.proposal.authority is Authority.BOARD and len(tally.list_vetoers()) >= veto_count
+
+
+def find_approval_time(tally: Tally, now_seconds: float) -> float | None:
+    """Return the Unix time from which this node approves by itself, or None if that is not scheduled.
+
+    The veto period starts when this node has the board's approvals, so the board cannot backdate it.
+    """
+    proposal = tally.proposal
+    if tally.is_withdrawn or is_vetoed(tally):
+        return None
+    if proposal.authority is Authority.OWN_KEY:
+        return now_seconds if now_seconds < proposal.created_at + MAX_OWN_ROTATION_AGE_SECONDS else None
+    if tally.board_approved_at is None or not has_board_approval(tally):
+        return None
+    return tally.board_approved_at + 3600 * tally.roster.policy.membership_policy.board_veto_hours

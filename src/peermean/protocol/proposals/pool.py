@@ -1,0 +1,139 @@
+"""The pending proposals of one member: it verifies, bounds, stores and forwards what arrives."""
+
+from itertools import chain
+
+from peermean.crypto.multisignatures import VOTE_SIGNATURE_SIZE
+from peermean.crypto.signatures import verify_signature
+from peermean.decoding import ProtocolViolationError
+from peermean.membership.amendments import compute_seed_statement, list_seed_sets
+from peermean.membership.proposals import MAX_PROPOSAL_BYTES, Proposal, find_void_reason
+from peermean.protocol.core.quorum import QuorumCertificate, verify_quorum
+from peermean.protocol.instance.context import Services
+from peermean.protocol.proposals.frames import Opinion, ProposalUpdate, Verdict
+from peermean.protocol.proposals.gossip import CERTIFICATE, PROPOSAL, SEED, ProposalGossip
+from peermean.protocol.proposals.storage import ProposalStorage
+from peermean.protocol.proposals.tally import Tally
+
+MAX_CLOCK_SKEW_SECONDS = 600
+MEMBER_QUOTA = 16, 2**18
+OFFICER_QUOTA = 512, 2**22
+"""The pending proposals and their bytes per proposer. The larger quota is for organizers and the board."""
+
+
+class ProposalPool:
+    def __init__(self, services: Services) -> None:
+        self.roster = services.roster
+        self.tallies: dict[bytes, Tally] = {}
+        self.storage = ProposalStorage(services.host)
+        self.gossip = ProposalGossip(services, self.tallies)
+        self._host = services.host
+
+    def is_current(self, proposal: Proposal) -> bool:
+        """Return whether `proposal` can be pending now. The caller checks its signature."""
+        return (
+            proposal.alliance == self.roster.draft.alliance
+            and proposal.base_version <= self.roster.version
+            and proposal.size <= MAX_PROPOSAL_BYTES
+            and proposal.created_at <= self._host.get_unix_seconds() + MAX_CLOCK_SKEW_SECONDS
+            and not self.is_void(proposal)
+        )
+
+    def is_void(self, proposal: Proposal) -> bool:
+        is_expired = self._host.get_unix_seconds() >= proposal.expires_at
+        return is_expired or find_void_reason(self.roster, proposal) is not None
+
+    def has_quota(self, proposal: Proposal) -> bool:
+        """A withdrawn proposal counts until it expires, so that a member cannot flood by replacing them."""
+        policy, name = self.roster.policy, proposal.proposer
+        is_officer = name in policy.organizers or name in policy.membership_policy.board
+        max_count, max_bytes = OFFICER_QUOTA if is_officer else MEMBER_QUOTA
+        sizes = [item.proposal.size for item in self.tallies.values() if item.proposal.proposer == name]
+        return len(sizes) < max_count and sum(sizes) + proposal.size <= max_bytes
+
+    def add_proposal(self, proposal: Proposal, sender: int) -> Tally:
+        tally = self.tallies[proposal.proposal_id] = self.storage.load_tally(self.roster, proposal)
+        self.storage.write_proposal(proposal)
+        self.gossip.add_news(tally, PROPOSAL, sender)
+        return tally
+
+    def remove_proposal(self, proposal_id: bytes) -> None:
+        self.tallies.pop(proposal_id, None)
+        self.storage.delete_proposal(proposal_id)
+
+    def add_opinion(self, tally: Tally, index: int, opinion: Opinion, sender: int) -> None:
+        tally.opinions[opinion.verdict][index] = opinion
+        self.storage.write_opinion(tally, index, opinion)
+        self.gossip.add_news(tally, (opinion.verdict, index), sender)
+
+    def add_certificate(self, tally: Tally, certificate: QuorumCertificate, sender: int) -> None:
+        tally.certificate = certificate
+        self.gossip.add_news(tally, CERTIFICATE, sender)
+
+    def add_seed(self, tally: Tally, index: int, signature: bytes, sender: int) -> None:
+        tally.seeds[index] = signature
+        self.gossip.add_news(tally, (SEED, index), sender)
+
+    def receive_update(self, peer: int, update: ProposalUpdate) -> Tally | None:
+        """Keep what is new in `update`, and return its tally if there was anything."""
+        tally = self.tallies.get(update.proposal_id)
+        if tally is None:
+            if (tally := self._receive_proposal(peer, update)) is None:
+                return None
+            is_new = True
+        else:
+            is_new = False
+            if update.proposal:
+                self.gossip.record_duplicate(tally, PROPOSAL, peer)
+        if update.certificate and tally.certificate is None:
+            self._verify_certificate(update.proposal_id, update.certificate)
+            self.add_certificate(tally, update.certificate, peer)
+            is_new = True
+        for index, opinion in update.opinions:
+            is_new |= self._receive_opinion(peer, tally, index, opinion)
+        if update.roster_id == self.roster.roster_id:
+            for index in sorted(update.seeds.keys() - tally.seeds.keys()):
+                self._receive_seed(peer, tally, index, update.seeds[index])
+                is_new = True
+        return tally if is_new else None
+
+    def _receive_proposal(self, peer: int, update: ProposalUpdate) -> Tally | None:
+        """An approved proposal needs no quota: a proposer may have filled it differently at each member."""
+        proposal = update.proposal
+        if proposal is None or not self.is_current(proposal):
+            return None
+        if proposal.proposal_id != update.proposal_id or not proposal.is_signed(self.roster):
+            raise ProtocolViolationError("the roster proposal has another ID or an invalid signature")
+        if not self.has_quota(proposal):
+            if update.certificate is None:
+                return None
+            self._verify_certificate(update.proposal_id, update.certificate)
+        return self.add_proposal(proposal, peer)
+
+    def _verify_certificate(self, proposal_id: bytes, certificate: QuorumCertificate) -> None:
+        if not verify_quorum(self.roster, proposal_id, certificate):
+            raise ProtocolViolationError("the certificate of a roster proposal is invalid")
+
+    def _receive_opinion(self, peer: int, tally: Tally, index: int, opinion: Opinion) -> bool:
+        if index in tally.opinions[opinion.verdict]:
+            self.gossip.record_duplicate(tally, (opinion.verdict, index), peer)
+            return False
+        vote_size = VOTE_SIGNATURE_SIZE if opinion.verdict is Verdict.APPROVAL else 0
+        if (
+            index not in range(self.roster.member_count)
+            or len(opinion.vote) != vote_size
+            or not verify_signature(
+                self.roster.members[index].signing_key,
+                opinion.compute_statement(tally.proposal_id),
+                opinion.signature,
+            )
+        ):
+            raise ProtocolViolationError(f"the opinion of member {index} on a roster proposal is invalid")
+        self.add_opinion(tally, index, opinion, peer)
+        return True
+
+    def _receive_seed(self, peer: int, tally: Tally, index: int, signature: bytes) -> None:
+        statement = compute_seed_statement(self.roster, tally.proposal_id)
+        is_signer = index in chain(*list_seed_sets(self.roster))
+        if not is_signer or not self.roster.vote_keys.select_valid(statement, {index: signature})[0].any():
+            raise ProtocolViolationError(f"the seed signature of member {index} is invalid")
+        self.add_seed(tally, index, signature, peer)

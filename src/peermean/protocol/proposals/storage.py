@@ -1,0 +1,79 @@
+"""The stored proposals and opinions. All roster versions share them, so members are identified by name.
+
+Everything here but the owner's verdicts can be fetched again from the neighbors.
+"""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from peermean.membership.proposals import Proposal
+from peermean.membership.roster import Roster
+from peermean.protocol.core.frames import encode
+from peermean.protocol.core.host import LOCK_PREFIX, Host
+from peermean.protocol.proposals.frames import Opinion, Verdict
+from peermean.protocol.proposals.tally import Tally
+
+_PROPOSAL_PREFIX = f"{LOCK_PREFIX}proposal/"
+_DETAIL_PREFIX = f"{LOCK_PREFIX}proposal-detail/"
+
+
+class _StoredOpinion(msgspec.Struct, array_like=True, frozen=True):
+    name: str
+    signing_key: bytes
+    opinion: Opinion
+
+
+class ProposalStorage:
+    def __init__(self, host: Host) -> None:
+        self._host = host
+
+    def list_proposals(self) -> Iterator[Proposal]:
+        for key in self._host.list_recent_keys(_PROPOSAL_PREFIX):
+            yield msgspec.msgpack.decode(self._host.read(key) or b"", type=Proposal)
+
+    def write_proposal(self, proposal: Proposal) -> None:
+        self._host.write(_PROPOSAL_PREFIX + proposal.proposal_id.hex(), encode(proposal))
+
+    def delete_proposal(self, proposal_id: bytes) -> None:
+        self._host.delete_prefix(_PROPOSAL_PREFIX + proposal_id.hex())
+        self._host.delete_prefix(_get_key(proposal_id, ""))
+
+    def load_tally(self, roster: Roster, proposal: Proposal) -> Tally:
+        """Return the tally with the stored opinions of the members that `roster` lists with the same key."""
+        tally = Tally(roster, proposal)
+        for key in self._host.list_recent_keys(_get_key(tally.proposal_id, "opinion/")):
+            item = msgspec.msgpack.decode(self._host.read(key) or b"", type=_StoredOpinion)
+            index = roster.find_index(item.name)
+            if index is not None and roster.members[index].signing_key == item.signing_key:
+                tally.opinions[item.opinion.verdict][index] = item.opinion
+        if stored_time := self._read_detail(tally.proposal_id, "board-approved-at"):
+            tally.board_approved_at = float(stored_time)
+        return tally
+
+    def write_opinion(self, tally: Tally, index: int, opinion: Opinion) -> None:
+        member = tally.roster.members[index]
+        key = _get_key(tally.proposal_id, f"opinion/{opinion.verdict.value}/{member.name}")
+        self._host.write(key, encode(_StoredOpinion(member.name, member.signing_key, opinion)))
+
+    def write_board_approval_time(self, tally: Tally) -> None:
+        self._host.write(
+            _get_key(tally.proposal_id, "board-approved-at"), repr(tally.board_approved_at).encode()
+        )
+
+    def write_own_verdict(self, proposal_id: bytes, verdict: Verdict) -> None:
+        """With it, the member signs again after a key rotation."""
+        self._host.write(_get_key(proposal_id, "own-verdict"), b"%d" % verdict)
+
+    def read_own_verdict(self, proposal_id: bytes) -> Verdict | None:
+        stored = self._read_detail(proposal_id, "own-verdict")
+        return Verdict(int(stored)) if stored else None
+
+    def _read_detail(self, proposal_id: bytes, name: str) -> bytes | None:
+        """The key is never archived, so an unreadable archive must not fail the lookup."""
+        key = _get_key(proposal_id, name)
+        return self._host.read(key) if self._host.list_recent_keys(key) else None
+
+
+def _get_key(proposal_id: bytes, name: str) -> str:
+    return f"{_DETAIL_PREFIX}{proposal_id.hex()}/{name}"

@@ -1,0 +1,89 @@
+"""One pending proposal and the verified signatures that a member has collected for it."""
+
+import numpy as np
+
+from peermean.crypto.multisignatures import aggregate_signatures
+from peermean.errors import InvalidInputError
+from peermean.membership.amendments import Amendment, list_seed_sets
+from peermean.membership.descriptions import describe_changes
+from peermean.membership.proposals import Proposal, apply_proposal
+from peermean.membership.roster import Roster
+from peermean.protocol.core.quorum import QuorumCertificate, encode_bitmap
+from peermean.protocol.proposals.frames import Holding, Opinion, Verdict
+
+
+class Tally:
+    def __init__(self, roster: Roster, proposal: Proposal) -> None:
+        self.proposal = proposal
+        self.proposal_id = proposal.proposal_id
+        self.opinions: dict[Verdict, dict[int, Opinion]] = {verdict: {} for verdict in Verdict}
+        self.certificate: QuorumCertificate | None = None
+        self.board_approved_at: float | None = None
+        """The Unix time at which this member first had the board's approvals."""
+        self._invalid_voters: set[int] = set()
+        self.set_roster(roster)
+
+    def set_roster(self, roster: Roster) -> None:
+        """Continue under `roster`, which has the same full members and keys as the previous version."""
+        self.roster = roster
+        self.seeds: dict[int, bytes] = {}
+        self._review: tuple[list[str], str | None] | None = None
+
+    @property
+    def is_reviewed(self) -> bool:
+        return self._review is not None
+
+    @property
+    def is_withdrawn(self) -> bool:
+        """A proposer withdraws with a veto. That has no effect once a quorum has approved."""
+        proposer = self.roster.find_index(self.proposal.proposer)
+        return proposer in self.opinions[Verdict.VETO] and self.certificate is None
+
+    def review_proposal(self) -> tuple[list[str], str | None]:
+        """Return the changes to the current version, or else why the proposal does not apply to it."""
+        if self._review is None:
+            try:
+                self._review = describe_changes(self.roster, apply_proposal(self.roster, self.proposal)), None
+            except InvalidInputError as error:
+                self._review = [], str(error)
+        return self._review
+
+    def list_names(self, verdict: Verdict) -> set[str]:
+        return {self.roster.members[index].name for index in self.opinions[verdict]}
+
+    def count_board_approvals(self) -> int:
+        board = self.roster.policy.membership_policy.board
+        return sum(self.roster.get_index(name) in self.opinions[Verdict.APPROVAL] for name in board)
+
+    def list_vetoers(self) -> list[str]:
+        """A member has no veto against its own suspension."""
+        return sorted(self.list_names(Verdict.VETO).difference(self.proposal.suspended))
+
+    def create_certificate(self) -> QuorumCertificate | None:
+        """Return the sum of the approvals, if those with valid votes are a quorum."""
+        approvals = self.opinions[Verdict.APPROVAL]
+        if len(approvals) - len(self._invalid_voters) < self.roster.quorum:
+            return None
+        votes = {index: item.vote for index, item in approvals.items() if index not in self._invalid_voters}
+        signers, signature = self.roster.vote_keys.select_valid(self.proposal_id, votes)
+        self._invalid_voters.update(index for index in votes if not signers[index])
+        if np.count_nonzero(signers) < self.roster.quorum:
+            return None
+        return QuorumCertificate(encode_bitmap(signers), signature)
+
+    def find_amendment(self) -> Amendment | None:
+        """Return the amendment with the first complete set of seed signers."""
+        if self.certificate is None or not self.seeds:
+            return None
+        for index, signers in enumerate(list_seed_sets(self.roster)):
+            if self.seeds.keys() >= set(signers):
+                seed_signature = aggregate_signatures(self.seeds[signer] for signer in signers)
+                return Amendment(
+                    self.proposal, self.certificate.signers, self.certificate.signature, index, seed_signature
+                )
+        return None
+
+    def create_holding(self) -> Holding:
+        members = np.arange(self.roster.member_count)
+        approvals, vetoes = (encode_bitmap(np.isin(members, list(self.opinions[item]))) for item in Verdict)
+        return Holding((approvals, vetoes), self.certificate is not None, frozenset(self.seeds))

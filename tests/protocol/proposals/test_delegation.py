@@ -1,0 +1,83 @@
+"""Nodes approve by themselves only the board's unvetoed proposals and a member's own new key."""
+
+import pytest
+from msgspec.structs import replace
+
+from peermean.membership.changes import RosterChanges
+from peermean.membership.identity import Identity
+from peermean.membership.proposals import Authority, create_proposal, sign_proposal
+from peermean.protocol.proposals.frames import Verdict
+from peermean.testing.proposal_network import ProposalNetwork
+
+BOARD = [f"member-000{index}" for index in (1, 2, 3)]
+
+
+@pytest.fixture
+def network():
+    return ProposalNetwork(24, board=BOARD)
+
+
+def advance_clocks(network, hours):
+    network.simulation.run_for(3)
+    for node in network.simulation.nodes:
+        node.clock_skew_seconds += 3600 * hours
+    network.simulation.run_for(10)
+
+
+def list_approvers(network, proposal_id):
+    return sorted(network.get_component(20).tallies[proposal_id].opinions[Verdict.APPROVAL])
+
+
+def test_the_veto_period_starts_with_the_approval_of_the_board_and_survives_restarts(network):
+    proposal_id = network.propose_changes(1, suspended=["member-0009"])
+    advance_clocks(network, 100)
+    network.give_verdicts(proposal_id, [2])
+    advance_clocks(network, 47)
+    assert list_approvers(network, proposal_id) == [1, 2]
+    for member in network.members:
+        network.simulation.restart(member)
+    advance_clocks(network, 1)
+    assert network.wait_for_amendment().proposal.suspended == ("member-0009",)
+
+
+@pytest.mark.parametrize(("vetoers", "is_vetoed"), [([5, 6], False), ([5, 6, 9], False), ([5, 6, 7], True)])
+def test_three_vetoes_besides_the_suspended_member_leave_the_decision_to_the_operators(
+    network, vetoers, is_vetoed
+):
+    proposal_id = network.propose_changes(1, suspended=["member-0009"])
+    network.give_verdicts(proposal_id, [2])
+    network.give_verdicts(proposal_id, vetoers, Verdict.VETO)
+    advance_clocks(network, 48)
+    assert set(vetoers).isdisjoint(list_approvers(network, proposal_id))
+    if is_vetoed:
+        assert list_approvers(network, proposal_id) == [1, 2]
+        network.give_verdicts(proposal_id, range(10, 24))
+    assert network.wait_for_amendment().proposal.proposal_id == proposal_id
+
+
+@pytest.mark.parametrize("authority", [Authority.BOARD, Authority.OWN_KEY])
+def test_no_node_approves_an_expulsion_under_a_false_authority(network, authority):
+    identity = network.simulation.identities[1]
+    changes = RosterChanges(expelled=["member-0009"])
+    proposal = create_proposal(network.roster, identity, changes, int(network.get_unix_seconds()))
+    proposal = sign_proposal(replace(proposal, authority=authority), identity)
+    network.get_component(1)._pool.add_proposal(proposal, 1)
+    network.wait_until_known(proposal.proposal_id, network.members)
+    for member in (1, 2, 3):
+        component = network.get_component(member)
+        component._sign_opinion(component.tallies[proposal.proposal_id], Verdict.APPROVAL)
+    advance_clocks(network, 48)
+    assert list_approvers(network, proposal.proposal_id) == [1, 2, 3]
+
+
+def test_a_rotation_needs_no_operator_and_keeps_the_proposals_and_approvals_of_the_member(network):
+    own_id = network.propose_changes(7, expelled=["member-0009"])
+    other_id = network.propose_changes(8, expelled=["member-0010"])
+    network.give_verdicts(own_id, [11])
+    network.give_verdicts(other_id, [7])
+    identity = Identity.from_seed("member-0007", b"n" * 32)
+    network.propose_changes(7, updated=[identity.describe_member(network.roster.members[7].address)])
+    network.install_amendment(network.wait_for_amendment(), identity)
+    network.simulation.run_for(10)
+    assert network.roster.get_key_generation("member-0007") == 1
+    assert (list_approvers(network, own_id), list_approvers(network, other_id)) == ([7, 11], [7, 8])
