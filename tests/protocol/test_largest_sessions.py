@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from peermean.crypto.field import ELEMENT_SIZE
 from peermean.errors import LimitExceededError
-from peermean.membership.roster import MAX_MEMBER_COUNT
+from peermean.membership.member import MAX_MEMBER_COUNT
 from peermean.node.runtime.batches import MAX_ENGINE_FRAME_SIZE
 from peermean.protocol.delivery.downloader import MAX_REPLY_BYTES
 from peermean.statistics import validation

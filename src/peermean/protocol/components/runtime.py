@@ -15,7 +15,9 @@ from peermean.protocol.components.component import Component, FrameHandler, Fram
 from peermean.protocol.core import frames
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
+from peermean.protocol.delivery.fragments import Fragment, Reassembler
 from peermean.protocol.delivery.relay import Relay
+from peermean.protocol.delivery.tunnel import Tunnel, Tunneled
 from peermean.protocol.instance.context import Services
 from peermean.protocol.liveness.clock import Clock
 from peermean.protocol.liveness.epoch import Epoch
@@ -45,6 +47,8 @@ class Runtime:
             host, clock, self._neighbors, self._handle_peer_change
         )
         relay = self._relay = Relay(roster, identity, host, clock, detector)
+        tunnel = Tunnel(roster, identity, host, clock, self._receive_tunneled_frame, self.handle_link_loss)
+        self.reassembler = Reassembler(self.handle_link_loss)
         witness, epoch = Witness(roster, own_index, host), Epoch(roster, identity, host)
         rollback_detectors = [
             RollbackDetector(
@@ -63,6 +67,7 @@ class Runtime:
             detector,
             job_queue,
             relay,
+            tunnel,
             rollback_detectors[0],
             vote_witnesses,
             self.counters,
@@ -76,6 +81,8 @@ class Runtime:
         )
         self.add_frame_handlers(
             {
+                Fragment: self._handle_fragment,
+                Tunneled: tunnel.handle_frame,
                 frames.Probe: self._handle_probe,
                 frames.ProbeReply: self._handle_probe,
                 frames.RouteUpdate: relay.handle_route_update,
@@ -90,7 +97,7 @@ class Runtime:
     @property
     def is_active(self) -> bool:
         """Whether the clock must run short rounds."""
-        return any(component.is_active for component in self.components)
+        return self.services.tunnel.is_active or any(component.is_active for component in self.components)
 
     def add_components(self, *components: Component) -> None:
         """Route the frames of `components`. They get each event in the order in which they were added."""
@@ -138,6 +145,7 @@ class Runtime:
 
     def handle_link_loss(self, peer: int) -> None:
         self._failure_detector.record_link_loss(peer)
+        self.reassembler.discard_fragments(peer)
         for component in self.components:
             component.handle_link_loss(peer)
         self._vote_witnesses.handle_link_loss(peer)
@@ -178,8 +186,12 @@ class Runtime:
             OWN_FRAME_PRIORITY, partial(self.services.host.job_guard.run_job, handle_frame, scope)
         )
 
-    def _receive_frame(self, peer: int, name: str, data: bytes) -> None:
+    def _receive_frame(
+        self, peer: int, name: str, data: bytes, excluded_types: tuple[type, ...] = ()
+    ) -> None:
         frame: Any = self.decode_frame(data)
+        if type(frame) in excluded_types:
+            raise ProtocolViolationError(f"a {type(frame).__name__} frame must not be nested")
         handler = self._control_handlers.get(type(frame))
         if handler is not None:
             scope, is_request = (type(frame).__name__, name), type(frame) in self._request_types
@@ -190,6 +202,14 @@ class Runtime:
             raise ProtocolViolationError(f"this engine has no handler for {type(frame).__name__} frames")
         elif self._relay.handle_frame(peer, frame):
             self._route_instance_frame(frame.source, frame, len(data))
+
+    def _receive_tunneled_frame(self, source: int, data: bytes) -> None:
+        self._failure_detector.record_frame(source)
+        self._receive_frame(source, self.services.roster.members[source].name, data, (Tunneled,))
+
+    def _handle_fragment(self, peer: int, fragment: Fragment) -> None:
+        if data := self.reassembler.add_fragment(peer, fragment):
+            self._receive_frame(peer, self.services.roster.members[peer].name, data, (Fragment, Tunneled))
 
     def _handle_request(self, handler: FrameHandler, peer: int, frame: object) -> None:
         self._request_counts[peer] += 1
@@ -235,6 +255,7 @@ class Runtime:
         self._record_recovery.handle_round()
         self._vote_witnesses.handle_round()
         self._relay.handle_round()
+        self.services.tunnel.handle_round()
         if not self.is_active and has_settled:
             self._relay.derive_keys()
         self._request_counts.clear()

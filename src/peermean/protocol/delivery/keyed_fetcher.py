@@ -60,16 +60,17 @@ class KeyedFetcher(Generic[Key]):
     ) -> None:
         """Ask the first `fanout` of `sources`, and twice as many of the next ones after each timeout.
 
-        A running fetch of `key` only gains the new sources, unless this call makes it required.
+        Those behind a tunnel come last. A running fetch of `key` only gains the new sources, unless this
+        call makes it required.
         """
-        reachable = list(dict.fromkeys(filter(self._can_reach, sources)))
+        ordered = sorted(dict.fromkeys(sources), key=self._can_reach, reverse=True)
         fetch = self._fetches.get(key)
         if fetch and (fetch.is_required or not is_required):
-            fetch.sources = list(dict.fromkeys(fetch.sources + reachable))
+            fetch.sources = list(dict.fromkeys(fetch.sources + ordered))
             return
         due_at_round_trips = self._clock.count_round_trips() + delay_round_trips
         self._fetches[key] = _Fetch(
-            reachable, fanout, is_required, due_at_round_trips if delay_round_trips else -math.inf
+            ordered, fanout, is_required, due_at_round_trips if delay_round_trips else -math.inf
         )
         self._clock.set_active(True)
         if not self._is_scheduled and not delay_round_trips:

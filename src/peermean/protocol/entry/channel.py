@@ -55,7 +55,7 @@ class EncryptedChannel:
         self._services.send_frame(peer, KeyOffer(self._get_own_state(peer), needs_reply))
 
     def request_key(self, peer: int) -> None:
-        if peer not in self._peer_keys and peer not in self._queues and self._services.can_reach(peer):
+        if peer not in self._peer_keys and peer not in self._queues:
             self._queues[peer] = _Queue(self._services.clock.get_seconds(), [])
             self.offer_key(peer, needs_reply=True)
 
@@ -66,7 +66,7 @@ class EncryptedChannel:
             self._services.counters[f"encrypted_bytes_{type(frame).__name__}"] += len(ciphertext)
             envelope = Encrypted(self._get_own_state(peer), peer_key.state.public_key, ciphertext)
             self._services.send_frame(peer, envelope)
-        elif self._services.can_reach(peer):
+        else:
             if peer in self._queues and len(self._queues[peer].frames) == MAX_QUEUED_FRAMES_PER_PEER:
                 self.handle_link_loss(peer)
             self.request_key(peer)

@@ -17,9 +17,11 @@ from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_rotation_see
 from peermean.protocol.core.step import Callback, Message
 from peermean.protocol.core.timeouts import TOLERATED_LATENESS_SECONDS
 from peermean.protocol.core.uplink import UplinkEstimator, compute_busy_seconds
+from peermean.protocol.delivery.fragments import MAX_LINK_FRAGMENT_BYTES, split_frame
 from peermean.protocol.delivery.gossip import Broadcaster
 from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES, Relay
+from peermean.protocol.delivery.tunnel import Tunnel
 from peermean.protocol.instance.ephemeral_keys import EphemeralKeys, has_secrets
 from peermean.protocol.liveness.clock import Clock
 from peermean.protocol.liveness.failure_detector import FailureDetector, PeerState
@@ -44,6 +46,7 @@ class Services:
     failure_detector: FailureDetector
     job_queue: JobQueue
     relay: Relay
+    tunnel: Tunnel
     rollback_detector: RollbackDetector
     vote_witnesses: VoteWitnesses
     counters: Counter[str]
@@ -59,7 +62,7 @@ class Services:
         return self.roster.neighbors[self.own_index]
 
     def can_reach(self, peer: int) -> bool:
-        """Return False if `peer` and this member are two outbound-only members, which can have no link."""
+        """Return False if `peer` and this member are both outbound-only, and so need the slower tunnel."""
         members = self.roster.members
         return peer == self.own_index or bool(members[peer].address or members[self.own_index].address)
 
@@ -67,15 +70,19 @@ class Services:
         self.multicast_frame((peer,), frame)
 
     def multicast_frame(self, peers: Iterable[int], frame: BaseFrame) -> None:
-        """Send a component's `frame` once to each reachable peer. This member gets it in a later job."""
+        """Send a component's `frame` once to each peer. This member gets it in a later job."""
         data = b""
-        for peer in filter(self.can_reach, peers):
+        for peer in peers:
             if peer == self.own_index:
                 self.queue_own_frame(frame)
+                continue
+            data = data or encode(frame)
+            self.counters[f"bytes_{type(frame).__name__}"] += len(data)
+            if self.can_reach(peer):
+                for fragment in split_frame(data, MAX_LINK_FRAGMENT_BYTES):
+                    self.host.send_frame(peer, fragment)
             else:
-                data = data or encode(frame)
-                self.counters[f"bytes_{type(frame).__name__}"] += len(data)
-                self.host.send_frame(peer, data)
+                self.tunnel.send_frame(peer, data)
 
 
 def get_scratch_prefix(instance_id: bytes) -> str:

@@ -1,0 +1,279 @@
+"""A link between two outbound-only members, through a *relay*: any member with an address.
+
+It gives the guarantees of a direct link: frames are authentic, arrive once and in order, and a possible loss
+is reported. So no component needs to know of it. Segments are encrypted under the pairwise key of the two
+ends, and a relay can only drop, delay or repeat them. After a timeout, the next relay gets them again.
+
+Each direction is a numbered *stream* to one process of the receiver. The sender learns that process's
+`incarnation` and latest stream from the answer to a fresh nonce, and opens a higher stream. Recorded segments
+and answers of earlier streams and processes are therefore ignored.
+"""
+
+from collections import defaultdict, deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import cached_property, partial
+from itertools import islice
+from typing import Annotated
+
+import msgspec
+
+from peermean.crypto.hashing import compute_digest
+from peermean.crypto.sharing.encryption import decrypt_message, encrypt_message
+from peermean.decoding import ProtocolViolationError, decode_peer_data
+from peermean.membership.identity import Identity
+from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.protocol.core.frames import BaseFrame, encode
+from peermean.protocol.core.host import Host
+from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, MIN_UPLINK_BYTES_PER_SECOND
+from peermean.protocol.delivery.fragments import MAX_ASSEMBLED_BYTES, split_frame
+from peermean.protocol.liveness.clock import Clock
+
+MAX_SEGMENT_BYTES = 2**17
+SEGMENT_OVERHEAD_BYTES = 2**9
+"""It exceeds a segment's headers. The window, the queue and the quotas charge it for each segment."""
+WINDOW_BYTES = 2**20
+MAX_QUEUED_BYTES = MAX_ASSEMBLED_BYTES + WINDOW_BYTES
+QUEUE_TIMEOUT_SECONDS = 30.0
+MAX_TIMEOUT_FACTOR = 8
+SOURCE_BYTES_PER_SECOND = 2 * 2**20
+DESTINATION_BYTES_PER_SECOND = 4 * SOURCE_BYTES_PER_SECOND
+BURST_SECONDS = 2.0
+"""A relay drops what exceeds these quotas, or a cheater could fill the relay's link to any destination."""
+NONCE_SIZE = 8
+
+_Nonce = Annotated[bytes, msgspec.Meta(max_length=NONCE_SIZE)]
+
+
+class Tunneled(BaseFrame, tag=153, frozen=True):
+    source: int
+    destination: int
+    ciphertext: bytes
+
+
+class _Segment(BaseFrame, tag=0, frozen=True):
+    """Without `data`, it only asks for an acknowledgement."""
+
+    nonce: _Nonce
+    incarnation: _Nonce
+    stream_number: int
+    sequence_number: int
+    data: bytes
+
+
+class _Acknowledgement(BaseFrame, tag=1, frozen=True):
+    nonce: _Nonce
+    incarnation: _Nonce
+    stream_number: Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+    received_count: int
+
+
+_decoder: msgspec.msgpack.Decoder[_Segment | _Acknowledgement] = msgspec.msgpack.Decoder(
+    _Segment | _Acknowledgement
+)
+
+
+@dataclass
+class _Sender:
+    relays: deque[int]
+    """The current one comes first."""
+    nonce: bytes
+    incarnation: bytes = b""
+    stream_number: int = 0
+    """0 until the receiver has answered."""
+    acknowledged_count: int = 0
+    queue: deque[bytes] = field(default_factory=deque)
+    queued_bytes: int = 0
+    send_times: deque[float] = field(default_factory=deque)
+    """Of the segments at the front of `queue` that are in flight."""
+    window_bytes: int = 0
+    attempted_at_seconds: float = 0.0
+    progressed_at_seconds: float = 0.0
+    timeout_factor: int = 1
+
+
+class Tunnel:
+    """`on_frame` gets the source and the data of each frame, and `on_loss` the peer."""
+
+    def __init__(
+        self,
+        roster: Roster,
+        identity: Identity,
+        host: Host,
+        clock: Clock,
+        on_frame: Callable[[int, bytes], None],
+        on_loss: Callable[[int], None],
+    ) -> None:
+        self._roster = roster
+        self._identity = identity
+        self._own_index = roster.get_index(identity.name)
+        self._host = host
+        self._clock = clock
+        self._on_frame = on_frame
+        self._on_loss = on_loss
+        self._senders: dict[int, _Sender] = {}
+        self._received: dict[int, tuple[int, int]] = {}
+        """Per source, its latest stream number and the count of that stream's segments."""
+        self._source_refill_times: defaultdict[int, float] = defaultdict(float)
+        self._destination_refill_times: defaultdict[int, float] = defaultdict(float)
+
+    @property
+    def is_active(self) -> bool:
+        return any(item.queue and item.timeout_factor < MAX_TIMEOUT_FACTOR for item in self._senders.values())
+
+    @cached_property
+    def _incarnation(self) -> bytes:
+        return self._host.generate_random_bytes(NONCE_SIZE)
+
+    def send_frame(self, peer: int, data: bytes) -> None:
+        sender = self._senders.get(peer) or self._senders.setdefault(peer, self._create_sender(peer))
+        segments, was_idle = split_frame(data, MAX_SEGMENT_BYTES), not sender.queue
+        byte_count = sum(map(_count_bytes, segments))
+        if sender.queued_bytes + byte_count > MAX_QUEUED_BYTES:
+            self._host.call_later(0.0, partial(self._on_loss, peer))
+            return
+        sender.queue += segments
+        sender.queued_bytes += byte_count
+        if was_idle:
+            sender.progressed_at_seconds = self._clock.get_seconds()
+            self._clock.set_active(True)
+        if was_idle or sender.stream_number:
+            self._send_segments(peer, sender)
+
+    def handle_frame(self, peer: int, frame: Tunneled) -> None:
+        members, ends = self._roster.members, (frame.source, frame.destination)
+        if any(end not in range(len(members)) or members[end].address for end in ends) or ends[0] == ends[1]:
+            raise ProtocolViolationError("a tunnel must connect two outbound-only members")
+        if len(frame.ciphertext) > MAX_SEGMENT_BYTES + SEGMENT_OVERHEAD_BYTES:
+            raise ProtocolViolationError(f"a tunnel's segment has more than {MAX_SEGMENT_BYTES} bytes")
+        if frame.destination != self._own_index:
+            self._forward_frame(peer, frame)
+            return
+        subject = self._compute_subject(*ends)
+        plaintext = decrypt_message(self._get_key(frame.source), subject, frame.ciphertext)
+        message = decode_peer_data(plaintext, _decoder, "tunnel segment")
+        if isinstance(message, _Segment):
+            self._handle_segment(peer, frame.source, message)
+        elif sender := self._senders.get(frame.source):
+            self._handle_acknowledgement(peer, frame.source, sender, message)
+
+    def handle_round(self) -> None:
+        now_seconds = self._clock.get_seconds()
+        for peer, sender in list(self._senders.items()):
+            if not sender.queue:
+                continue
+            sent_at_seconds = sender.send_times[0] if sender.send_times else sender.attempted_at_seconds
+            upload_seconds = 2 * sender.window_bytes / MIN_UPLINK_BYTES_PER_SECOND
+            timeout_seconds = DOWN_ROUND_TRIPS * self._clock.round_trip_seconds + upload_seconds
+            if now_seconds - sender.progressed_at_seconds > QUEUE_TIMEOUT_SECONDS:
+                self._senders[peer] = _Sender(sender.relays, self._host.generate_random_bytes(NONCE_SIZE))
+                self._on_loss(peer)
+            elif now_seconds - sent_at_seconds > sender.timeout_factor * timeout_seconds:
+                sender.timeout_factor = min(sender.timeout_factor + 1, MAX_TIMEOUT_FACTOR)
+                sender.relays.rotate(-1)
+                self._resend_segments(peer, sender)
+
+    def _create_sender(self, peer: int) -> _Sender:
+        """Prefer the two ends' neighbors: at most `FAULT_BOUND` of each neighborhood cheat."""
+        members, neighbors = self._roster.members, self._roster.neighbors
+        candidates = dict.fromkeys((*neighbors[peer], *neighbors[self._own_index]))
+        relays = deque(member for member in candidates if members[member].address)
+        if len(relays) <= 2 * FAULT_BOUND:
+            relays = deque(index for index, member in enumerate(members) if member.address)
+        relays.rotate(self._own_index)
+        return _Sender(relays, self._host.generate_random_bytes(NONCE_SIZE))
+
+    def _send_segments(self, peer: int, sender: _Sender) -> None:
+        now_seconds = sender.attempted_at_seconds = self._clock.get_seconds()
+        create_segment = partial(_Segment, sender.nonce, sender.incarnation, sender.stream_number)
+        if not sender.stream_number:
+            for relay in islice(sender.relays, FAULT_BOUND + 1):
+                self._send_message(relay, peer, create_segment(0, b""))
+            return
+        while len(sender.send_times) < len(sender.queue) and sender.window_bytes < WINDOW_BYTES:
+            index = len(sender.send_times)
+            segment = create_segment(sender.acknowledged_count + index, sender.queue[index])
+            self._send_message(sender.relays[0], peer, segment)
+            sender.send_times.append(now_seconds)
+            sender.window_bytes += _count_bytes(segment.data)
+
+    def _resend_segments(self, peer: int, sender: _Sender) -> None:
+        sender.send_times.clear()
+        sender.window_bytes = 0
+        self._send_segments(peer, sender)
+
+    def _handle_segment(self, relay: int, source: int, segment: _Segment) -> None:
+        earlier_number, count = self._received.get(source, (0, 0))
+        is_current = segment.incarnation == self._incarnation and segment.stream_number >= earlier_number
+        is_new = segment.stream_number > earlier_number
+        is_next = is_current and segment.sequence_number == (0 if is_new else count)
+        if is_next:
+            self._received[source] = segment.stream_number, segment.sequence_number + 1
+        position = self._received.get(source, (0, 0))
+        self._send_message(relay, source, _Acknowledgement(segment.nonce, self._incarnation, *position))
+        if is_next and is_new and earlier_number:
+            self._on_loss(source)
+        if is_next:
+            self._on_frame(source, segment.data)
+
+    def _handle_acknowledgement(
+        self, relay: int, peer: int, sender: _Sender, frame: _Acknowledgement
+    ) -> None:
+        is_same_process = frame.incarnation == sender.incarnation
+        if is_same_process and frame.stream_number == sender.stream_number:
+            for _ in range(min(frame.received_count - sender.acknowledged_count, len(sender.queue))):
+                self._remove_first_segment(sender)
+            self._send_segments(peer, sender)
+        elif frame.nonce == sender.nonce and not (
+            is_same_process and frame.stream_number < sender.stream_number
+        ):
+            had_stream = sender.stream_number > 0
+            # The random increment avoids the number of a stream that an earlier process has left in flight.
+            increment = 1 + int.from_bytes(self._host.generate_random_bytes(4))
+            sender.incarnation, sender.stream_number = frame.incarnation, frame.stream_number + increment
+            sender.nonce, sender.acknowledged_count = self._host.generate_random_bytes(NONCE_SIZE), 0
+            if relay in sender.relays:
+                sender.relays.rotate(-sender.relays.index(relay))
+            self._resend_segments(peer, sender)
+            if had_stream:
+                self._on_loss(peer)
+
+    def _remove_first_segment(self, sender: _Sender) -> None:
+        byte_count = _count_bytes(sender.queue.popleft())
+        sender.queued_bytes -= byte_count
+        sender.acknowledged_count += 1
+        sender.progressed_at_seconds = self._clock.get_seconds()
+        if sender.send_times:
+            sender.send_times.popleft()
+            sender.window_bytes -= byte_count
+        if not sender.queue:
+            sender.timeout_factor = 1
+
+    def _forward_frame(self, peer: int, frame: Tunneled) -> None:
+        if frame.source != peer:
+            raise ProtocolViolationError("a relay forwards only the segments of their sender")
+        now_seconds, byte_count = self._host.get_monotonic_seconds(), _count_bytes(frame.ciphertext)
+        for refill_times, member, rate in (
+            (self._source_refill_times, frame.source, SOURCE_BYTES_PER_SECOND),
+            (self._destination_refill_times, frame.destination, DESTINATION_BYTES_PER_SECOND),
+        ):
+            refill_time = max(refill_times[member], now_seconds) + byte_count / rate
+            if refill_time > now_seconds + BURST_SECONDS:
+                return
+            refill_times[member] = refill_time
+        self._host.send_frame(frame.destination, encode(frame))
+
+    def _send_message(self, relay: int, peer: int, message: _Segment | _Acknowledgement) -> None:
+        subject = self._compute_subject(self._own_index, peer)
+        ciphertext = encrypt_message(self._get_key(peer), subject, encode(message))
+        self._host.send_frame(relay, encode(Tunneled(self._own_index, peer, ciphertext)))
+
+    def _get_key(self, peer: int) -> bytes:
+        return self._identity.get_shared_key(self._roster.members[peer].exchange_key)
+
+    def _compute_subject(self, source: int, destination: int) -> bytes:
+        return compute_digest("tunnel", self._roster.roster_id, source, destination)
+
+
+def _count_bytes(segment: bytes) -> int:
+    return len(segment) + SEGMENT_OVERHEAD_BYTES
