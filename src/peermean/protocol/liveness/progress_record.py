@@ -10,7 +10,7 @@ from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import verify_signature
 from peermean.decoding import decode_peer_data
 from peermean.membership.identity import Identity
-from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import RecordReply, WitnessAnswer, encode
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.liveness.witness import get_group_suffix
@@ -63,15 +63,15 @@ _signed_decoder = msgspec.msgpack.Decoder(_SignedProgress)
 _progress_decoder = msgspec.msgpack.Decoder(Progress)
 
 
-def is_conclusive(sources: Collection[RecordSource], witness_count: int) -> bool:
+def is_conclusive(sources: Collection[RecordSource], witness_count: int, read_count: int) -> bool:
     """Return whether the answers show the latest witnessed record. `rollback_detector` has the argument."""
     least_source = RecordSource.COPY if len(sources) == witness_count else RecordSource.DIRECT
-    return sum(source >= least_source for source in sources) >= witness_count - FAULT_BOUND
+    return sum(source >= least_source for source in sources) >= read_count
 
 
-def is_unverifiable(sources: Collection[RecordSource]) -> bool:
+def is_unverifiable(sources: Collection[RecordSource], witness_count: int, read_count: int) -> bool:
     """Return whether no further answer can make the answers conclusive."""
-    return sum(source is RecordSource.LOST for source in sources) > FAULT_BOUND
+    return sum(source is RecordSource.LOST for source in sources) > witness_count - read_count
 
 
 def sign_progress(roster: Roster, identity: Identity, group_index: int, progress: Progress) -> bytes:

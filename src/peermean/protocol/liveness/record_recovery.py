@@ -6,7 +6,7 @@ add up over its whole absence. Substitute groups do not recover records, because
 
 from collections import defaultdict
 
-from peermean.membership.roster import Roster
+from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.frames import RecordQuery, RecordReply, encode
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import ProtocolViolationError
@@ -58,7 +58,8 @@ class RecordRecovery:
         replies = self._replies[member]
         replies[peer] = answer, record
         sources = [RecordSource.LOST, *(item.source for item, _ in replies.values())]
-        if is_conclusive(sources, len(self._roster.neighbors[member])):
+        witness_count = len(self._roster.neighbors[member])
+        if is_conclusive(sources, witness_count, witness_count - FAULT_BOUND):
             records = [(item.progress.epoch, item.progress.counter, data) for item, data in replies.values()]
             epoch, _, latest_record = max(records)
             self._witness.store_copy(member, latest_record, epoch)

@@ -51,6 +51,9 @@ thus precedes an honest answer. A process that is refused repeats its check in a
 record of a copy, it acts no more, and its node restarts it: the next check treats its disk as an old one.
 A witness that loses its disk forgets the epoch, so while copies run it counts as faulty.
 
+**A wide group** has other thresholds than 2F + 1 and g - F. They share one witness more than the alliance has
+faulty members, and such a group has no copies, so rules 1, 3 and 4 hold likewise.
+
 **A new roster version** needs only 2F + 1 answers after a *handover*; see `vote_witnesses`.
 """
 
@@ -62,8 +65,7 @@ from typing import cast
 import msgspec
 
 from peermean.membership.identity import Identity
-from peermean.membership.roster import FAULT_BOUND, Roster
-from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
+from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import (
     WitnessAcknowledgement,
     WitnessAnswer,
@@ -91,6 +93,7 @@ from peermean.protocol.liveness.unconfirmed_starts import UnconfirmedStarts
 from peermean.protocol.liveness.witness import (
     COMPLETE_KEY,
     Witness,
+    compute_thresholds,
     get_group_suffix,
     list_witness_groups,
 )
@@ -144,6 +147,7 @@ class RollbackDetector:
         self._identity = identity
         self._own_index = roster.get_index(identity.name)
         self.witnesses = list_witness_groups(roster, self._own_index)[group_index]
+        self._write_count, self._read_count = compute_thresholds(roster, len(self.witnesses))
         self._group_index = group_index
         self._own_key = OWN_KEY + get_group_suffix(group_index)
         self._witness = witness
@@ -167,7 +171,7 @@ class RollbackDetector:
         self._begun_slot_number: int | None = None
         """The bound of an inconclusive check."""
         self._unconfirmed_starts = UnconfirmedStarts(
-            host, _UNCONFIRMED_KEY + get_group_suffix(group_index), len(self.witnesses)
+            host, _UNCONFIRMED_KEY + get_group_suffix(group_index), len(self.witnesses), self._read_count
         )
         self._store_frame: bytes | None = None
         self._unsent_progress: Progress | None = None
@@ -219,7 +223,7 @@ class RollbackDetector:
         for taking a submission, which no other member sees before the check is complete.
         """
         direct_count = _list_sources(self._input_answers).count(RecordSource.DIRECT)
-        is_nearly_complete = direct_count >= self._get_required_answer_count() - 1
+        is_nearly_complete = direct_count >= self._read_count - 1
         return self.has_settled and is_nearly_complete and not self._is_behind(self._list_reported_progress())
 
     @property
@@ -308,7 +312,7 @@ class RollbackDetector:
         counters = self._acknowledged_counters
         if peer in counters and frame.epoch == self._progress.epoch and not self.is_superseded:
             counters[peer] = max(counters[peer], frame.counter)
-            witnessed_counter = sorted(counters.values())[-RECEIPT_THRESHOLD]
+            witnessed_counter = sorted(counters.values())[-self._write_count]
             self._is_start_witnessed |= witnessed_counter > 0
             while self._recorded_actions and self._recorded_actions[0][0] <= witnessed_counter:
                 self._recorded_actions.popleft()[1]()
@@ -333,16 +337,16 @@ class RollbackDetector:
         if not (self.is_ready or self._group_index) and answer.progress.counter:
             self._report_proven_loss(answer.progress)
         direct_count = _list_sources(self._answers).count(RecordSource.DIRECT)
-        if direct_count >= self._get_required_answer_count() and self._has_input_verdict():
+        if direct_count >= self._read_count and self._has_input_verdict():
             self._finish_check(unverified_slot_number=None)
 
     def abandon_check(
         self, begun_slot_number: int, unfinished_slot_number: int, has_unchecked_inputs: bool
     ) -> None:
         """Apply rules 2 to 4. The numbers are those of the last begun and the first unfinished slot."""
-        if self.is_checked or len(self._answers) < self._get_required_answer_count():
+        if self.is_checked or len(self._answers) < self._read_count:
             return
-        is_final = is_unverifiable(_list_sources(self._answers)) or (
+        is_final = self._is_unverifiable(self._answers) or (
             self._is_conclusive(self._answers) and self._has_input_verdict()
         )
         if not (is_final or self.is_overdue):
@@ -353,15 +357,15 @@ class RollbackDetector:
         if is_final or (unfinished_slot_number > self._begun_slot_number and not has_valid_inputs):
             self._finish_check(self._begun_slot_number)
 
-    def _get_required_answer_count(self) -> int:
-        return len(self.witnesses) - FAULT_BOUND
+    def _is_unverifiable(self, answers: dict[int, Answer]) -> bool:
+        return is_unverifiable(_list_sources(answers), len(self.witnesses), self._read_count)
 
     def _is_conclusive(self, answers: dict[int, Answer]) -> bool:
-        return is_conclusive(_list_sources(answers), len(self.witnesses))
+        return is_conclusive(_list_sources(answers), len(self.witnesses), self._read_count)
 
     def _has_input_verdict(self) -> bool:
         answers = self._input_answers
-        return self._is_conclusive(answers) or is_unverifiable(_list_sources(answers))
+        return self._is_conclusive(answers) or self._is_unverifiable(answers)
 
     def _list_reported_progress(self) -> list[Progress]:
         return [answer.progress for answer in self._answers.values()]

@@ -25,10 +25,10 @@ class _Start(msgspec.Struct, array_like=True):
 
 
 class UnconfirmedStarts:
-    def __init__(self, host: Host, key: str, witness_count: int) -> None:
+    def __init__(self, host: Host, key: str, witness_count: int, read_count: int) -> None:
         self._host = host
         self._key = key
-        self._witness_count = witness_count
+        self._counts = witness_count, read_count
         stored = host.read(key)
         self._starts = msgspec.msgpack.decode(stored, type=list[_Start]) if stored else []
 
@@ -53,14 +53,10 @@ class UnconfirmedStarts:
                 elif start.is_restored and is_restored:
                     source = RecordSource.LOST
                 start.sources[peer] = max(source, start.sources.get(peer, source))
-        if any(is_unverifiable(start.sources.values()) for start in self._starts):
+        if any(is_unverifiable(start.sources.values(), *self._counts) for start in self._starts):
             return "unverified-disk"
         self._save_starts(
-            [
-                start
-                for start in self._starts
-                if not is_conclusive(start.sources.values(), self._witness_count)
-            ]
+            [start for start in self._starts if not is_conclusive(start.sources.values(), *self._counts)]
         )
         return None
 

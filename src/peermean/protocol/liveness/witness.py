@@ -1,8 +1,11 @@
 """Who witnesses for whom, and a witness's store of other members' progress records."""
 
+from typing import NamedTuple
+
 import msgspec
 
-from peermean.membership.roster import Roster
+from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.frames import (
     WitnessAcknowledgement,
     WitnessAnswer,
@@ -16,6 +19,7 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.liveness.epoch import EPOCH_SIZE
 
 SUBSTITUTE_GROUP_COUNT = 2
+MAX_WIDE_GROUP_SIZE = 63
 MAX_RECORD_BYTES = 65_536
 _PEERS_PREFIX = "witness/peers/"
 COMPLETE_KEY = _PEERS_PREFIX + "complete"
@@ -25,11 +29,27 @@ _RESTORED_PREFIX = "witness/restored-peers/"
 _NO_RECORD = WitnessStore(0, b"")
 
 
+class Thresholds(NamedTuple):
+    """`write_count` acknowledgements and `read_count` answers share a witness that is not faulty."""
+
+    write_count: int
+    read_count: int
+
+
+def compute_thresholds(roster: Roster, group_size: int) -> Thresholds:
+    """A group that is larger than a neighborhood may have all of the alliance's cheaters."""
+    if group_size <= roster.policy.degree:
+        return Thresholds(RECEIPT_THRESHOLD, group_size - FAULT_BOUND)
+    total = group_size + roster.byzantine_bound + 1
+    return Thresholds(total // 2, total - total // 2)
+
+
 def list_witness_groups(roster: Roster, member: int) -> list[tuple[int, ...]]:
-    """Return the neighbors of `member`, and then its substitute groups. At most F of a group cheat.
+    """Return the neighbors of `member`, and then its substitute groups.
 
     A substitute group consists of the other neighbors of one neighbor, to which links stand anyway. It is
-    useful only if it shares no member with an earlier group, so small alliances have none.
+    useful only if it shares no member with an earlier group, so in a small alliance there may be none. The
+    member then has one *wide* group of everybody within two hops.
     """
     groups, members = [roster.neighbors[member]], roster.members
     for center in sorted(roster.neighbors[member], key=lambda peer: (peer - member) % roster.member_count):
@@ -37,7 +57,22 @@ def list_witness_groups(roster: Roster, member: int) -> list[tuple[int, ...]]:
         is_reachable = members[member].address or all(members[peer].address for peer in group)
         if is_reachable and set().union(*groups).isdisjoint(group):
             groups.append(group)
+    if len(groups) == 1 and (wide_group := _select_wide_group(roster, member)):
+        groups.append(wide_group)
     return groups[: 1 + SUBSTITUTE_GROUP_COUNT]
+
+
+def _select_wide_group(roster: Roster, member: int) -> tuple[int, ...]:
+    """Return no group if the neighbors outlast a quarter's absence, or if cheaters could block the check."""
+    neighbors, members = roster.neighbors[member], roster.members
+    peers = set(neighbors).union(*(roster.neighbors[peer] for peer in neighbors)) - {member}
+    group = tuple(sorted(peer for peer in peers if members[member].address or members[peer].address))
+    is_useful = (
+        roster.member_count // 4 > len(neighbors) - RECEIPT_THRESHOLD
+        and len(neighbors) < len(group) <= MAX_WIDE_GROUP_SIZE
+        and compute_thresholds(roster, len(group)).read_count <= len(group) - roster.byzantine_bound
+    )
+    return group if is_useful else ()
 
 
 def get_group_suffix(group_index: int) -> str:
