@@ -33,6 +33,31 @@ A model's review found a double vote without any cheater. A copy of the node had
 suspended original voted through a substitute group. A process now votes only once every group has *stored* its first record. The same review showed that two sets of 5 among 8 neighbors
 may share only the two cheaters, so that first record now needs 6.
 
+## Small alliances and holders
+
+A sweep of the sharded engine stalled without 4 of 16 members: two others kept only 4 neighbors, and no group is disjoint in so small an alliance. Such a member now has one *wide* group of everybody within two hops.
+It can hold all `B` cheaters, so its two thresholds add up to its size plus `B + 1`: 10 and 10 of 15. That is about the chain's quorum, so the extra check costs a restart almost nothing.
+A group that cheaters alone could block is not used, which excludes some outbound-only members. The safety argument is the old one with these thresholds, and is not model-checked.
+
+Percent of the sessions that have the quorum of votes and 36 reports in every shard, with a random quarter absent. Computed from 3,000 draws on each of 3 rosters:
+
+| Members | 9, 12 | 16 | 20 | 24 | 32 | 40 to 200 | 1,000 |
+|---|---|---|---|---|---|---|---|
+| Disjoint groups only | 100 | 89.9 | 95.7 | 93.8 | 99.9 | 100 | 99.7 |
+| With a wide group | 100 | 100 | 100 | 100 | 100 | 100 | 99.8 |
+| Shards with a write quorum, before and after | 100 | 62, 100 | 63, 100 | 62, 100 | 87, 98 | 87 to 97 | 83 |
+
+The design expected 95% at 1,000 members with 30% absent, but had not counted holders without witnesses. The same figure by the number of substitute groups:
+
+| Groups | 30% absent | A start of everybody with 10% absent | With 13% | With 15% |
+|---|---|---|---|---|
+| 2 | 91.6 | 100 | 96 | 60 |
+| 3 | 95.1 | 99.8 | 83 | 5 |
+| **3 for holders, 2 for the others** (8 rosters) | 95.2 | 99.9 | 84 | 18 |
+| 4 | 96.2 | 99.6 | 55 | 0 |
+
+So the goal is just met, for one point of tolerance at a joint start. A joint start with a quarter absent still waits for them; [no option](fencing.md#a-start-of-everybody) repairs that without a loss in the commoner case.
+
 ## Before: release 0.2.0
 
 At degree 8, the absent members paused at the close (`python -m benchmarks.absence_tolerance`).

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from peermean.alliance.risks import compute_shift_risk, estimate_tolerated_absence
-from peermean.protocol.liveness.witness import list_witness_groups
+from peermean.protocol.liveness.witness import compute_thresholds, list_witness_groups
 from peermean.testing.cheaters.trials import get_roster
 
 MEMBER_COUNT = 100
@@ -20,15 +20,13 @@ def test_tolerated_absence_is_where_the_quorum_starts_to_fail():
 
     def compute_quorum_share(absent_count):
         is_present = ~np.array(sample_subsets(absent_count))
-        voter_counts = sum(
-            is_present[:, member]
-            & np.any(
-                [is_present[:, group].sum(axis=1) >= 5 for group in list_witness_groups(roster, member)],
-                axis=0,
-            )
-            for member in range(MEMBER_COUNT)
-        )
-        return np.mean(voter_counts >= roster.quorum)
+        can_act = np.zeros_like(is_present)
+        for member in range(MEMBER_COUNT):
+            for group in list_witness_groups(roster, member):
+                is_witnessed = is_present[:, group].sum(axis=1) >= compute_thresholds(roster, len(group))[0]
+                can_act[:, member] |= is_present[:, member] & is_witnessed
+        index_counts = [can_act[:, shard.holders].sum(axis=1) for shard in roster.shard_assignment.shards]
+        return np.mean((can_act.sum(axis=1) >= roster.quorum) & (np.min(index_counts, axis=0) >= 36))
 
     absent_count = estimate_tolerated_absence(roster)
     assert compute_quorum_share(absent_count) > 0.93

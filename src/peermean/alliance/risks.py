@@ -4,9 +4,9 @@ import math
 
 import numpy as np
 
+from peermean.crypto.sharing.parameters import READ_QUORUM
 from peermean.membership.roster import FAULT_BOUND, Roster
-from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
-from peermean.protocol.liveness.witness import list_witness_groups
+from peermean.protocol.liveness.witness import compute_thresholds, list_witness_groups
 
 SAMPLE_COUNT = 200
 REQUIRED_SUCCESS_SHARE = 0.95
@@ -15,20 +15,22 @@ REQUIRED_SUCCESS_SHARE = 0.95
 def estimate_tolerated_absence(roster: Roster) -> int:
     """Return how many random members may be absent so that 95% of such sessions still have a quorum.
 
-    A member votes only if 2F + 1 members of one of its witness groups are present.
+    A member votes and reports only if enough of one of its witness groups are present. A result needs the
+    quorum of votes, and the read quorum of every shard.
     """
     generator = np.random.default_rng(0)
-    limits = []
-    members, degree = range(roster.member_count), roster.neighbor_array.shape[1]
-    groups = [(member, group) for member in members for group in list_witness_groups(roster, member)[1:]]
-    owners = np.array([member for member, _ in groups], np.intp)
-    substitutes = np.array([group for _, group in groups], np.intp).reshape(-1, degree - 1)
-    for _ in range(SAMPLE_COUNT):
-        # Members leave in the order of their rank. Each votes until it or one neighbor too many has left.
-        ranks = generator.permutation(roster.member_count)
-        witness_ranks = np.sort(ranks[roster.neighbor_array], axis=1)[:, -RECEIPT_THRESHOLD]
-        np.maximum.at(witness_ranks, owners, np.sort(ranks[substitutes], axis=1)[:, -RECEIPT_THRESHOLD])
-        limits.append(np.sort(np.minimum(ranks, witness_ranks))[-roster.quorum])
+    # Members leave in the order of their rank. Each acts until it or one witness too many has left.
+    ranks = np.array([generator.permutation(roster.member_count) for _ in range(SAMPLE_COUNT)])
+    last_ranks = np.empty_like(ranks)
+    for member in range(roster.member_count):
+        witness_ranks = [
+            np.sort(ranks[:, group])[:, -compute_thresholds(roster, len(group)).write_count]
+            for group in list_witness_groups(roster, member)
+        ]
+        last_ranks[:, member] = np.minimum(ranks[:, member], np.max(witness_ranks, axis=0))
+    limits = np.sort(last_ranks)[:, -roster.quorum]
+    for shard in roster.shard_assignment.shards:
+        limits = np.minimum(limits, np.sort(last_ranks[:, shard.holders])[:, -READ_QUORUM])
     return int(np.quantile(limits, 1 - REQUIRED_SUCCESS_SHARE, method="lower"))
 
 

@@ -18,7 +18,8 @@ from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.liveness.epoch import EPOCH_SIZE
 
-SUBSTITUTE_GROUP_COUNT = 2
+SUBSTITUTE_GROUP_COUNT, HOLDER_SUBSTITUTE_GROUP_COUNT = 2, 3
+"""Each group adds tolerance in an outage, and costs some at a restart (journal/substitute-witnesses.md)."""
 MAX_WIDE_GROUP_SIZE = 63
 MAX_RECORD_BYTES = 65_536
 _PEERS_PREFIX = "witness/peers/"
@@ -59,7 +60,8 @@ def list_witness_groups(roster: Roster, member: int) -> list[tuple[int, ...]]:
             groups.append(group)
     if len(groups) == 1 and (wide_group := _select_wide_group(roster, member)):
         groups.append(wide_group)
-    return groups[: 1 + SUBSTITUTE_GROUP_COUNT]
+    is_holder = bool(roster.shard_assignment.list_held_shard_indexes(member))
+    return groups[: 1 + (HOLDER_SUBSTITUTE_GROUP_COUNT if is_holder else SUBSTITUTE_GROUP_COUNT)]
 
 
 def _select_wide_group(roster: Roster, member: int) -> tuple[int, ...]:
