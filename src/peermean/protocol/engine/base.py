@@ -11,6 +11,7 @@ from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.engine.repair import reset_unrepairable_store
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
+from peermean.protocol.proposals.component import ProposalComponent
 
 
 class BaseEngine(Runtime, ABC):
@@ -19,6 +20,8 @@ class BaseEngine(Runtime, ABC):
         super().__init__(roster, identity, host)
         lifecycle, self.owner = self._create_sessions()
         self.lifecycle, self.router, self.chain = lifecycle, lifecycle.router, lifecycle.chain
+        self.proposals = ProposalComponent(self.services)
+        self.add_components(self.proposals)
         self.add_request_handlers(
             {
                 frames.OutcomeRequest: lifecycle.catch_up.handle_outcome_request,
