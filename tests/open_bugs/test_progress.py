@@ -14,6 +14,7 @@ from tests.open_bugs.support import (
 from tests.privacy.test_beyond_fault_bound import RosterOrderAssigner, create_engine_class
 from tests.protocol.chain_support import filter_frames
 from tests.protocol.test_price_solver import open_linked_session
+from tests.upgrade.support import create_stored_session
 from tests.upgrade.test_interrupted_sessions import store_released_close
 
 
@@ -71,7 +72,7 @@ def interrupt_by_upgrade(session, absent_members=()):
 
 @parametrize_trigger("absent_members", [], [MEMBER], "the refusal needs a denial from every member")
 def test_session_interrupted_by_an_upgrade_ends_although_a_member_never_returns(absent_members):
-    session = FreightSession(create_simulation())
+    session = create_stored_session(create_simulation())
     interrupt_by_upgrade(session, absent_members)
     assert wait_for_status(session, timeout_seconds=600).status == "refused"
 

@@ -7,6 +7,7 @@ from peermean.protocol.sessions.migration import RELEASED_SESSIONS_KEY
 from peermean.testing.cheaters.trials import get_first_leader, get_roster
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
+from tests.upgrade.support import create_stored_session, stop_for_upgrade
 
 
 def test_early_close_of_a_topic_with_history_is_refused():
@@ -41,16 +42,21 @@ def test_default_policy_refuses_a_new_topic_below_a_quarter_of_the_members(monke
         assert simulation.get_status(0, session.id) == expected_status
 
 
+def upgrade_members(simulation, upgraded_members):
+    """The other members have first run release 0.4.0, and only then received the unfinished sessions."""
+    stop_for_upgrade(simulation)
+    for node in simulation.nodes:
+        if node.index in upgraded_members:
+            del node.disk[RELEASED_SESSIONS_KEY]
+        simulation.restart(node.index)
+    simulation.run_for(10)
+
+
 def run_upgraded_session(upgraded_members):
     """Run a new topic with 5 inputs, which `upgraded_members` have had under release 0.3.0."""
     simulation = Simulation(48, seed=1)
-    session = FreightSession(simulation, submitters=range(5), mode="protected")
-    simulation.run_for(2)
-    for member in upgraded_members:
-        simulation.crash(member)
-        del simulation.nodes[member].disk[RELEASED_SESSIONS_KEY]
-        simulation.restart(member)
-    simulation.run_for(10)
+    session = create_stored_session(simulation, range(5), mode="protected")
+    upgrade_members(simulation, upgraded_members)
     session.close()
     simulation.wait_until_final(session.id, range(48), timeout_seconds=600)
     return {simulation.get_status(member, session.id) for member in range(48)}
@@ -74,17 +80,12 @@ def test_only_bands_raise_the_minimum_of_a_session_from_before_the_upgrade(
     first_input_count, expected_status
 ):
     simulation, fields = Simulation(48, seed=1), {"mode": "protected", "objective": {"type": "quadratic"}}
-    sessions = [
-        FreightSession(simulation, number, submitters=range(input_count), dense=True, **fields)
-        for number, input_count in enumerate((first_input_count, 5))
-    ]
-    simulation.run_for(2)
-    for member in range(48):
-        simulation.crash(member)
-        del simulation.nodes[member].disk[RELEASED_SESSIONS_KEY]
-        simulation.restart(member)
-    simulation.run_for(10)
-    for session in sessions:
-        session.close()
-        simulation.wait_until_final(session.id, range(48), timeout_seconds=600)
+    sessions = []
+    for number, input_count in enumerate((first_input_count, 5)):
+        sessions.append(
+            create_stored_session(simulation, range(input_count), number=number, dense=True, **fields)
+        )
+        upgrade_members(simulation, range(48))
+        sessions[-1].close()
+        simulation.wait_until_final(sessions[-1].id, range(48), timeout_seconds=600)
     assert [simulation.get_status(0, session.id) for session in sessions] == ["done", expected_status]

@@ -11,6 +11,7 @@ from peermean.statistics.submission import Submission
 from peermean.testing.simulator import Simulation
 from tests.open_bugs.test_statistics import RANGE, create_inputs
 from tests.statistics.support import create_spec
+from tests.upgrade.support import stop_for_upgrade, store_inputs, suspend_chain
 
 CURVE = Objective("curve", max_slope=50)
 TRIMMED = create_spec([RANGE], trim_count=1, statistics=("trimmed_mean",))
@@ -47,11 +48,16 @@ def test_stored_inputs_are_withheld_only_if_the_result_would_expose_one(monkeypa
     with monkeypatch.context() as released:
         for module in (announcement, submissions):
             released.setattr(module, "check_combination", lambda _: None)
+        suspend_chain(simulation)
         session_id = simulation.announce(spec)
-        simulation.run_for(1)
-        for member in range(9):
-            submission = Submission(np.ones(1, bool), np.array([180_000 + member]), np.ones(1, int), slopes)
-            simulation.submit(member, session_id, submission)
+        submissions_by_member = {
+            member: Submission(np.ones(1, bool), np.array([180_000 + member]), np.ones(1, int), slopes)
+            for member in range(9)
+        }
+        store_inputs(simulation, session_id, submissions_by_member)
+    stop_for_upgrade(simulation)
+    for member in range(9):
+        simulation.restart(member)
     simulation.close(session_id)
     simulation.wait_until_final(session_id, range(9))
     assert simulation.get_status(1, session_id) == expected_status

@@ -1,4 +1,4 @@
-"""Kills a cluster of each release in a burst, starts the next release on its files, and checks the results.
+"""Stops a cluster of each release in a burst, starts the next release on its files, and checks the results.
 
     python -m tests.upgrade.check_live_upgrade --seed 1 /tmp/0.1.0/bin/peermean /tmp/0.2.0/bin/peermean
 
@@ -34,6 +34,7 @@ TOPIC_FIELDS = {
     "penalty": {"max_volume": MAX_VOLUME, "objective": {"type": "quadratic", "below_cost_penalty": 3}},
     "curve": {"objective": {"type": "curve", "max_slope": 5}},
 }
+WITHDRAWING_MEMBER = 1
 KILL_PHASES = ("contribution", "agreement", "mixing", "done")
 
 
@@ -45,6 +46,8 @@ class UpgradeCheck:
         self.exports = {}
         """Per session, what the first node that had finished it returned."""
         self.submissions = {}
+        self.counted = {}
+        """Per session, the members whose submission is not withdrawn."""
         self.clients = []
 
     def start_cluster(self, command, *arguments):
@@ -83,7 +86,32 @@ class UpgradeCheck:
             file = convert_to_curves(file) if kind == "curve" else file
             self.send_request(member, "PUT", f"{path}?allow_repeat=true", content=file)
             self.submissions[member, session_id] = self.send_request(member, "GET", path).json()
+        self.counted[session_id] = set(range(submitter_count))
         return session_id
+
+    def withdraw_input(self, member, session_id):
+        self.send_request(member, "DELETE", f"sessions/{session_id}/input")
+        self.counted[session_id].remove(member)
+        del self.submissions[member, session_id]
+
+    def amend_roster(self, command):
+        """Adopt a version with another policy, so that the open sessions belong to a superseded one."""
+
+        def run_roster_command(node, *arguments):
+            arguments = [command, "roster", *arguments, "--config", node.config_file]
+            subprocess.run(arguments, check=True, cwd=directory, stdout=subprocess.DEVNULL)
+
+        nodes, directory = Cluster(self.directory).nodes, Path(tempfile.mkdtemp(dir=self.directory))
+        version = self.send_request(0, "GET", "node").json()["rosters"][-1]["version"] + 1
+        run_roster_command(nodes[0], "amend", "--minimum-inputs", str(5 + (version + 1) % 2))
+        for node in nodes:
+            run_roster_command(node, "approve", "draft.json", "--yes")
+        run_roster_command(nodes[0], "assemble", "draft.json", *directory.glob("*.approval.json"))
+        for node in nodes:
+            run_roster_command(node, "install", *directory.glob("roster-*.json"))
+        for member in range(MEMBER_COUNT):
+            while self.send_request(member, "GET", "node").json()["rosters"][-1]["version"] != version:
+                time.sleep(0.1)
 
     def open_period(self, modes):
         return [self.open_session(kind, mode) for kind in TOPIC_FIELDS for mode in modes]
@@ -102,6 +130,9 @@ class UpgradeCheck:
         if status["status"] in ("done", "refused"):
             expected = self.exports.setdefault(session_id, export)
             assert export == expected, (member, status["topic"], export, expected)
+        if "json" in export and session_id in self.counted:
+            counted = {int(name[-4:]) for name in json.loads(export["json"])["counted"]}
+            assert counted == self.counted[session_id], (status["topic"], counted)
         if "json" in export and (market := self.markets.get(session_id)):
             result = json.loads(export["json"])
             totals = market.compute_expected(int(name[-4:]) for name in result["counted"])
@@ -124,13 +155,20 @@ class UpgradeCheck:
                         break
                     assert time.monotonic() < deadline, (member, status)
                     time.sleep(0.1)
-            statuses[status["status"]] += 1
+            statuses["interrupted" if "upgrade" in (status.get("reason") or "") else status["status"]] += 1
         return dict(statuses)
 
     def check_submissions(self, session_ids):
         for (member, session_id), expected in self.submissions.items():
             if session_id in session_ids:
                 assert self.send_request(member, "GET", f"sessions/{session_id}/input").json() == expected
+
+    def stop_during_burst(self, command, session_ids):
+        """Stop the nodes as `cluster down` does, whose start would take longer than the burst."""
+        self.close_sessions(session_ids)
+        time.sleep(self.random.uniform(0, 0.5))
+        Cluster(self.directory).stop()
+        subprocess.run([command, "cluster", "down", "--directory", self.directory], check=True)
 
     def kill_during_burst(self, session_ids, phase):
         """Kill all but one node once that one has reached `phase`, and it after reading its results."""
@@ -160,8 +198,8 @@ def convert_to_curves(file):
     return "\n".join(["lane,price,cost", *points]).encode()
 
 
-def run_releases(check, commands, kill_phase):
-    """Return the sessions that are still open, and the schedules."""
+def run_releases(check, commands, kill_phase, amends_roster):
+    """Return the sessions that are still open, and the schedules. Without `kill_phase`, no node is killed."""
     open_ids, schedules = [], {"schedules": []}
     for index, command in enumerate(commands):
         check.start_cluster(command, *(() if index else ("up", "--nodes", str(MEMBER_COUNT))))
@@ -176,18 +214,31 @@ def run_releases(check, commands, kill_phase):
             schedules = check.send_request(0, "GET", "schedules").json()
         print(command, check.wait_for_sessions(session_ids), flush=True)
         open_ids += [check.open_session(kind, modes[-1], f"open {kind}") for kind in TOPIC_FIELDS]
+        if not is_first_release:
+            check.withdraw_input(WITHDRAWING_MEMBER, open_ids[-len(TOPIC_FIELDS)])
+        if amends_roster:
+            check.amend_roster(command)
+            open_ids.append(check.open_session("mean", modes[0], "open after the amendment"))
         burst_ids = check.open_period(modes)
         check.open_session("mean", modes[-1], "deadline", closes_at=time.time() + 15)
-        check.kill_during_burst(burst_ids, kill_phase)
+        if kill_phase:
+            check.kill_during_burst(burst_ids, kill_phase)
+        else:
+            check.stop_during_burst(command, burst_ids)
     return open_ids, schedules
 
 
 def run_checkout(check, open_ids, schedules):
     command = Path(sys.executable).with_name("peermean")
     check.start_cluster(command)
+    started_at_seconds = time.monotonic()
+    check.close_sessions(open_ids)
+    assert check.wait_for_sessions(open_ids).keys() == {"done"}
+    print(
+        f"{len(open_ids)} open sessions finished in {time.monotonic() - started_at_seconds:.1f} s", flush=True
+    )
     check.check_submissions([*open_ids, *(key for key, item in check.exports.items() if "json" in item)])
     assert check.send_request(0, "GET", "schedules").json() == schedules
-    check.close_sessions(open_ids)
     print("upgraded", check.wait_for_sessions(check.markets), flush=True)
     session_ids = check.open_period(["exact", "protected"])
     check.close_sessions(session_ids)
@@ -218,12 +269,14 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("commands", nargs="+")
     parser.add_argument("--seed", type=int, default=0, help="selects the data and the phase of the kill")
+    parser.add_argument("--down", action="store_true", help="stop the nodes instead of killing them")
+    parser.add_argument("--amend", action="store_true", help="amend the roster while sessions are open")
     options = parser.parse_args()
     check = UpgradeCheck(Path(tempfile.mkdtemp(prefix="peermean-upgrade-")), options.seed)
     print(f"{check.directory} remains if a check fails", flush=True)
     try:
-        kill_phase = KILL_PHASES[options.seed % len(KILL_PHASES)]
-        run_checkout(check, *run_releases(check, options.commands, kill_phase))
+        kill_phase = None if options.down else KILL_PHASES[options.seed % len(KILL_PHASES)]
+        run_checkout(check, *run_releases(check, options.commands, kill_phase, options.amend))
     finally:
         Cluster(check.directory).stop()
     shutil.rmtree(check.directory)

@@ -20,7 +20,11 @@ from tests.upgrade.generate_version3_slots import MEMBER_COUNT, MEMBERS, STAGE_C
 
 LINKED_CURVES = Objective("curve", max_slope=50, constraints=(Constraint({"L0": 1, "L1": 1}, max=3500),))
 STAGE_KEYS = {"locked": "manifest/certificate", "decided": "decision/", "priced": "prices/certificate"}
-"""A part of the key that a member stores at each stage. At `priced`, the whole sum has been opened."""
+STAGE_KEYS["finished"] = "outcome/"
+"""A part of the key that a member stores at each stage. At `priced`, the whole sum has been opened.
+
+Six members have reached each stage, except that only one has finished.
+"""
 
 
 def has_reached_stage(node, stage, earlier_keys):
@@ -66,7 +70,7 @@ def announce_refusal(simulation):
 
 SCENARIOS = {
     "curves": (announce_curves, ("dealt", "locked", "decided", "priced")),
-    "batch": (announce_batch, ("dealt", "locked", "decided")),
+    "batch": (announce_batch, ("dealt", "locked", "decided", "finished")),
     "refusal": (announce_refusal, ("locked", "decided")),
 }
 
@@ -78,7 +82,8 @@ def write_scenario(directory, announce_sessions, stages):
     for session_id in session_ids:
         simulation.close(session_id)
     for stage in stages:
-        while sum(has_reached_stage(node, stage, earlier_keys) for node in simulation.nodes) < 6:
+        member_count = 1 if stage == "finished" else 6
+        while sum(has_reached_stage(node, stage, earlier_keys) for node in simulation.nodes) < member_count:
             simulation.run_for(0.0001)
         (directory / stage).write_bytes(msgspec.msgpack.encode([node.disk for node in simulation.nodes]))
     results = {}

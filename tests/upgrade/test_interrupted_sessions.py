@@ -17,11 +17,11 @@ from peermean.protocol.instance.context import get_scratch_prefix
 from peermean.protocol.phases.certification.messages import ResultCertificate, compute_result_statement
 from peermean.protocol.sessions.announcement import compute_denial_statement, sign_announcement, sign_close
 from peermean.statistics.spec import encode_spec
-from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.faults.test_recovery import replace_disk
 from tests.protocol.injection_harness import sign_quorum
+from tests.upgrade.support import create_stored_session, stop_for_upgrade
 
 MEMBERS = range(12)
 HOLDER = 3
@@ -38,11 +38,10 @@ def store_released_close(session, version, locked_members=(), lock_value=(0, Non
         if version == 1
         else {"close": (9, session_id, 0, b"", False, bytes(64), False)}
     )
+    stop_for_upgrade(simulation)
     for node in simulation.nodes:
-        simulation.crash(node.index)
         key = f"unfinished/{session.id}"
         node.disk[key] = encode(msgspec.msgpack.decode(node.disk[key]) | close)
-        del node.disk["chain-started"]
         if version == 2:
             batch = {"number": 0, "instance_index": 1, "participants": [(session_id, b"", False)]}
             node.disk["batch/0"] = encode(batch)
@@ -54,7 +53,7 @@ def store_released_close(session, version, locked_members=(), lock_value=(0, Non
 @pytest.mark.parametrize(("version", "locked_members"), [(1, ()), (2, ()), (2, MEMBERS)])
 def test_session_without_a_manifest_finishes_even_without_its_organizer(version, locked_members):
     simulation = Simulation(len(MEMBERS), seed=1)
-    session = FreightSession(simulation)
+    session = create_stored_session(simulation)
     store_released_close(session, version, locked_members, lock_value=(0, (3, ())))
     for member in MEMBERS[1:]:
         simulation.restart(member)
@@ -63,7 +62,7 @@ def test_session_without_a_manifest_finishes_even_without_its_organizer(version,
 
 def restart_with_half_opened_session(version=2, absent_members=()):
     simulation = Simulation(len(MEMBERS), seed=1)
-    session = FreightSession(simulation, dense=True)
+    session = create_stored_session(simulation, dense=True)
     store_released_close(session, version, MEMBERS[simulation.roster.quorum - 1 :])
     simulation.nodes[1].disk = {}
     for member in sorted(set(MEMBERS) - set(absent_members)):
@@ -96,9 +95,10 @@ def wait_for_reasons(session, members):
 @pytest.mark.parametrize("version", [1, 2])
 def test_half_opened_session_without_an_outcome_is_refused_and_its_data_stays_locked(version):
     session = restart_with_half_opened_session(version)
-    simulation, recorder = session.simulation, InstanceRecorder(session.simulation)
+    simulation, slots = session.simulation, set()
+    simulation.engine_listeners.append(lambda engine: slots.update(engine.chain.slots.values()))
     assert wait_for_reasons(session, MEMBERS) == {HALF_OPENED_REASON}
-    assert not any(slot.decided and slot.decided.opened_ids for slot in recorder.slots.values())
+    assert {key for slot in slots if slot.decided for key in slot.decided.opened_ids} == set()
     same_period_id, later_id = (simulation.announce(replace(session.spec, period=item)) for item in "01")
     for member in MEMBERS:
         with pytest.raises(ConflictError, match=f"already have a submission in session {session.id}"):
@@ -223,7 +223,7 @@ def test_organizer_cannot_lock_a_period_by_cancelling_an_ordinary_session_as_hal
 
 def test_session_with_a_decided_cancellation_gets_no_result_while_its_organizer_is_away():
     simulation = Simulation(len(MEMBERS), seed=1)
-    session = FreightSession(simulation)
+    session = create_stored_session(simulation)
     cancellation = (9, bytes.fromhex(session.id), 0, b"", False, bytes(64), True)
     store_released_close(session, 2, MEMBERS, lock_value=(0, (len(MEMBERS), [cancellation]), b""))
     for member in MEMBERS[1:]:

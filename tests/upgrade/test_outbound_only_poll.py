@@ -4,8 +4,8 @@ import pytest
 
 from peermean.protocol.core.frames import MissingOutcome, OutcomeQuery, encode
 from peermean.testing.resources import Resources
-from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
+from tests.upgrade.support import create_stored_session
 from tests.upgrade.test_interrupted_sessions import store_released_close
 
 MEMBERS = range(12)
@@ -15,7 +15,7 @@ MEMBER, ORGANIZER = MEMBERS[-2:]
 def interrupt_session(outbound_only_count, absent_members=()):
     resources = Resources(outbound_only_share=outbound_only_count / len(MEMBERS))
     simulation = Simulation(len(MEMBERS), seed=1, organizer_count=len(MEMBERS), resources=resources)
-    session = FreightSession(simulation, organizer=ORGANIZER)
+    session = create_stored_session(simulation, organizer=ORGANIZER)
     store_released_close(session, version=2, locked_members=MEMBERS)
     for member in MEMBERS:
         if member not in absent_members:

@@ -11,10 +11,10 @@ from peermean.protocol.chain.refusals import CANCELLATION_REASON
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.sessions.announcement import convert_cancellation, verify_close
-from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
 from peermean.testing.simulator import Simulation, create_members
 from tests.cheaters import test_organizer_attacks as attacks
+from tests.upgrade.support import create_stored_session, stop_for_upgrade
 from tests.upgrade.test_interrupted_sessions import wait_for_reasons
 
 MEMBERS = range(9)
@@ -28,10 +28,8 @@ def sign_version2_close(identity, session_id, is_cancellation=True):
 
 def test_cancellation_that_one_member_holds_refuses_the_session_without_its_organizer():
     simulation = Simulation(len(MEMBERS), seed=1)
-    session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + 30)
-    for node in simulation.nodes:
-        simulation.crash(node.index)
-        del node.disk["chain-started"]
+    session = create_stored_session(simulation, closes_at=UNIX_EPOCH_SECONDS + 30)
+    stop_for_upgrade(simulation)
     disk, key = simulation.nodes[3].disk, f"unfinished/{session.id}"
     cancellation = sign_version2_close(simulation.identities[0], bytes.fromhex(session.id))
     disk[key] = encode(msgspec.msgpack.decode(disk[key]) | {"cancellation": cancellation})

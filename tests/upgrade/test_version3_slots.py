@@ -11,6 +11,8 @@ from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.upgrade.generate_version3_slots import MEMBER_COUNT, MEMBERS
 
+pytestmark = pytest.mark.dealing_only
+
 
 @pytest.mark.parametrize("release", ["version3-slots"], indirect=True)
 @pytest.mark.parametrize("stage", ["dealt", "locked", "decided"])

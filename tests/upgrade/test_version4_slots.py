@@ -11,7 +11,7 @@ from peermean.statistics.versions import FORMAT_VERSION
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
-pytestmark = pytest.mark.parametrize("release", ["version4-slots"], indirect=True)
+pytestmark = [pytest.mark.dealing_only, pytest.mark.parametrize("release", ["version4-slots"], indirect=True)]
 
 MEMBERS = range(9)
 

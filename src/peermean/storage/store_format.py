@@ -10,7 +10,8 @@ deleted from it. The authentication tag also detects damage.
 
 The header, the log and each large value have two copies on consecutive, disjoint ranges of pages. Only
 replaceable large values have one. Format version 1 has one copy of everything, and is otherwise the same.
-Version 3 differs from version 2 only in that further keys can be in the archive.
+Version 3 differs from version 2 only in that further keys can be in the archive. Version 4 has the same
+layout, and keeps release 0.4.0 from reading a store whose sessions are migrated to shards.
 """
 
 import os
@@ -26,7 +27,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from peermean.errors import ConflictError
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 ARCHIVE_FILE_NAMES = ("archive.db", "archive-mirror.db")
 GENERATION_KEY = "store/archive-generation"
 """The log has it once the archive has had a commit."""

@@ -239,6 +239,7 @@ class SessionService:
 
     async def withdraw_input(self, session_id: str, request: InputRequest) -> None:
         self._check_fetched(session_id)
+        await self._wait_for_period_check(session_id)
         spec = self.get_spec(session_id)
         is_open = self.get_session(session_id).status == "open"
         owner = self._check_request_order(session_id, request)
@@ -461,12 +462,16 @@ class SessionService:
         await self.periods.restore_locks(
             self._find_version(session_id), session_id, standing is not None, allow_repeat
         )
+        await self._wait_for_period_check(session_id)
+        owner = self._find_version(session_id).engine.owner
+        for _ in () if allow_repeat else owner.prepare_repeat_check(session_id, submission, standing):
+            await asyncio.sleep(0)
+
+    async def _wait_for_period_check(self, session_id: str) -> None:
         deadline = time.monotonic() + PERIOD_CHECK_TIMEOUT_SECONDS
         owner = self._find_version(session_id).engine.owner
         while owner.is_period_unchecked(session_id) and time.monotonic() < deadline:
             await asyncio.sleep(_PERIOD_POLL_SECONDS)
-        for _ in () if allow_repeat else owner.prepare_repeat_check(session_id, submission, standing):
-            await asyncio.sleep(0)
 
     async def _wait_until_confirmed(self, session_id: str) -> None:
         """Wait until the latest request holds, whatever happens to this node and its disk."""

@@ -43,6 +43,7 @@ from peermean.protocol.sessions.outcome import (
     StatisticsListener,
     VerifiedOutcome,
     describe_outcome,
+    is_frozen_outcome,
     verify_outcome,
 )
 from peermean.protocol.sessions.outcome_poll import OutcomePoll
@@ -205,7 +206,7 @@ class SessionLifecycle(ABC):
             self.catch_up.publish_inventory()  # The neighbors may have further decisions.
         elif record := self.registry.unfinished.get(frame.result_id):
             verified = self._verify_reply(frame)
-            if verified.outcome or self.outcome_poll.accept_earlier_outcome(peer, record):
+            if not is_frozen_outcome(frame.outcome) or self.outcome_poll.accept_earlier_outcome(peer, record):
                 self._services.counters["fetched_outcomes"] += 1
                 self._run_session_job(
                     record.session_id, partial(self._finish_session, record, verified, None)

@@ -1,4 +1,7 @@
-"""Carries the unfinished sessions of protocol versions 1 and 2 over to the chain.
+"""Converts the sessions in a store of an earlier release, once per roster version (journal/upgrade.md).
+
+`migrate_to_shards` marks the unfinished sessions for `sharded.input_migration` and its barrier, and erases
+the dealings. `migrate_sessions` first carries those of protocol versions 1 and 2 over to the chain:
 
 A closed session stays closed, and its organizer signs the close again. A cancellation stays valid. A
 session on whose manifest or cancellation this member had locked may have an outcome, so it never opens it.
@@ -13,11 +16,17 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.host import Host
+from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, MANIFEST_ROLE
 from peermean.protocol.instance.context import SCRATCH_PREFIX, get_scratch_prefix
 from peermean.protocol.sessions.announcement import convert_cancellation, sign_close
 from peermean.protocol.sessions.registry import Registry
+from peermean.protocol.sessions.submissions import SubmissionStore
 
+UNSHARED_REQUEST_PREFIX = "unshared-request/"
+BARRIER_PREFIX = "migration-barrier/"
 _MIGRATED_KEY = "chain-started"
+_SHARDED = b"2"
+"""The value of `_MIGRATED_KEY` after `migrate_to_shards`. Releases 0.3.0 and 0.4.0 wrote 1."""
 RELEASED_SESSIONS_KEY = "released-sessions"
 """The IDs of the sessions that were unfinished at the first start of release 0.4.0 or later."""
 _OBSOLETE_PREFIXES = (
@@ -75,6 +84,27 @@ def migrate_sessions(roster: Roster, identity: Identity, host: Host, registry: R
     for prefix in _OBSOLETE_PREFIXES:
         host.delete_prefix(prefix)
     host.write(_MIGRATED_KEY, b"1")
+
+
+def migrate_to_shards(host: Host, registry: Registry, submissions: SubmissionStore) -> None:
+    if host.read(_MIGRATED_KEY) == _SHARDED:
+        return
+    registry.index_finished_periods()
+    for session_id, record in registry.unfinished.items():
+        host.write(BARRIER_PREFIX + session_id.hex(), b"")
+        if record.has_input or submissions.is_withdrawn(record):
+            host.write(UNSHARED_REQUEST_PREFIX + session_id.hex(), b"")
+    for key in host.list_keys(SCRATCH_PREFIX):
+        _, instance_id, name = key.split("/", 2)
+        is_vote = len(instance_id) == 2 * CONSENSUS_ID_SIZE and name.startswith(f"{MANIFEST_ROLE}/")
+        if not is_vote:
+            host.delete_prefix(key)
+    host.delete_prefix("guest-waiver/")
+    host.write(_MIGRATED_KEY, _SHARDED)
+
+
+def list_marked_sessions(host: Host, prefix: str) -> list[bytes]:
+    return [bytes.fromhex(key.removeprefix(prefix)) for key in host.list_keys(prefix)]
 
 
 def is_released_session(host: Host, session_id: bytes) -> bool:

@@ -21,7 +21,6 @@ from peermean.statistics.spec import SessionSpec, decode_encoded_spec, is_same_s
 
 PERIOD_DIGEST_SIZE = 12
 _INVALID_PREFIX = "invalid-announcement/"
-_SPEC_PREFIX = "announced-spec/"
 _PERIOD_INDEX_KEY = "own-periods-indexed"
 MAX_UNFINISHED_SESSIONS = 256
 """Per organizer. A member admits twice as many while it lacks a consumed one. Invalid ones count too."""
@@ -171,11 +170,17 @@ class Registry:
         return not self.needs_period_checks() or record.compute_period_digest() in self.checked_periods
 
     def list_period_sessions(self, period_digest: bytes) -> list[bytes]:
-        """It may omit what a release before 0.3.0 finished. That is in no checkpoint, so nobody skips it."""
         keys = self._host.list_keys(f"period/{period_digest.hex()}/")
         return [bytes.fromhex(key.rpartition("/")[2]) for key in keys] + [
             key for key, item in self.unfinished.items() if item.compute_period_digest() == period_digest
         ]
+
+    def index_finished_periods(self) -> None:
+        """Add the sessions that a release before 0.3.0 finished to `list_period_sessions`."""
+        indexed_ids = {key.rpartition("/")[2] for key in self._host.list_keys("period/")}
+        for key in self._host.list_keys("finished/"):
+            if key.rpartition("/")[2] not in indexed_ids and (record := self._read_record(key)):
+                self._host.write(_get_period_key(record), b"")
 
     def read_result_count(self, topic_digest: bytes) -> int:
         return int(self._host.read(f"result-count/{topic_digest.hex()}") or 0)
@@ -332,12 +337,9 @@ class Registry:
         ]
 
     def _index_own_periods(self) -> None:
-        """Once, add the own sessions that a release before 0.3.0 finished and indexed by specification."""
+        """Run `index_finished_periods` once. A store after `migrate_to_shards` does not need it."""
         if self._host.read(_PERIOD_INDEX_KEY) is None:
-            indexed_ids = {key.rpartition("/")[2] for key in self._host.list_keys("period/")}
-            for session_id in filter(None, map(self._host.read, self._host.list_keys(_SPEC_PREFIX))):
-                if session_id.hex() not in indexed_ids and self.is_finished(session_id):
-                    self._host.write(_get_period_key(self.read_required_record(session_id)), b"")
+            self.index_finished_periods()
             self._host.write(_PERIOD_INDEX_KEY, b"")
 
     def _set_announcement_count(self, organizer: int, count: int) -> None:

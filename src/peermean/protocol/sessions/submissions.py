@@ -232,6 +232,11 @@ class SubmissionStore:
     def read_submission(self, record: SessionRecord, includes_discarded: bool = False) -> Submission | None:
         return _decode_submission(self._host.read(_get_submission_key(record)), includes_discarded)
 
+    def has_repeat_consent(self, record: SessionRecord) -> bool:
+        """Return whether any submission to the topic and period of `record` was made with `allow_repeat`."""
+        locks = map(self._read_lock, self._host.list_keys(_get_period_prefix(record)))
+        return any(lock.allows_repeat for lock in locks if lock)
+
     def find_late_conflict(self, record: SessionRecord) -> str | None:
         """Return a session whose lock was restored after `record` got its submission, unless overridden."""
         return next(iter(self._list_late_locks(record)), None)

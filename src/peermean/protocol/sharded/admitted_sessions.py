@@ -4,7 +4,7 @@ A session's admission stays stored until the components have deleted its shares,
 leaves none behind.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
@@ -22,7 +22,8 @@ from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, INPUT_CALL_SECONDS, PROPAGATION_SECONDS
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.session_part import SessionPart
-from peermean.protocol.phases.composition.messages import Composition
+from peermean.protocol.phases.composition.messages import Composition, Participant
+from peermean.protocol.sessions.migration import is_released_session
 from peermean.protocol.sessions.registry import Registry
 from peermean.protocol.sharded.pipeline import Pipeline, SessionManifest
 from peermean.protocol.sharded.transitions import (
@@ -32,6 +33,7 @@ from peermean.protocol.sharded.transitions import (
     get_next_stage,
 )
 from peermean.protocol.sharded.values import Admission, SlotValue
+from peermean.statistics.protected.low_turnout import has_bands
 
 MAX_CACHED_ELEMENTS = 3 * MAX_SLOT_ELEMENTS
 """The vector elements of the layouts that stay in memory. The others are built again when they are needed."""
@@ -101,6 +103,15 @@ class AdmittedSessions:
         unfinished = self._registry.unfinished
         return [key for key, state in self.states.items() if state.stage in stages and key in unfinished]
 
+    def list_exempt_sessions(self, participants: Sequence[Participant]) -> tuple[bytes, ...]:
+        """Return the protected `participants` that this member had before release 0.4.0."""
+        return tuple(
+            item.session_id
+            for item in participants
+            if is_released_session(self._host, item.session_id)
+            and self._registry.get_spec(self._registry.unfinished[item.session_id]).mode == "protected"
+        )
+
     def load_part(self, admission: Admission) -> SessionPart:
         parts = self._cached_parts
         part = parts.pop(admission.session_id, None)
@@ -126,8 +137,8 @@ class AdmittedSessions:
             self._host.job_guard.run_job(partial(self._open_session, session_id), ("session", session_id))
         return session_ids
 
-    def close_sessions(self, eligibility: Eligibility) -> None:
-        """Freeze the sessions with a valid close, once their grace period has ended."""
+    def close_sessions(self, eligibility: Eligibility, migrating_ids: Container[bytes]) -> None:
+        """Freeze the sessions with a valid close after their grace period, except for `migrating_ids`."""
         for session_id in self.list_sessions(SessionStage.OPEN):
             if eligibility.is_closed(self._registry.unfinished[session_id]):
                 self._registry.mark_closed(session_id)  # A clock that is set back must not reopen it.
@@ -138,6 +149,7 @@ class AdmittedSessions:
             session_id
             for session_id in self.list_sessions(SessionStage.CLOSING)
             if self.get_stage_seconds(session_id) >= self._get_grace_seconds(session_id)
+            and session_id not in migrating_ids
         ]
         for session_id in session_ids:
             self._apply_event(session_id, SessionEvent.GRACE_ENDED)
@@ -197,9 +209,12 @@ class AdmittedSessions:
             admission.compute_terms_digest(),
             lambda: self.load_part(admission).layout,
         )
+        min_input_count = compute_min_input_count(self._services.roster, spec)
+        if admission.is_exempt and not has_bands(self.load_part(admission).progress.history):
+            min_input_count = self._services.roster.policy.minimum_inputs
         terms = SessionTerms(
             spec.mode == "exact",
-            compute_min_input_count(self._services.roster, spec),
+            min_input_count,
             spec.objective is not None and session.layout.needs_price_agreement,
             min(spec.grace_seconds, INPUT_CALL_SECONDS),
         )

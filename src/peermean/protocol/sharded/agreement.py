@@ -3,17 +3,24 @@
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from peermean.crypto.hashing import compute_digest
 from peermean.protocol.chain.parts import PartLoader
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.consensus.replica import Consensus
 from peermean.protocol.consensus.subject import Subject
 from peermean.protocol.core.frames import encode
+from peermean.protocol.core.quorum import QuorumCertificate
 from peermean.protocol.core.slots import MANIFEST_ROLE
 from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
 from peermean.protocol.phases.composition.messages import Composition
+from peermean.protocol.sharded.released_values import ReleasedValue, decode_any_slot_value
 from peermean.protocol.sharded.rules import SlotRules
-from peermean.protocol.sharded.values import SlotValue, decode_slot_value
+from peermean.protocol.sharded.values import Agenda, SlotValue
+
+MAX_EXEMPTING_PROPOSALS = 2
+"""Members can disagree on `Agenda.exempt_ids`. After this many failed proposals, a slot may omit them."""
 
 
 class AgendaAgreement(Subject[SlotValue]):
@@ -52,7 +59,7 @@ class AgendaAgreement(Subject[SlotValue]):
                 self.consensus.reject_leader(self.consensus.clock.view, violation)
 
     def decode_value(self, data: bytes) -> SlotValue:
-        value = decode_slot_value(data)
+        value = decode_any_slot_value(data)
         self.context.call_soon(self.consensus.start)  # A member also votes on what it would not propose yet.
         return value
 
@@ -75,13 +82,20 @@ class AgendaAgreement(Subject[SlotValue]):
             del session_ids[max(len(session_ids) >> len(self.proposed_views), 1) :]
         if not session_ids:
             return None
-        return self.rules.derive_value(context.own_index, self.rules.build_agenda(session_ids))
+        agenda = self.rules.build_agenda(session_ids)
+        if len(self.proposed_views) < MAX_EXEMPTING_PROPOSALS:
+            agenda = replace(agenda, exempt_ids=self.rules.list_exempt_sessions(agenda))
+        return self.rules.derive_value(context.own_index, agenda)
 
     def validate_value(self, value: SlotValue, view: int, leader: int, on_valid: Callback) -> None:
         self.proposed_views.add(view)
         self._validate_agenda(value, leader, on_valid)
         if self._pending_validation is not None:
             self._parts.request_histories(Composition(value.agenda.participants))
+
+    def verify_evidence(self, value: SlotValue, certificate: QuorumCertificate, evidence: bytes) -> bool:
+        """The evidence for a released value proves that its dealings can be opened, which nobody does."""
+        return not evidence or isinstance(value, ReleasedValue)
 
     def _start_proposal(self) -> None:
         if self._propose is not None and (value := self.build_value()):
@@ -95,5 +109,10 @@ class AgendaAgreement(Subject[SlotValue]):
             self._pending_validation = partial(self._validate_agenda, value, leader, on_valid)
         elif value != expected:
             raise ProtocolViolationError("the value does not follow from its agenda and its coordinator")
-        elif self._cancelled_ids.isdisjoint(value.opened_ids):
+        elif self._cancelled_ids.isdisjoint(value.opened_ids) and self._confirms_exemptions(value.agenda):
             on_valid()
+
+    def _confirms_exemptions(self, agenda: Agenda) -> bool:
+        if not agenda.exempt_ids and len(self.proposed_views) > MAX_EXEMPTING_PROPOSALS:
+            return True
+        return agenda.exempt_ids == self.rules.list_exempt_sessions(agenda)

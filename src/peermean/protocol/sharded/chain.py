@@ -11,18 +11,22 @@ from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
+from peermean.protocol.sessions.migration import migrate_to_shards
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.protocol.sharded.admitted_sessions import AdmittedSessions
 from peermean.protocol.sharded.counted_members import CountedMembers
+from peermean.protocol.sharded.input_migration import InputMigration
 from peermean.protocol.sharded.inputs import InputRequests
+from peermean.protocol.sharded.migration_barrier import MigrationBarrier
 from peermean.protocol.sharded.pipeline import Pipeline
 from peermean.protocol.sharded.pool import CertificatePool
+from peermean.protocol.sharded.released_values import ReleasedValue, decode_any_slot_value
 from peermean.protocol.sharded.result_run import ResultCallback
 from peermean.protocol.sharded.rules import SlotRules
 from peermean.protocol.sharded.slot import ShardedSlot, SlotServices
-from peermean.protocol.sharded.values import SlotValue, decode_slot_value
+from peermean.protocol.sharded.values import SlotValue
 from peermean.protocol.snapshot.certificates import SnapshotCertificate
 from peermean.statistics.plan import PassTotals
 
@@ -43,6 +47,7 @@ class ShardedChain(BaseChain[ShardedSlot]):
         on_result: ResultCallback,
     ) -> None:
         super().__init__(services, registry, histories, deadlines)
+        migrate_to_shards(services.host, registry, submissions)
         self.pipeline = self.pipeline_class(services, self._publish_certificate, self._handle_totals)
         parts = PartLoader(services.roster, registry, histories)
         self.sessions = AdmittedSessions(services, registry, parts, self.pipeline, self.queue_update)
@@ -54,6 +59,17 @@ class ShardedChain(BaseChain[ShardedSlot]):
             self.pipeline.entry,
             self.sessions.find_session,
             self.may_count_lost_input,
+        )
+        self.migration = InputMigration(
+            services, registry, submissions, self.inputs, self.sessions.find_session, self.queue_update
+        )
+        self.barrier = MigrationBarrier(
+            services,
+            registry,
+            self.sessions,
+            self.migration,
+            self.pipeline.entry.get_input,
+            self.queue_update,
         )
         self._submissions = submissions
         self._counted_members = CountedMembers(
@@ -70,7 +86,8 @@ class ShardedChain(BaseChain[ShardedSlot]):
 
     @property
     def is_active(self) -> bool:
-        return super().is_active or bool(self._close_times)
+        has_running_slot = len(self.slots) - len(self._list_released_slots()) > 1
+        return has_running_slot or self.is_head_active or bool(self._close_times)
 
     @property
     def has_head_proposal(self) -> bool:
@@ -83,8 +100,10 @@ class ShardedChain(BaseChain[ShardedSlot]):
     @property
     def unfinished_slot_number(self) -> int:
         """A holder acts under the slot of a session's admission until the outcome."""
+        slots = set(self.slots.values()).difference(self._list_released_slots())
+        numbers = [slot.number for slot in slots if not self._is_slot_finished(slot)]
         states = (state for key, state in self.sessions.states.items() if key in self._registry.unfinished)
-        return min([super().unfinished_slot_number, *(state.admission.slot_number for state in states)])
+        return min([*numbers, *(state.admission.slot_number for state in states)])
 
     @property
     def has_reached_lost_slot(self) -> bool:
@@ -132,9 +151,16 @@ class ShardedChain(BaseChain[ShardedSlot]):
         for session_id in self.sessions.open_sessions():
             self.sessions.parts.discard_part(session_id)
             self.inputs.advance_request(session_id)
-        self.sessions.close_sessions(self.eligibility)
+        self._update_half_opened_sessions()
+        self.migration.update_state()
+        self.barrier.update_state()
+        self.sessions.close_sessions(self.eligibility, self.barrier.distances)
         for session_id, record in self._registry.unfinished.items():
-            if not record.is_open:
+            if record.is_half_opened:
+                self._close_times.pop(session_id, None)
+                if not record.has_input:  # Its sums may include an input that this disk has lost.
+                    self._submissions.restore_lock(record)
+            elif not record.is_open:
                 self._close_times.setdefault(session_id, host.get_monotonic_seconds())
                 self._restore_lock_if_counted(record)
         for slot in list(self.slots.values()):
@@ -142,6 +168,19 @@ class ShardedChain(BaseChain[ShardedSlot]):
                 self._end_slot_after_lingering(slot)
             else:
                 host.job_guard.run_job(slot.update_state, slot.context.scope)
+
+    def _list_released_slots(self) -> list[ShardedSlot]:
+        """Return the slots of an earlier release. They open nothing, and can wait for an absent member."""
+        return [slot for slot in self.slots.values() if isinstance(slot.decided, ReleasedValue)]
+
+    def _update_half_opened_sessions(self) -> None:
+        """A released value has consumed these sessions, so their refusal needs no further slot."""
+        for slot in self._list_released_slots():
+            for session_id in slot.decided.opened_ids if slot.decided else ():
+                self._registry.mark_half_opened(session_id)
+                record = self._registry.unfinished.get(session_id)
+                if record and record.signed_cancellation is not None:
+                    slot.refuse_half_opened_session(session_id)
 
     def _restore_lock_if_counted(self, record: SessionRecord) -> None:
         value = None if record.has_input else self._find_value(record.session_id)
@@ -165,7 +204,7 @@ class ShardedChain(BaseChain[ShardedSlot]):
         return slot
 
     def _adopt_decision(self, number: int, decision: Decision) -> None:
-        self._apply_decision(number, decision, decode_slot_value(decision.value))
+        self._apply_decision(number, decision, decode_any_slot_value(decision.value))
 
     def _apply_decision(self, number: int, decision: Decision, value: SlotValue) -> None:
         slot = self.slots.get(number) or self._add_slot(number)

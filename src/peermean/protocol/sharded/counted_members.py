@@ -15,6 +15,7 @@ import numpy as np
 
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.eligibility import Eligibility
+from peermean.protocol.chain.refusals import HALF_OPENED_REASON
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap
 from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.protocol.sessions.outcome_store import OutcomeStore
@@ -57,6 +58,10 @@ class CountedMembers:
             return None
         for session_id in registry.list_period_sessions(record.compute_period_digest()):
             other = registry.read_required_record(session_id)
+            if other.is_half_opened and other.finished_at is None:
+                return None
+            if other.refusal == HALF_OPENED_REASON:  # Its sums may have been opened, with any member's input.
+                mask[:] = True
             is_later = other.slot_number is not None and other.slot_number >= eligibility.slot_number
             if session_id == record.session_id or other.refusal is not None or is_later:
                 continue

@@ -220,7 +220,7 @@ class InputRequests(Component):
                 session_id, build_witness, request.rank, on_result, request.allows_repeat
             )
         elif self._submissions.is_withdrawn(record):
-            call.end = self._entry.withdraw_input(session_id, on_result)
+            call.end = self._entry.withdraw_input(session_id, on_result, request.rank)
         else:  # The disk check has discarded it.
             on_result(WriteResult.SUPERSEDED)
 

@@ -78,6 +78,12 @@ class ShardedOwnerApi(OwnerApi):
             return UnavailableError(_UNRESOLVED_VERSION_MESSAGE)
         return super()._create_closed_error(record)
 
+    def is_period_unchecked(self, session_id: str) -> bool:
+        """A request also waits until the one that an earlier release has stored is migrated."""
+        record = self._find_record(session_id)
+        is_migrating = record.session_id in self._chain.migration.unshared_ids
+        return (is_migrating and self._is_input_mutable(record)) or super().is_period_unchecked(session_id)
+
     def _store_submission(
         self,
         record: SessionRecord,
@@ -114,6 +120,7 @@ class ShardedOwnerApi(OwnerApi):
             return "committed" if record.is_counted else "none"
         if (
             not inputs.is_settled(record.session_id)
+            or record.session_id in self._chain.migration.unshared_ids
             or inputs.is_input_unknown(record)
             or self._lifecycle.repair.is_input_unchecked(record)
             or not (self.is_ready or self._submissions.has_owner_request(record))

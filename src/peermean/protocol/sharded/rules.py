@@ -79,6 +79,9 @@ class SlotRules:
         certificates = self._pool.list_certificates(closed_ids)
         return Agenda(tuple(participants), tuple(cancellations), tuple(closed_ids), tuple(certificates))
 
+    def list_exempt_sessions(self, agenda: Agenda) -> tuple[bytes, ...]:
+        return self._sessions.list_exempt_sessions(agenda.participants)
+
     def derive_value(self, coordinator: int, agenda: Agenda) -> SlotValue | None:
         """Return None while this member cannot confirm `agenda`. Raise ProtocolViolationError if none can."""
         self._check_structure(agenda)
@@ -97,7 +100,10 @@ class SlotRules:
         )
         admissions = [item for key, item in self.admissions.items() if key not in consumed_ids]
         admissions += [
-            Admission(item, self._eligibility.slot_number, FORMAT_VERSION) for item in agenda.participants
+            Admission(
+                item, self._eligibility.slot_number, FORMAT_VERSION, item.session_id in agenda.exempt_ids
+            )
+            for item in agenda.participants
         ]
         retained_consents = self._select_consents([*self._consents, *consents], admissions)
         if retained_consents is None:

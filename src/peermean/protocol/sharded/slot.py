@@ -10,6 +10,7 @@ from functools import partial
 
 import numpy as np
 
+from peermean.protocol.chain.refusals import HALF_OPENED_REASON
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.quorum import decode_bitmap, encode_bitmap
 from peermean.protocol.core.slots import compute_consensus_id
@@ -79,12 +80,12 @@ class ShardedSlot(Endpoint):
         ]:
             self._start_run(value, joint_ids)
         if value.refusals:
-            run = self._start_run(value, [session_id for session_id, _ in value.refusals])
-            for session_id, reason in value.refusals:
-                run.add_result(
-                    SessionProgress(session_id, b"", b"", 0, refusal=reason, format_version=FORMAT_VERSION),
-                    None,
-                )
+            self._start_refusal_run(value, value.refusals)
+
+    def refuse_half_opened_session(self, session_id: bytes) -> None:
+        """Certify the refusal of a session that this slot's released value opens. It is idempotent."""
+        if self.decided is not None and session_id not in self._first_runs:
+            self._start_refusal_run(self.decided, [(session_id, HALF_OPENED_REASON)])
 
     def update_state(self) -> None:
         """Take every step that has become possible. It is idempotent."""
@@ -131,6 +132,13 @@ class ShardedSlot(Endpoint):
         for session_id in filter(self._sessions.is_unfinished, joint_run.results):
             self._shared.services.counters["separate_result_runs"] += 1
             self._start_run(value, [session_id]).add_result(*joint_run.results[session_id])
+
+    def _start_refusal_run(self, value: SlotValue, refusals: Sequence[tuple[bytes, str]]) -> None:
+        run = self._start_run(value, [session_id for session_id, _ in refusals])
+        for session_id, reason in refusals:
+            run.add_result(
+                SessionProgress(session_id, b"", b"", 0, refusal=reason, format_version=FORMAT_VERSION), None
+            )
 
     def _start_run(self, value: SlotValue, session_ids: Sequence[bytes]) -> ResultRun:
         shared = self._shared

@@ -21,6 +21,8 @@ class Admission(msgspec.Struct, array_like=True, frozen=True):
     slot_number: int
     format_version: int
     """That of the session's outcome. With the specification and the histories, it determines the layout."""
+    is_exempt: bool = False
+    """Whether it is one of `Agenda.exempt_ids`."""
 
     @property
     def session_id(self) -> bytes:
@@ -40,6 +42,8 @@ class Agenda(msgspec.Struct, array_like=True, frozen=True):
     closed_ids: Annotated[tuple[bytes, ...], _AGENDA_LIMIT] = ()
     certificates: tuple[SnapshotCertificate, ...] = ()
     """A closed session's manifest is the first certificate of each shard that names it."""
+    exempt_ids: Annotated[tuple[bytes, ...], _AGENDA_LIMIT] = ()
+    """The `participants` from before release 0.4.0. Without bands, they need only `minimum_inputs`."""
 
     @property
     def session_ids(self) -> list[bytes]:
