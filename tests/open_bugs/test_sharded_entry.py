@@ -2,15 +2,10 @@
 
 from msgspec.structs import replace
 
-from peermean.crypto.sharing.commitment import Role
-from peermean.crypto.sharing.holder import derive_holder_seeds, repair_share
-from peermean.crypto.sharing.key_exchange import ExchangeKey
-from peermean.crypto.sharing.offsets import EMPTY_OFFSET
-from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD, SHARE_COUNT
+from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD
 from peermean.network.limits import MAX_FRAME_SIZE
 from peermean.protocol.core.frames import encode
 from peermean.protocol.entry import frames
-from peermean.protocol.entry.header import SharingId
 from peermean.protocol.entry.store import apply_writes
 from peermean.protocol.register.attempts import WriteResult
 from peermean.protocol.register.versions import Rank
@@ -23,57 +18,9 @@ from tests.protocol.entry.support import (
     OWNER,
     alter_type,
     drop_type,
-    list_issuers,
     open_ready_session,
 )
 from tests.protocol.test_largest_sessions import AVERAGES, CURVE, create_longest_spec
-
-
-@parametrize_trigger("is_cheating", False, True, "streams depend on the long-term exchange keys")
-def test_later_key_files_reveal_no_input_to_a_verifier(is_cheating):
-    """The verifier only requests offsets. Its own shares, which would also suffice here, are not used."""
-    network = EntryNetwork(20)
-    session_id, dealers = open_ready_session(network), (OWNER, list_issuers(network)[0])
-    cheaters, received = [], []
-
-    def request_all_offsets(peer, frame):
-        if not cheaters and peer not in dealers:
-            cheaters.append(peer)
-        if peer in cheaters:
-            received.append(frame)
-            sharing_id = SharingId(frame.header.digest, frame.role)
-            request = frames.EvidenceRequest(sharing_id, bytes(range(SHARE_COUNT * is_cheating)), False)
-            network.get_component(peer).services.send_frame(
-                frame.header.scope.get_dealer(frame.role), request
-            )
-        return frame
-
-    for member in range(20):
-        alter_type(
-            network,
-            member,
-            frames.Signature,
-            lambda peer, frame, member=member: None if member in cheaters else frame,
-        )
-    for dealer in dealers:
-        alter_type(network, dealer, frames.Certify, request_all_offsets)
-    network.check_committed(network.submit_input(OWNER, session_id))
-
-    known_counts = dict.fromkeys((Role.INPUT, Role.MASK), 0)
-    for role in known_counts:
-        evidence = [frame for frame in received if frame.role is role]
-        header, commitment = evidence[0].header, evidence[0].commitment
-        sharing = header.create_sharing(network.roster, role, commitment)
-        offsets = dict.fromkeys(commitment.stream_indexes, EMPTY_OFFSET)
-        for frame in evidence:
-            offsets |= frame.evidence.offsets
-        stored = network.collect_shares(session_id, SharingId(header.digest, role))
-        holders = network.assignment.shards[sharing.context.shard].holders
-        for index, offset in offsets.items():
-            key = ExchangeKey(network.simulation.identities[holders[index]].exchange_secret)
-            share = repair_share(sharing, index, derive_holder_seeds(sharing, index, key), offset, [0])
-            known_counts[role] += share[0].tolist() == stored[index].tolist()
-    assert min(known_counts.values()) <= PRIVACY_THRESHOLD
 
 
 @parametrize_trigger("has_address", True, False, "outbound-only holders count as absent for such an owner")

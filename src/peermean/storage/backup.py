@@ -9,6 +9,7 @@ from contextlib import closing
 from pathlib import Path
 
 from peermean.documents import sync_directory
+from peermean.protocol.core.host import EPHEMERAL_SEGMENT
 from peermean.storage.archive_file import ArchiveFile, has_write_ahead_log, remove_file
 from peermean.storage.archive_repair import ArchiveFiles
 from peermean.storage.database import DATABASE_FILE_NAME, Database, translate_os_errors
@@ -94,7 +95,7 @@ def _find_lost_archived_keys(copy_directory: Path) -> list[str]:
 def back_up_database(directory: Path, output_file: Path) -> list[str]:
     """Copy one committed state of the database in `directory`, which a running node may be changing.
 
-    The key of a damaged value is copied as lost. Return those keys.
+    The key of a damaged value is copied as lost. Return those keys. Ephemeral keys are omitted.
     """
     with (
         translate_os_errors(),
@@ -128,6 +129,7 @@ class _Copier:
     def copy_changes(self) -> None:
         """Make the copy equal to the source. Raise CorruptionError if the index must be read again."""
         index = read_log(self._descriptor, read_headers(self._descriptor)[0]).index
+        index = {key: entry for key, entry in index.items() if EPHEMERAL_SEGMENT not in key}
         values: Changes = {}
         size, failure = 0, None
         # The newest values come first, because they are the most likely to be deleted soon.

@@ -82,7 +82,7 @@ def test_holder_rejects_a_foreign_key_offset_or_statement():
     with pytest.raises(ProtocolViolationError, match="holder's key"):
         derive_holder_seeds(dealt.sharing, 50, dealt.shard.keys[51])
     dealt.offsets[0] = dealt.offsets[50]
-    with pytest.raises(ProtocolViolationError, match="stream-only"):
+    with pytest.raises(ProtocolViolationError, match="0 parts"):
         dealt.accept_share(0)
     dealt.statement = Statement(b"header", (SEED, SEED))
     with pytest.raises(ProtocolViolationError, match="does not name"):

@@ -156,6 +156,7 @@ def test_streams_depend_on_every_field_of_the_context():
         *(
             dataclasses.replace(context, **{field.name: changes[field.name]})
             for field in dataclasses.fields(context)
+            if field.compare
         ),
     ]
     assert len({seed for item in contexts for seed in item.derive_stream_seeds(0, SEED)}) == 2 * len(contexts)

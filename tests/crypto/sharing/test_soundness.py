@@ -155,12 +155,12 @@ def test_offset_replaces_a_false_tag():
     evidence.tags[3], evidence.tags[40] = b"", flip_bit(evidence.tags[40])
     with pytest.raises(IncompleteEvidenceError) as error:
         dealt.verify_evidence(evidence)
-    assert (error.value.missing_receipt_count, error.value.missing_offset_indexes) == (0, [40])
+    assert (error.value.missing_receipt_count, error.value.missing_offset_indexes) == (0, [3, 40])
     with pytest.raises(ProtocolViolationError, match="offset_root"):
         dealt.verify_evidence(replace(evidence, offsets={40: dealt.offsets[41]}))
     with pytest.raises(ProtocolViolationError, match="malformed offset"):
         dealt.verify_evidence(replace(evidence, offsets={40: dealt.offsets[40].select_sessions([0])}))
-    dealt.verify_evidence(replace(evidence, offsets={40: dealt.offsets[40]}))
+    dealt.verify_evidence(replace(evidence, offsets={index: dealt.offsets[index] for index in (3, 40)}))
 
 
 def test_verifier_requires_the_possession_proof():

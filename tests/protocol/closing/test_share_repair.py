@@ -147,7 +147,8 @@ def create_fraud_proof(network, accuser, share_index, session_id, sharing_id):
     entry = network.get_component(accuser)
     source = entry.shares.read_source(session_id, sharing_id)
     commitment = source.sharing.commitment
-    exchange_proof = entry.holder.exchange_key.prove_shared_secret(
+    key = entry.context.prekey_store.find_key(source.offsets[share_index].prekey)
+    exchange_proof = key.prove_shared_secret(
         commitment.one_time_key, commitment.possession_proof, source.sharing.digest
     )
     offset = source.offsets[share_index]

@@ -105,7 +105,8 @@ def test_false_share_of_a_certified_entry_is_stored_for_a_fraud_proof_and_recove
     assert 63 in victim.shares.read_shares(true_id, sharing_id)
     source, parts = victim.shares.read_source(false_id, sharing_id), {}
     assert source.false_indexes == [63]
-    proof = prove_fraud(source.sharing, 63, victim.holder.exchange_key, source.offsets[63], 0)
+    key = victim.context.prekey_store.find_key(source.offsets[63].prekey)
+    proof = prove_fraud(source.sharing, 63, key, source.offsets[63], 0)
     for holder in set(shard.holders) - {shard.holders[63]}:
         helper = network.get_component(holder).shares.read_source(false_id, sharing_id)
         for index, seed in helper.seeds.items():

@@ -74,7 +74,10 @@ def replace_path(value, path, replacement):
 
 
 def enlarge_offsets(offsets):
-    return {index: Offset((bytes(2**20),), offset.path) for index, offset in offsets.items()}
+    return {
+        index: Offset((bytes(2**20),) * len(offset.parts), offset.path[::-1], offset.prekey)
+        for index, offset in offsets.items()
+    }
 
 
 TOO_MANY_IDS = (SharingId(bytes(32), Role.INPUT),) * (frames.MAX_IDS_PER_FRAME + 1)

@@ -161,7 +161,9 @@ def test_offsets_that_exceed_one_frame_reach_the_verifiers_in_several(monkeypatc
     session_id, evidence = open_ready_session(network), record_type(network, OWNER, frames.Certify)
     drop_type(network, 5, frames.Receipt)
     network.check_committed(network.submit_input(OWNER, session_id))
-    assert max(len(frame.evidence.offsets) for _, frame in evidence) == 1
+    assert (
+        max(sum(bool(item.parts) for item in frame.evidence.offsets.values()) for _, frame in evidence) == 1
+    )
     assert len({index for _, frame in evidence for index in frame.evidence.offsets}) > 1
 
 

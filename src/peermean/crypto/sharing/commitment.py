@@ -1,6 +1,7 @@
 """The public description of one sharing: its context, and the dealer's commitment to every share."""
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import cached_property
 
@@ -10,6 +11,7 @@ from blake3 import blake3
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.crypto.sharing.layout import count_blinding_columns
 from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD, READ_QUORUM, ROW_COUNT, SHARE_COUNT
+from peermean.crypto.sharing.prekeys import Prekey
 
 FORMAT_VERSION = 1
 SEED_SIZE = DIGEST_SIZE
@@ -39,7 +41,9 @@ class SharingContext:
     role: Role
     shard: int
     holder_keys: tuple[bytes | None, ...]
-    """The X25519 key of each share index, none of small order. None marks an index that gets no share."""
+    """The roster's X25519 key of each share index. None marks an index that gets no share."""
+    prekeys: Mapping[int, Prekey] = field(default_factory=dict, compare=False)
+    """By share index, the keys that the dealer uses instead. The others learn them from the offsets."""
 
     def __post_init__(self) -> None:
         if not 0 < len(set(self.session_ids)) == len(self.session_ids) == len(self.aligned_lengths):
@@ -74,6 +78,10 @@ class SharingContext:
         """The length of each session's part of a share, with its blinding."""
         blinding_count = count_blinding_columns(self.row_count)
         return [length // self.row_count + blinding_count for length in self.aligned_lengths]
+
+    def get_stream_key(self, share_index: int, prekey: bytes) -> bytes:
+        """Return the holder's public key, given the `prekey` of its offset."""
+        return prekey or self.active_keys[share_index]
 
     def are_stream_indexes_valid(self, indexes: bytes) -> bool:
         """Return whether `indexes` are 16 active share indexes in ascending order."""

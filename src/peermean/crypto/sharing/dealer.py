@@ -20,9 +20,9 @@ from peermean.crypto.sharing.fingerprints import (
     compute_binding_fingerprints,
     derive_binding_points,
 )
-from peermean.crypto.sharing.key_exchange import OneTimeKey
+from peermean.crypto.sharing.key_exchange import KEY_SIZE, OneTimeKey
 from peermean.crypto.sharing.layout import BatchCircuit
-from peermean.crypto.sharing.offsets import EMPTY_OFFSET, commit_offsets
+from peermean.crypto.sharing.offsets import commit_offsets
 from peermean.crypto.sharing.shamir import interpolate_rows, list_secret_points
 from peermean.decoding import ProtocolViolationError
 
@@ -54,8 +54,9 @@ class Dealer:
         self._bases: list[FieldMatrix] = []
         self._seed = compute_digest("sharing/dealer", random_seed, context.digest)
         key = OneTimeKey(compute_digest("sharing/one-time key", self._seed))
-        root, offsets = commit_offsets(self._compute_offsets(key, joint_vector))
-        self.offsets = dict.fromkeys(self._stream_indexes, EMPTY_OFFSET) | offsets
+        self._prekeys = {index: prekey.public_key for index, prekey in context.prekeys.items()}
+        parts = dict.fromkeys(self._stream_indexes, ()) | self._compute_offsets(key, joint_vector)
+        root, self.offsets = commit_offsets(parts, self._prekeys)
         commitment = Commitment(key.public_key, self._stream_indexes, root)
         points = derive_binding_points(context, commitment)
         fingerprints = np.hstack([compute_binding_fingerprints(basis, points) for basis in self._bases])
@@ -73,8 +74,12 @@ class Dealer:
 
     def _compute_offsets(self, key: OneTimeKey, joint_vector: FieldVector) -> dict[int, list[bytes]]:
         """Fill `_bases`, and return the encoded parts of each index that needs an offset."""
-        context, holder_keys = self.context, self.context.active_keys
-        secrets = {peer_key: key.compute_shared_secret(peer_key) for peer_key in set(holder_keys.values())}
+        context = self.context
+        holder_keys = {
+            index: context.get_stream_key(index, self._prekeys.get(index, b""))
+            for index in context.active_keys
+        }
+        secrets = {peer_key: _compute_secret(key, peer_key) for peer_key in set(holder_keys.values())}
         seeds = {
             index: context.derive_stream_seeds(index, secrets[holder_keys[index]]) for index in holder_keys
         }
@@ -99,3 +104,11 @@ class Dealer:
         length = row_count * self.context.column_counts[session_index] - len(vector)
         blinding = expand_seed(compute_digest("sharing/blinding", self._seed, session_index), length)
         return np.concatenate((vector, blinding)).reshape(-1, row_count).T
+
+
+def _compute_secret(key: OneTimeKey, holder_key: bytes) -> bytes:
+    """A cheater's prekey of small order makes its own shares public, as it could anyway."""
+    try:
+        return key.compute_shared_secret(holder_key)
+    except ProtocolViolationError:
+        return bytes(KEY_SIZE)

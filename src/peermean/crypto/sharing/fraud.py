@@ -59,7 +59,7 @@ def verify_fraud(sharing: Sharing, proof: FraudProof) -> None:
     if share_index not in context.active_keys or proof.session_index not in sharing.session_indexes:
         raise ProtocolViolationError("fraud proof has an invalid share_index or session_index")
     secret = verify_shared_secret(
-        context.active_keys[share_index],
+        context.get_stream_key(share_index, proof.offset.prekey),
         commitment.one_time_key,
         proof.possession_proof,
         sharing.digest,

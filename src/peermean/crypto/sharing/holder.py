@@ -55,14 +55,20 @@ def repair_share(
     return drop_blinding(sharing, _derive_valid_parts(sharing, share_index, seeds, offset, session_indexes))
 
 
-def derive_holder_seeds(sharing: Sharing, share_index: int, key: ExchangeKey) -> list[bytes]:
-    """Return the stream seed of each session."""
-    if sharing.context.active_keys.get(share_index) != key.public_key:
+def derive_holder_seeds(
+    sharing: Sharing, share_index: int, key: ExchangeKey, prekey: bytes = b""
+) -> list[bytes]:
+    """Return the stream seed of each session. `prekey` is that of the holder's offset."""
+    context = sharing.context
+    if (
+        share_index not in context.active_keys
+        or context.get_stream_key(share_index, prekey) != key.public_key
+    ):
         raise ProtocolViolationError(
             f"the sharing does not have this holder's key at share index {share_index}"
         )
     shared_secret = key.compute_shared_secret(sharing.commitment.one_time_key)
-    return sharing.context.derive_stream_seeds(share_index, shared_secret)
+    return context.derive_stream_seeds(share_index, shared_secret)
 
 
 def expand_parts(sharing: Sharing, share_index: int, seeds: Mapping[int, bytes], offset: Offset) -> Share:

@@ -1,6 +1,9 @@
-"""Offsets, the differences between shares and streams, and the Merkle tree with a leaf per share index."""
+"""Offsets, the differences between shares and streams, and the Merkle tree with a leaf per share index.
 
-from collections.abc import Collection, Sequence
+A leaf also has the holder's prekey, so the commitment fixes each stream, and a holder needs only its own key.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 from blake3 import blake3
@@ -8,6 +11,7 @@ from blake3 import blake3
 from peermean.crypto.field import FieldVector
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.crypto.sharing.commitment import Commitment, SharingContext
+from peermean.crypto.sharing.key_exchange import KEY_SIZE
 from peermean.crypto.sharing.layout import decode_elements
 from peermean.crypto.sharing.parameters import SHARE_COUNT
 from peermean.decoding import ProtocolViolationError
@@ -23,29 +27,30 @@ class Offset(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields
     parts: tuple[bytes, ...]
     """Per session, the elements or else their digest, which is shorter. Empty for a stream-only index."""
     path: bytes
+    prekey: bytes = b""
+    """The holder's key for the stream. Empty if that is its roster key."""
 
     def select_sessions(self, session_indexes: Collection[int]) -> "Offset":
         """Return the offset with only digests for the other sessions, such as those that have finished."""
         parts = (
             part if index in session_indexes else _hash_part(part) for index, part in enumerate(self.parts)
         )
-        return Offset(tuple(parts), self.path)
+        return Offset(tuple(parts), self.path, self.prekey)
 
 
-EMPTY_OFFSET = Offset((), b"")
-"""The offset of a stream-only index."""
-
-
-def commit_offsets(parts: dict[int, list[bytes]]) -> tuple[bytes, dict[int, Offset]]:
+def commit_offsets(
+    parts: Mapping[int, Sequence[bytes]], prekeys: Mapping[int, bytes] | None = None
+) -> tuple[bytes, dict[int, Offset]]:
     """Return the root, and the offset of each share index in `parts`."""
-    levels = [[_hash_leaf(parts.get(index, ())) for index in range(SHARE_COUNT)]]
+    prekeys = prekeys or {}
+    levels = [[_hash_leaf(parts.get(index, ()), prekeys.get(index, b"")) for index in range(SHARE_COUNT)]]
     for _ in range(_TREE_DEPTH):
         levels.append(list(map(_hash_children, levels[-1][::2], levels[-1][1::2])))
     (root,) = levels.pop()
     offsets = {}
     for index, values in parts.items():
         path = b"".join([level[index >> height ^ 1] for height, level in enumerate(levels)])
-        offsets[index] = Offset(tuple(values), path)
+        offsets[index] = Offset(tuple(values), path, prekeys.get(index, b""))
     return root, offsets
 
 
@@ -59,20 +64,19 @@ def decode_offset(
     """Return the committed part for each of `session_indexes`, or nothing for a stream-only index."""
     if share_index not in context.active_keys:
         raise ProtocolViolationError(f"share index {share_index} has no share")
-    if share_index in commitment.stream_indexes:
-        if offset != EMPTY_OFFSET:
-            raise ProtocolViolationError(f"stream-only index {share_index} has an offset")
-        return {}
-    if len(offset.parts) != len(context.session_ids) or len(offset.path) != PATH_SIZE:
-        raise ProtocolViolationError(
-            f"offset must have {len(context.session_ids)} parts and a path of {PATH_SIZE} bytes"
-        )
-    node = _hash_leaf(offset.parts)
+    part_count = 0 if share_index in commitment.stream_indexes else len(context.session_ids)
+    if len(offset.parts) != part_count or len(offset.path) != PATH_SIZE:
+        raise ProtocolViolationError(f"offset must have {part_count} parts and a path of {PATH_SIZE} bytes")
+    if len(offset.prekey) not in (0, KEY_SIZE):
+        raise ProtocolViolationError(f"prekey has {len(offset.prekey)} bytes, expected 0 or {KEY_SIZE}")
+    node = _hash_leaf(offset.parts, offset.prekey)
     for height in range(_TREE_DEPTH):
         sibling = offset.path[height * DIGEST_SIZE : (height + 1) * DIGEST_SIZE]
         node = _hash_children(sibling, node) if share_index >> height & 1 else _hash_children(node, sibling)
     if node != commitment.offset_root:
         raise ProtocolViolationError(f"the offset of share index {share_index} does not match offset_root")
+    if not offset.parts:
+        return {}
     return {
         index: decode_elements(offset.parts[index], context.column_counts[index], "offset")
         for index in session_indexes
@@ -83,8 +87,8 @@ def _hash_part(part: bytes) -> bytes:
     return part if len(part) == DIGEST_SIZE else blake3(part, key=_PART_KEY).digest()
 
 
-def _hash_leaf(parts: Sequence[bytes]) -> bytes:
-    return blake3(b"".join(map(_hash_part, parts)), key=_LEAF_KEY).digest()
+def _hash_leaf(parts: Sequence[bytes], prekey: bytes) -> bytes:
+    return blake3(b"".join([bytes([len(prekey)]), prekey, *map(_hash_part, parts)]), key=_LEAF_KEY).digest()
 
 
 def _hash_children(left: bytes, right: bytes) -> bytes:

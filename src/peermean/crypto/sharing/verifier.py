@@ -48,7 +48,10 @@ def verify_sharing(
     mac_keys: Mapping[int, bytes],
     version_digest: bytes,
 ) -> VerifiedSharing:
-    """Check `evidence`, given the MAC key of each active share index. Store its offsets before signing."""
+    """Check `evidence`, given the MAC key of each active share index.
+
+    The caller checks the prekey of each offset, and stores the offsets before it signs.
+    """
     context, commitment = sharing.context, sharing.commitment
     fingerprints = sharing.decode_joint_fingerprints(statement, evidence.joint_fingerprints)
     verify_possession_proof(commitment.one_time_key, commitment.possession_proof, sharing.digest)
@@ -57,7 +60,7 @@ def verify_sharing(
     subject = compute_receipt_subject(sharing, statement, evidence.joint_fingerprints, version_digest)
     active_keys = {index: mac_keys[index] for index in context.active_keys}
     confirmed = find_confirmed_indexes(subject, evidence.tags, active_keys)
-    missing = context.active_keys.keys() - {*confirmed, *evidence.offsets, *commitment.stream_indexes}
+    missing = context.active_keys.keys() - {*confirmed, *evidence.offsets}
     if missing or len(confirmed) < READ_QUORUM:
         raise IncompleteEvidenceError(max(READ_QUORUM - len(confirmed), 0), sorted(missing))
     return VerifiedSharing(

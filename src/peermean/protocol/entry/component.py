@@ -16,6 +16,7 @@ from peermean.protocol.entry.holder import ShareHolder
 from peermean.protocol.entry.issuer import Issuer
 from peermean.protocol.entry.lane_masks import LaneMasks
 from peermean.protocol.entry.offset_server import OffsetServer
+from peermean.protocol.entry.prekey_directory import PrekeyNotice, PrekeyQuery
 from peermean.protocol.entry.registers import Registers
 from peermean.protocol.entry.submitter import Submitter
 from peermean.protocol.entry.verifier import Verifier
@@ -67,6 +68,8 @@ class EntryComponent(Component):
         return {
             frames.KeyOffer: self.channel.handle_key_offer,
             frames.Encrypted: self.channel.handle_encrypted,
+            PrekeyQuery: self.context.prekey_directory.handle_query,
+            PrekeyNotice: self.context.prekey_directory.handle_notice,
             frames.MaskRequest: wrap(self.issuer.handle_request, get_request_id),
             frames.Challenge: wrap(self.issuer.handle_challenge, get_request_id),
             frames.MaskRelease: self.issuer.handle_release,
@@ -134,6 +137,7 @@ class EntryComponent(Component):
         return self.submitter.writer.get_input(session_id)
 
     def start(self) -> None:
+        self.context.prekey_store.start()
         self.registers.handle_disk_check()
         self.submitter.start()
         self.offset_server.start()
@@ -142,6 +146,8 @@ class EntryComponent(Component):
 
     def handle_round(self) -> None:
         self.channel.handle_round()
+        self.context.prekey_directory.handle_round()
+        self.context.prekey_store.handle_round()
         for role in (
             self.submitter,
             self.reader,
@@ -155,6 +161,10 @@ class EntryComponent(Component):
 
     def handle_link_loss(self, peer: int) -> None:
         self.channel.handle_link_loss(peer)
+        self.context.prekey_directory.handle_link_loss(peer)
+
+    def handle_peer_change(self, peer: int) -> None:
+        self.context.prekey_directory.synchronize_neighbors()
 
     def handle_disk_check(self) -> None:
         self.registers.handle_disk_check()

@@ -1,10 +1,11 @@
 """What the roles of one member share: the open sessions with their circuits, and the encrypted channel."""
 
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 
 from peermean.crypto.field import ELEMENT_SIZE
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
-from peermean.crypto.sharing.commitment import Role
+from peermean.crypto.sharing.commitment import Role, SharingContext
 from peermean.crypto.sharing.layout import BatchCircuit
 from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD, ROW_COUNT, SHARE_COUNT
 from peermean.decoding import ProtocolViolationError
@@ -14,6 +15,8 @@ from peermean.protocol.core import timeouts
 from peermean.protocol.entry.channel import EncryptedChannel
 from peermean.protocol.entry.frames import Cause
 from peermean.protocol.entry.header import Scope
+from peermean.protocol.entry.prekey_directory import PrekeyDirectory
+from peermean.protocol.entry.prekey_store import PrekeyStore
 from peermean.protocol.instance.context import Services
 from peermean.protocol.register.versions import MAX_SESSIONS_PER_VERSION
 
@@ -43,6 +46,8 @@ class EntryContext:
         self.services = services
         self.roster = services.roster
         self.channel = EncryptedChannel(services)
+        self.prekey_directory = PrekeyDirectory(services)
+        self.prekey_store = PrekeyStore(services, self.prekey_directory)
         self.sessions: dict[bytes, AdmittedSession] = {}
         self.silent_holders: dict[int, float] = {}
         """For each holder that owes a receipt, the clock's round trip count at the first unanswered share."""
@@ -107,6 +112,20 @@ class EntryContext:
 
     def get_shard(self, scope: Scope, role: Role) -> Shard:
         return self.roster.shard_assignment.shards[scope.get_shard_index(self.roster, role)]
+
+    def get_slot_number(self, scope: Scope) -> int:
+        """Return the latest admission of the open sessions of `scope`. Its prekeys must last until then."""
+        return max(self.sessions[session_id].slot_number for session_id in scope.session_ids)
+
+    def create_dealer_context(self, scope: Scope, role: Role) -> SharingContext:
+        prekeys = self.prekey_directory.select_prekeys(
+            self.get_shard(scope, role), self.get_slot_number(scope)
+        )
+        return replace(scope.create_context(self.roster, role), prekeys=prekeys)
+
+    def has_prekeys(self, scope: Scope, role: Role) -> bool:
+        """Return whether a dealing may begin. An earlier one would use the roster keys."""
+        return self.prekey_directory.has_read_quorum(self.get_shard(scope, role))
 
     def get_verifier_shard(self, scope: Scope) -> Shard:
         return self.get_shard(scope, scope.roles[0])

@@ -52,7 +52,7 @@ class Distribution:
         self._dealer = dealer
         self._on_complete = on_complete
         self._fingerprints = dealer.compute_joint_fingerprints(header.create_statement(context.roster))
-        self._offset_indexes = {index for index, offset in dealer.offsets.items() if offset.parts}
+        self._offset_indexes = set(dealer.offsets)
         self._offset_bytes = ELEMENT_SIZE * sum(dealer.context.column_counts)
         self._awaited_holders = set(filterfalse(context.is_absent, self.shard.share_indexes))
         self._share_loss_counts: dict[int, int] = {}
@@ -133,16 +133,22 @@ class Distribution:
         tags = {index: extract_tag(receipt, verifier_index) for index, receipt in self.receipts.items()}
         indexes = self._offset_indexes - self.receipts.keys() - state.sent_indexes | state.requested_indexes
         max_count = max(MAX_OFFSET_BYTES_PER_FRAME // self._offset_bytes, 1)
-        offsets = {index: self._dealer.offsets[index] for index in sorted(indexes)[:max_count]}
+        deferred_indexes = sorted(indexes.difference(self._dealer.commitment.stream_indexes))[max_count:]
+        offsets = {
+            index: self._dealer.offsets[index] for index in sorted(indexes.difference(deferred_indexes))
+        }
+        prekeys = self._dealer.context.prekeys
         frame = Certify(
             self.header,
             self.sharing_id.role,
             self._dealer.commitment,
             Evidence(self._fingerprints, tags, offsets),
             b"" if state.has_proof else self.proof,
+            tuple(dict.fromkeys(prekeys[index].bundle for index in offsets if index in prekeys)),
         )
         if not state.has_proof and not state.request_count:  # A cheater's requests must delay no timeout.
-            self._context.record_evidence_bytes(len(frame.proof) + len(offsets) * self._offset_bytes)
+            offset_count = sum(bool(offset.parts) for offset in offsets.values())
+            self._context.record_evidence_bytes(len(frame.proof) + offset_count * self._offset_bytes)
         state.sent_indexes.update(offsets)
         state.requested_indexes, state.has_proof = set(), True
         state.loss_count = self._context.channel.loss_counts[verifier]

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from peermean.crypto.sharing.commitment import Commitment, Role
 from peermean.crypto.sharing.offsets import Offset
+from peermean.crypto.sharing.prekeys import PrekeyBundle
 from peermean.crypto.sharing.verifier import Evidence
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.entry.header import Header, LaneMask, Scope, SharingId
@@ -84,6 +85,8 @@ class Certify(BaseFrame, tag=208, frozen=True):
     commitment: Commitment
     evidence: Evidence
     proof: bytes
+    prekey_bundles: tuple[PrekeyBundle, ...] = ()
+    """Those with the prekeys of the offsets."""
 
 
 class EvidenceRequest(BaseFrame, tag=209, frozen=True):

@@ -8,7 +8,7 @@ from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.fingerprints import Sharing
 from peermean.crypto.sharing.holder import FalseShareError, accept_share, derive_holder_seeds, repair_share
-from peermean.crypto.sharing.key_exchange import ExchangeKey, verify_possession_proof
+from peermean.crypto.sharing.key_exchange import verify_possession_proof
 from peermean.crypto.sharing.offsets import Offset
 from peermean.crypto.sharing.receipts import compute_receipt_subject, create_receipt
 from peermean.decoding import ProtocolViolationError
@@ -31,7 +31,6 @@ from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
 class ShareHolder:
     def __init__(self, context: EntryContext, registers: Registers) -> None:
         self.shares = ShareStore(context.services.host, context.roster)
-        self.exchange_key = ExchangeKey(context.services.identity.exchange_secret)
         self.share_listeners: list[Callable[[SharingId], None]] = []
         """Called after parts of a sharing are stored, also false ones."""
         self._context = context
@@ -72,7 +71,7 @@ class ShareHolder:
         statement, fingerprints = header.create_statement(roster), frame.joint_fingerprints
         shares = {}
         for index, offset in frame.offsets.items():
-            seeds = derive_holder_seeds(sharing, index, self.exchange_key)
+            seeds = self._derive_seeds(sharing, index, offset)
             values = accept_share(sharing, index, seeds, offset, batch, statement, fingerprints)
             shares[index] = DerivedShare(seeds, offset, values)
         self._store_shares(header, sharing, shares, self._list_missing_sessions(header, frame.role))
@@ -136,10 +135,15 @@ class ShareHolder:
             if session_id in self._context.sessions and not self.shares.has_part(session_id, sharing_id)
         ]
 
+    def _derive_seeds(self, sharing: Sharing, share_index: int, offset: Offset) -> list[bytes]:
+        if (key := self._context.prekey_store.find_key(offset.prekey)) is None:
+            raise RefusalError(Cause.INVALID, "the holder does not have the secret of the prekey")
+        return derive_holder_seeds(sharing, share_index, key, offset.prekey)
+
     def _derive_share(
         self, sharing: Sharing, share_index: int, offset: Offset, session_indexes: Sequence[int]
     ) -> DerivedShare:
-        seeds = derive_holder_seeds(sharing, share_index, self.exchange_key)
+        seeds = self._derive_seeds(sharing, share_index, offset)
         try:
             values = repair_share(sharing, share_index, seeds, offset, session_indexes)
         except FalseShareError:

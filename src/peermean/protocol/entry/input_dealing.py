@@ -40,8 +40,9 @@ class InputDealing:
         """Send the requests of the current step, or repeat them."""
         services, issuer = self._context.services, self.scope.issuer
         if self.distribution is None:
-            self._context.channel.offer_key(issuer)
-            services.send_frame(issuer, MaskRequest(self.request_id, self.scope))
+            if self._context.has_prekeys(self.scope, Role.INPUT):
+                self._context.channel.offer_key(issuer)
+                services.send_frame(issuer, MaskRequest(self.request_id, self.scope))
             return
         verifiers = self.certification.list_awaited_verifiers() if self.certification else ()
         services.send_frame(issuer, Challenge(self.request_id, self.distribution.header, verifiers))
@@ -53,7 +54,7 @@ class InputDealing:
         """Share the masked `witnesses`, given an `offer` that satisfies `is_offer_valid`."""
         context, scope = self._context, self.scope
         dealer = self.dealer_class(
-            scope.create_context(context.roster, Role.INPUT),
+            context.create_dealer_context(scope, Role.INPUT),
             context.get_batch(scope.session_ids),
             witnesses,
             offer.mask_seed,

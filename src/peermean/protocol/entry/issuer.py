@@ -98,6 +98,8 @@ class Issuer:
     def _issue_mask(self, request: MaskRequest) -> _IssuedMask:
         context, scope = self._context, request.scope
         batch = context.verify_terms(scope)
+        if not context.has_prekeys(scope, Role.MASK):
+            raise RefusalError(Cause.UNAVAILABLE, "the issuer lacks the prekeys of the mask shard")
         counters = [self._mask_counts[session_id] for session_id in scope.session_ids]
         if any(counter[scope.owner] >= BUDGET_VERSION_COUNT for counter in counters):
             raise RefusalError(Cause.OVER_BUDGET, f"{BUDGET_VERSION_COUNT} masks were issued for a session")
@@ -112,7 +114,7 @@ class Issuer:
     def _deal_mask(self, scope: Scope, batch: BatchCircuit) -> tuple[bytes, Dealer]:
         context = self._context
         stream_indexes = context.select_stream_indexes(context.get_shard(scope, Role.MASK))
-        sharing_context = scope.create_context(context.roster, Role.MASK)
+        sharing_context = context.create_dealer_context(scope, Role.MASK)
         return deal_mask(sharing_context, batch, stream_indexes, context.generate_seed())
 
     def _delete_mask(self, key: tuple[int, bytes]) -> None:

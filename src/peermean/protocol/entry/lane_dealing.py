@@ -53,7 +53,7 @@ class LaneDealing:
 
     def _deal_sharings(self, scope: Scope) -> tuple[Dealer, Dealer]:
         context = self._context
-        packed, unpacked = (scope.create_context(context.roster, role) for role in scope.roles)
+        packed, unpacked = (context.create_dealer_context(scope, role) for role in scope.roles)
         first, second = (
             context.select_stream_indexes(context.get_shard(scope, role)) for role in scope.roles
         )

@@ -166,6 +166,8 @@ class LaneMasks:
             ]
             if session_ids := self._context.select_batch(due_ids, MAX_BATCH_LENGTH // ROW_COUNT):
                 scope = self._context.create_scope(session_ids, own_index, 1, shard_index)
+                if not all(self._context.has_prekeys(scope, role) for role in scope.roles):
+                    continue
                 state.dealing = self.dealing_class(self._context, self._distributions, scope)
                 self._services.counters["entry_dealt_lane_masks"] += 1
                 self._services.clock.set_active(True)

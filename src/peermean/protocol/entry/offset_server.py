@@ -37,7 +37,7 @@ class OffsetServer:
     def store_offsets(
         self, header: Header, role: Role, commitment: Commitment, offsets: Mapping[int, Offset]
     ) -> None:
-        """Keep `offsets`, by share index, until the outcomes. That of a stream-only index is empty."""
+        """Keep `offsets`, by share index, until the outcomes. A stream-only index has no parts."""
         digests = {index: offset.select_sessions(()) for index, offset in offsets.items()}
         parts = {
             session_id: {index: offset.parts[position] for index, offset in offsets.items() if offset.parts}
@@ -95,6 +95,6 @@ class OffsetServer:
             parts = (
                 session_parts[position].get(index, digest) for position, digest in enumerate(digests.parts)
             )
-            offsets[index] = Offset(tuple(parts), digests.path)
+            offsets[index] = Offset(tuple(parts), digests.path, digests.prekey)
         reply = OffsetReply(record.header, sharing_id.role, record.commitment, offsets)
         self._context.channel.send_encrypted(holder, reply)

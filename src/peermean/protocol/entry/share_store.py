@@ -129,4 +129,4 @@ def _restore_offset(sharing: Sharing, session_index: int, digests: Offset, part:
     stream = expand_seed(part.stream_seed, sharing.context.column_counts[session_index])
     parts = list(digests.parts)
     parts[session_index] = encode_vector(subtract_vectors(values, stream[: len(values)])) + part.offset_suffix
-    return Offset(tuple(parts), digests.path)
+    return Offset(tuple(parts), digests.path, digests.prekey)

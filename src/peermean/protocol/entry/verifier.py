@@ -10,7 +10,6 @@ from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.entry import verify_input
 from peermean.crypto.sharing.lane_masks import verify_lane_mask
 from peermean.crypto.sharing.layout import BatchCircuit
-from peermean.crypto.sharing.offsets import EMPTY_OFFSET
 from peermean.crypto.sharing.parameters import SHARE_COUNT
 from peermean.crypto.sharing.receipts import TAG_SIZE, compute_receipt_subject, find_confirmed_indexes
 from peermean.crypto.sharing.verifier import IncompleteEvidenceError, VerifiedSharing, verify_sharing
@@ -99,6 +98,13 @@ class Verifier:
             raise ProtocolViolationError(f"expected at most {SHARE_COUNT} tags of {TAG_SIZE} bytes")
         sharing_id = SharingId(header.digest, frame.role)
         sharing = header.create_sharing(roster, frame.role, frame.commitment)
+        self._context.prekey_directory.verify_prekeys(
+            self._context.get_shard(header.scope, frame.role),
+            self._context.get_slot_number(header.scope),
+            frame.evidence.offsets,
+            frame.prekey_bundles,
+        )
+        frame = replace(frame, prekey_bundles=())
         if earlier := self._remove_pending(sharing_id):
             evidence = replace(
                 frame.evidence, offsets=earlier.frame.evidence.offsets | frame.evidence.offsets
@@ -166,7 +172,7 @@ class Verifier:
         )
         mac_keys = self._context.get_mac_keys(sharing.context.shard)
         missing_indexes = sorted(mac_keys.keys() - find_confirmed_indexes(subject, evidence.tags, mac_keys))
-        if offsets := {index: evidence.offsets.get(index, EMPTY_OFFSET) for index in missing_indexes}:
+        if offsets := {index: evidence.offsets[index] for index in missing_indexes}:
             self._offset_server.store_offsets(frame.header, frame.role, frame.commitment, offsets)
 
     def _add_pending(self, sharing_id: SharingId, pending: _PendingSharing) -> None:

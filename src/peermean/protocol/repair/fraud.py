@@ -80,7 +80,10 @@ class FraudRecovery:
             source = self._entry.shares.read_source(session_id, sharing_id)
             if source is None:
                 return
-            index, exchange_key = source.false_indexes[0], self._entry.holder.exchange_key
+            index = source.false_indexes[0]
+            exchange_key = self._entry.context.prekey_store.find_key(source.offsets[index].prekey)
+            if exchange_key is None:
+                return
             proof = prove_fraud(
                 source.sharing, index, exchange_key, source.offsets[index], source.session_index
             )

@@ -6,6 +6,7 @@ from peermean.protocol.chain.base import BaseChain
 from peermean.protocol.chain.parts import PartLoader
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.quorum import decode_bitmap
+from peermean.protocol.entry.prekey_store import ChainPosition
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.session_part import SessionPart
@@ -49,6 +50,7 @@ class ShardedChain(BaseChain[ShardedSlot]):
         super().__init__(services, registry, histories, deadlines)
         migrate_to_shards(services.host, registry, submissions)
         self.pipeline = self.pipeline_class(services, self._publish_certificate, self._handle_totals)
+        self.pipeline.entry.context.prekey_store.get_chain_position = self._get_position
         parts = PartLoader(services.roster, registry, histories)
         self.sessions = AdmittedSessions(services, registry, parts, self.pipeline, self.queue_update)
         self.pool = CertificatePool(services, self.sessions, self._handle_certificate)
@@ -223,6 +225,12 @@ class ShardedChain(BaseChain[ShardedSlot]):
             self._registry.mark_closed(session_id)
         self._announce_decision(number)
         self.queue_update()
+
+    def _get_position(self) -> ChainPosition:
+        if any(map(self._lacks_decision, self._registry.unfinished)):
+            return ChainPosition(self.head.number, 0)
+        slot_numbers = (state.admission.slot_number for state in self.sessions.states.values())
+        return ChainPosition(self.head.number, min(slot_numbers, default=self.head.number))
 
     def _find_value(self, session_id: bytes) -> SlotValue | None:
         return slot.decided if (slot := self.find_slot(session_id)) else None

@@ -49,11 +49,11 @@ class CheatingEngine(InterceptingCheater):
         source = self.entry.shares.read_source(session_id, SharingId(digest, Role.INPUT))
         if source is None:
             return
-        record_attack(self.services)
         index, offset = next(iter(source.offsets.items()))
-        proof = prove_fraud(
-            source.sharing, index, self.entry.holder.exchange_key, offset, source.session_index
-        )
+        if (key := self.entry.context.prekey_store.find_key(offset.prekey)) is None:
+            return
+        record_attack(self.services)
+        proof = prove_fraud(source.sharing, index, key, offset, source.session_index)
         request = FetchRequest(((FetchKey(Kind.DISCLOSURE, session_id, shard_index, digest), encode(proof)),))
         holders = self.chain.pipeline.repair.exchange.list_other_holders(shard_index)
         self.services.multicast_frame(self.random.sample(holders, ASKED_HOLDER_COUNT), request)
