@@ -20,11 +20,16 @@ class Call:
     allows_repeat: bool
     on_result: Callable[[WriteResult], None]
     attempt: Attempt | None = None
+    partition_number: int = 0
+    """Nonzero once an attempt of the call has stalled. It then shares a version only within its partition."""
+    preemption_count: int = 0
+    preempts_at_round_trips: float = 0.0
+    """From when it may end another stalled dealing. Each of its own attempts uses up some of its budget."""
 
     @property
-    def batch_key(self) -> tuple[bool, Rank, bool]:
+    def batch_key(self) -> tuple[bool, Rank, bool, int]:
         """Calls with equal keys can share a version."""
-        return self.build_witness is None, self.rank, self.allows_repeat
+        return self.build_witness is None, self.rank, self.allows_repeat, self.partition_number
 
 
 class CallQueue:

@@ -3,10 +3,14 @@
 It needs no role of a holder, so a member without shares can run it. A failed issuer, a shown version or a
 closed session of the batch ends an attempt, and its calls begin another with new secrets. Only an entry with
 a certificate is stored, and is registered again after a restart.
+
+One session without a quorum must block no other. So a stalled batch is halved until that session is alone,
+and a stalled dealing yields its mask to a waiting call, at intervals that double.
 """
 
+import itertools
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from peermean.decoding import ProtocolViolationError
@@ -47,6 +51,8 @@ class _Operation:
     """None for a withdrawal, and from the certificate on."""
     is_durable: bool = False
     """Whether the writes of the current stage are durable, so that its requests may leave."""
+    refusing_holders: set[int] = field(default_factory=set)
+    """Those whose latest answer in the first phase was no promise."""
 
 
 class Submitter:
@@ -61,6 +67,7 @@ class Submitter:
         self._context = context
         self._distributions = distributions
         self._calls = CallQueue()
+        self._partition_numbers = itertools.count(1)
         self._issuers = IssuerOrder(context)
         self._operations: dict[Attempt, _Operation] = {}
 
@@ -93,7 +100,10 @@ class Submitter:
 
     def handle_round(self) -> None:
         for operation in list(self._operations.values()):
-            self._check_timeouts(operation)
+            if len(operation.attempt.session_ids) > 1 and self._is_stalled(operation):
+                self._split_operation(operation)
+            else:
+                self._check_timeouts(operation)
         for operation in self._operations.values():
             certification = operation.dealing and operation.dealing.certification
             if certification.widen_if_due() if certification else operation.backoff.consume_expiry():
@@ -119,8 +129,12 @@ class Submitter:
         if frame.reply is not None:
             self.reader.handle_reply(holder, frame.reply)
             self._apply_effects(self.writer.handle_reply(holder, frame.reply))
-            if attempt := self.writer.find_attempt(frame.reply.version_digest):
-                self._certify_if_promised(attempt)
+            if operation := self._find_operation(frame.reply.version_digest):
+                if frame.reply.is_accepted:
+                    operation.refusing_holders.discard(holder)
+                else:
+                    operation.refusing_holders.add(holder)
+                self._certify_if_promised(operation.attempt)
 
     def handle_signature(self, verifier: int, frame: frames.Signature) -> None:
         operation = self._find_operation(frame.version_digest)
@@ -136,6 +150,8 @@ class Submitter:
 
     def handle_rejection(self, peer: int, rejection: frames.Rejection) -> None:
         if rejection.cause is Cause.UNAVAILABLE:
+            if operation := self._find_operation(rejection.subject):
+                operation.refusing_holders.add(peer)
             return
         if rejection.frame_name == frames.Certify.__name__:
             operation = self._find_operation(rejection.subject)
@@ -156,11 +172,49 @@ class Submitter:
         batches: dict[tuple[object, ...], list[Call]] = {}
         for call in self._calls.list_first_calls(None):
             batches.setdefault(call.batch_key, []).append(call)
-        for calls in batches.values():
-            ages = [item.backoff.elapsed_round_trips for item in self._operations.values() if item.dealing]
-            can_deal = len(ages) < MAX_MASKS_PER_OWNER and all(age > STALL_ROUND_TRIPS for age in ages)
-            if can_deal or calls[0].build_witness is None:
+        for calls in sorted(batches.values(), key=lambda calls: calls[0].preemption_count):
+            if calls[0].build_witness is None or self._reserve_dealing(calls[0]):
                 self._begin_attempt(calls)
+
+    def _reserve_dealing(self, call: Call) -> bool:
+        """Return whether the batch of `call` may deal now. At the limit, a stalled dealing ends for it."""
+        operations = [item for item in self._operations.values() if item.dealing]
+        is_dealing = any(item.backoff.elapsed_round_trips <= STALL_ROUND_TRIPS for item in operations)
+        if is_dealing and not call.partition_number:
+            return False
+        if len(operations) < MAX_MASKS_PER_OWNER:
+            return True
+        now = self._services.clock.count_round_trips()
+        stalled = next(filter(self._is_stalled, operations), None)
+        if stalled is None or now < call.preempts_at_round_trips:
+            return False
+        for preempted in self._calls.list_first_calls(stalled.attempt):
+            preempted.preemption_count += 1
+            preempted.preempts_at_round_trips = now + VIEW_ROUND_TRIPS * 2**preempted.preemption_count
+        self._split_operation(stalled)
+        return True
+
+    def _is_stalled(self, operation: _Operation) -> bool:
+        """Return whether the attempt may be waiting for one of its sessions. Silence affects all alike."""
+        dealing, stage, age = (
+            operation.dealing,
+            operation.attempt.stage,
+            operation.backoff.elapsed_round_trips,
+        )
+        length = sum(dealing.scope.aligned_lengths) if dealing else 0
+        upload_round_trips = self._context.estimate_upload_round_trips(length)
+        if stage is Stage.PREPARING:
+            is_refused = bool(operation.refusing_holders) and not operation.attempt.is_promised
+            return is_refused and age > STALL_ROUND_TRIPS + upload_round_trips
+        return dealing is not None and age > VIEW_ROUND_TRIPS + CONCURRENT_SHARING_COUNT * upload_round_trips
+
+    def _split_operation(self, operation: _Operation) -> None:
+        calls = self._calls.list_first_calls(operation.attempt)
+        numbers = next(self._partition_numbers), next(self._partition_numbers)
+        for index, call in enumerate(calls):
+            call.partition_number = numbers[index % 2]
+        self._services.counters["entry_stalled_attempts"] += 1
+        self._remove_operation(operation)
 
     def _begin_attempt(self, calls: list[Call]) -> None:
         session_ids = self._context.select_batch([call.session_id for call in calls], MAX_BATCH_LENGTH)
