@@ -18,6 +18,8 @@ from functools import partial
 import numpy as np
 
 from peermean.node.runtime.memory import configure_garbage_collector
+from peermean.testing.cheaters import is_sharded_selected
+from peermean.testing.dealing_fault_run import DealingFaultRun
 from peermean.testing.fault_run import FaultRun, RunOptions, RunReport
 from peermean.testing.history import Violation
 
@@ -26,11 +28,11 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--runs", type=int, default=10_000)
     parser.add_argument("--first-seed", type=int, default=0)
-    parser.add_argument("--members", type=int, help="default: 9 to 16, by seed")
+    parser.add_argument("--members", type=int, help="default: 9 to 20, by seed")
     parser.add_argument("--session-fields", type=json.loads, default={}, help="JSON added to each session")
     parser.add_argument("--excess-disks", type=int, default=0, help="lost disks beyond F; checks only safety")
     parser.add_argument("--absent", type=float, default=0.0, help="a share that also pauses for 20 s")
-    parser.add_argument("--organizers", type=int, default=3, help="of several, the last cheats")
+    parser.add_argument("--organizers", type=int, default=3, help="of several, the last can cheat")
     parser.add_argument("--incidents", type=int, default=3, help="the maximum number per run")
     parser.add_argument("--read-faults", type=int, default=0, help="further periods of read errors per run")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
@@ -40,7 +42,7 @@ def parse_options() -> argparse.Namespace:
 def run_seed(options: RunOptions, seed: int) -> RunReport:
     """Return the report of one run. An exception in the engine is a violation."""
     try:
-        return FaultRun(seed, options).run()
+        return (FaultRun if is_sharded_selected() else DealingFaultRun)(seed, options).run()
     except Exception:
         return RunReport(seed, [Violation("exception", "", traceback.format_exc(limit=-4))], Counter(), 0, "")
     finally:
@@ -77,7 +79,6 @@ def main() -> None:
         "recovery_virtual_seconds": dict(zip(("median", "p99", "max"), quantiles.round(1), strict=True)),
         "slowest_seed": max(reports, key=lambda report: report.recovery_seconds).seed,
         "events": dict(sorted(counters.items())),
-        "healthy_excluded_share": counters["healthy inputs excluded"] / max(counters["healthy inputs"], 1),
         "elapsed_seconds": round(time.monotonic() - started_at),
     }
     print(json.dumps(summary))

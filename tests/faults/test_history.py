@@ -6,6 +6,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
+from peermean.protocol.sharded.slot import REPEAT_REASON
 from peermean.testing.freight import MAX_VOLUME, generate_market
 from peermean.testing.history import History
 from peermean.testing.history_checks import find_violations
@@ -29,20 +30,22 @@ SESSION_FIELDS = {
 }
 
 
-def create_history(strategies=None, spec=SPEC):
-    history = History(ROSTER, strategies or {})
-    add_session(history, SESSION_ID, spec)
+def create_history(strategies=None, spec=SPEC, pending=()):
+    history = History(ROSTER, strategies or {}, excuses_lost_disks=False)
+    add_session(history, SESSION_ID, spec, pending=pending)
     return history
 
 
-def add_session(history, session_id, spec, market=MARKET, allow_repeat=False):
+def add_session(history, session_id, spec, market=MARKET, allow_repeat=False, pending=()):
+    """The submissions of the members `pending` get no answer, so a result may omit them."""
     history.record_session(session_id, spec)
     for member in MEMBERS:
         submission = market.get_submission(member)
-        history.record_submission(member, session_id, submission, allow_repeat).response = "accepted"
+        attempt = history.record_submission(member, session_id, submission, allow_repeat)
+        attempt.response = "unknown" if member in pending else "accepted"
 
 
-def create_result(counted=MEMBERS, added=None, reason="absent", spec=SPEC, market=MARKET):
+def create_result(counted=MEMBERS, added=None, reason="no input", spec=SPEC, market=MARKET):
     """Return a result that lists `counted`, and has the figures of the market's members `added`."""
     submissions = [market.get_submission(index) for index in (counted if added is None else added)]
     lanes = aggregate_submissions(spec, submissions).decode_lanes(ROSTER.byzantine_bound)
@@ -67,14 +70,14 @@ def list_failed_checks(history):
 
 def test_correct_results_pass():
     assert check_result(create_history(), create_result()) == []
-    assert check_result(create_history(), create_result(counted=range(6))) == []
+    assert check_result(create_history(pending=MEMBERS[6:]), create_result(counted=range(6))) == []
 
 
 def test_half_counted_input_is_reported():
     result = create_result()
     result["lanes"][1] = create_result(counted=range(7))["lanes"][1]
     assert check_result(create_history(), result) == ["exactness"]
-    assert check_result(create_history(), create_result(counted=range(7), added=MEMBERS)) == ["exactness"]
+    assert check_result(create_history(pending=MEMBERS[7:]), create_result(counted=range(7), added=MEMBERS)) == ["exactness"]
 
 
 def test_error_of_one_cent_in_a_sum_is_reported():
@@ -93,11 +96,11 @@ def test_mean_of_a_thin_lane_is_reported():
 
 
 def test_result_with_too_few_inputs_is_reported():
-    assert check_result(create_history(), create_result(counted=range(4))) == ["threshold"]
+    assert check_result(create_history(pending=MEMBERS[4:]), create_result(counted=range(4))) == ["threshold"]
 
 
 def test_result_that_changes_after_a_lost_disk_is_reported():
-    history = create_history()
+    history = create_history(pending=MEMBERS[7:])
     check_result(history, create_result())
     history.record_disk_loss(3)
     assert check_result(history, create_result(counted=range(7)), members=[3]) == ["agreement"]
@@ -120,15 +123,20 @@ def test_final_status_may_be_withdrawn_only_with_the_disk():
     assert list_failed_checks(history) == ["finality", "progress"]
 
 
-def test_lost_submission_is_reported_unless_its_disk_was_lost_before_the_result():
+@pytest.mark.parametrize("reason", ["no input", "absent", REPEAT_REASON])
+@pytest.mark.parametrize("is_disk_lost", [False, True])
+def test_omitted_input_is_reported_whatever_the_reason_or_its_disk(reason, is_disk_lost):
     history = create_history()
-    result = create_result(counted=range(8), reason="no input")
-    assert check_result(history, result) == ["durability"]
-    history.record_disk_loss(8)
-    assert check_result(history, result) == ["durability"]
+    if is_disk_lost:
+        history.record_disk_loss(8)
+    assert check_result(history, create_result(counted=range(8), reason=reason)) == ["request"]
+
+
+def test_replaced_input_is_reported_although_the_disk_has_lost_the_correction():
     history = create_history()
+    history.record_submission(8, SESSION_ID, OTHER_MARKET.get_submission(8)).response = "accepted"
     history.record_disk_loss(8)
-    assert check_result(history, result) == []
+    assert check_result(history, create_result()) == ["exactness"]
 
 
 @pytest.mark.parametrize(
@@ -158,7 +166,7 @@ def test_interval_without_the_honest_mean_is_reported():
 def test_second_count_of_a_period_or_of_data_needs_an_override(period, market, allow_repeat, expected):
     history, spec = create_history(), create_spec(market, period)
     check_result(history, create_result())
-    add_session(history, "second", spec, market, allow_repeat)
+    add_session(history, "second", spec, market, allow_repeat, pending=MEMBERS[7:])
     result = create_result(range(7), spec=spec, market=market)
     assert check_result(history, result, session_id="second") == expected
 
@@ -189,7 +197,7 @@ def test_result_of_another_session_is_reported():
 @pytest.mark.parametrize(("strategies", "expected"), [({}, ["accusation"]), ({8: "out-of-range"}, [])])
 def test_only_a_cheater_may_be_accused(strategies, expected):
     result = create_result(range(8), reason="invalid contribution, reported by three members")
-    assert check_result(create_history(strategies), result) == expected
+    assert check_result(create_history(strategies, pending=[8]), result) == expected
 
 
 @pytest.mark.parametrize(("field", "change"), [("lower", -0.01), ("upper", 0.01), ("influence", -0.01)])
@@ -233,29 +241,29 @@ def test_acknowledged_write_may_vanish_only_with_the_disk(lost_write, is_disk_lo
     if is_disk_lost:
         history.record_disk_loss(0)
     history.record_status(0, SESSION_ID, "open", None, has_input=lost_write != "input")
-    assert check_result(history, create_result(counted=range(1, 9))) == expected
+    assert check_result(history, create_result()) == expected
 
 
 @pytest.mark.parametrize(
     ("member", "is_final", "expected"), [(8, True, ["release"]), (8, False, []), (7, True, [])]
 )
 def test_lock_must_end_with_a_final_exclusion(member, is_final, expected):
-    history = create_history()
+    history = create_history(pending=[8])
     history.record_status(member, SESSION_ID, "done" if is_final else "running", None)
     history.record_lock_conflict(member, SESSION_ID)
     assert check_result(history, create_result(counted=range(8))) == expected
 
 
-@pytest.mark.parametrize(("lost_disk_count", "expected_checks"), [(4, ["refusal"]), (5, [])])
-def test_refusal_is_reported_if_enough_inputs_survive(lost_disk_count, expected_checks):
-    history = create_history()
-    for member in range(lost_disk_count):
-        history.record_disk_loss(member)
+@pytest.mark.parametrize(("pending_count", "expected_checks"), [(4, ["refusal"]), (5, [])])
+def test_refusal_is_reported_if_enough_inputs_are_acknowledged(pending_count, expected_checks):
+    history = create_history(pending=range(pending_count))
     for member in MEMBERS:
+        history.record_disk_loss(member)
         history.record_status(member, SESSION_ID, "refused", "too few inputs")
     assert list_failed_checks(history) == expected_checks
 
 
+@pytest.mark.dealing_only
 def test_exclusions_count_only_members_without_faults():
     history = create_history()
     check_result(history, create_result(counted=range(6)))
@@ -289,5 +297,14 @@ def test_session_of_a_cheating_organizer_needs_all_answers_or_none():
 @pytest.mark.parametrize(("is_acknowledged", "expected"), [(False, []), (True, ["membership"])])
 def test_withdrawn_input_must_not_be_counted(is_acknowledged, expected):
     history = create_history()
+    history.record_withdrawal(8, SESSION_ID, is_acknowledged=False)
     history.record_withdrawal(8, SESSION_ID, is_acknowledged)
     assert check_result(history, create_result()) == expected
+
+
+def test_withdrawal_does_not_cover_a_submission_that_starts_before_its_answer():
+    history = create_history()
+    history.record_withdrawal(8, SESSION_ID, is_acknowledged=False)
+    history.record_submission(8, SESSION_ID, OTHER_MARKET.get_submission(8)).response = "accepted"
+    history.record_withdrawal(8, SESSION_ID, is_acknowledged=True)
+    assert check_result(history, create_result(counted=range(8))) == ["request"]

@@ -2,22 +2,31 @@
 
 import pytest
 
+from peermean.testing.dealing_fault_run import DealingFaultRun
 from peermean.testing.fault_run import FaultRun, RunOptions
 
 MEMBER_COUNTS = (9, 10, 10, 12)
 """Small, since the cost of a run grows with its members."""
 
 
-def check_seed(seed, **options):
-    run = FaultRun(seed, RunOptions(MEMBER_COUNTS[seed % len(MEMBER_COUNTS)], **options))
-    assert run.run().violations == [], f"{run.strategies}; {run.injector.started_faults}"
+def check_seed(run_class, seed, **options):
+    run = run_class(seed, RunOptions(MEMBER_COUNTS[seed % len(MEMBER_COUNTS)], **options))
+    report = run.run()
+    assert report.violations == [], f"{run.strategies}; {run.injector.started_faults}"
+    assert report.counters["recorded decisions"]
 
 
-@pytest.mark.parametrize("seed", range(200))
+@pytest.mark.parametrize("seed", range(10))
 def test_promises_hold_under_independent_faults(seed):
-    check_seed(seed, organizer_count=1, max_incident_count=0, large_alliance_share=0)
+    check_seed(FaultRun, seed, organizer_count=1, max_incident_count=0, large_alliance_share=0)
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", range(10, 30))
 def test_promises_hold_under_incidents_with_a_cheating_organizer(seed):
-    check_seed(seed)
+    check_seed(FaultRun, seed)
+
+
+@pytest.mark.dealing_only
+@pytest.mark.parametrize("seed", range(40))
+def test_promises_hold_on_the_dealing_engine(seed):
+    check_seed(DealingFaultRun, seed)

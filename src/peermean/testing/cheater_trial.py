@@ -6,7 +6,6 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
-from peermean.testing.cheaters.sharded import get_engine_class
 from peermean.testing.cheaters.sharded.trials import (
     LANE_COUNT,
     PRICE_FIELDS,
@@ -14,10 +13,8 @@ from peermean.testing.cheaters.sharded.trials import (
     generate_price_market_seeds,
 )
 from peermean.testing.freight import generate_market
-from peermean.testing.history import History, Violation
-from peermean.testing.history_checks import find_violations
+from peermean.testing.history import Violation
 from peermean.testing.sharded_network import ShardedNetwork
-from peermean.testing.simulated_client import SimulatedClient
 from peermean.testing.simulator import CHEATER_CALL_SECONDS, SimulationTimeoutError
 
 TIMEOUT_SECONDS = 300.0
@@ -38,11 +35,8 @@ class Trial(ShardedNetwork):
     """Every member has an input on every lane. One honest member corrects it, and another withdraws."""
 
     def __init__(self, member_count: int, strategies: Mapping[int, str], seed: int, **options: Any) -> None:
-        classes = {member: get_engine_class(strategy) for member, strategy in strategies.items()}
-        super().__init__(member_count, seed, classes, **options)
+        super().__init__(member_count, seed, strategies=strategies, **options)
         self.strategies = strategies
-        self.history = History(self.roster, strategies, self.simulation.identities, excuses_lost_disks=False)
-        self.client = SimulatedClient(self.simulation, self.history)
         self.spec_fields: dict[str, Any] = {}
         if "false-prices" in strategies.values():
             self.spec_fields = {name: PRICE_FIELDS[name] for name in ("objective", "max_volume")}
@@ -70,8 +64,7 @@ class Trial(ShardedNetwork):
                 simulation.wait_until_final(session_id, self.list_honest_members(), timeout_seconds)
         result_seconds = simulation.now_seconds - start_seconds
         simulation.run_for(SETTLING_SECONDS)
-        self.client.poll()
-        violations = find_violations(self.history, self.list_honest_members())
+        violations = self.find_violations(self.list_honest_members())
         return TrialReport(violations, unacknowledged_members, request_seconds, result_seconds)
 
     def list_counted(self, session_id: str) -> list[int]:

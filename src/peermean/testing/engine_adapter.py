@@ -2,28 +2,26 @@
 
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
-from functools import lru_cache
-from typing import NamedTuple, cast, get_args
+from functools import cache, lru_cache
+from typing import NamedTuple, get_args
 from unittest.mock import patch
 
+import msgspec
+
 from peermean.membership.roster import Roster
-from peermean.protocol.chain.slot import Slot, SlotDecision
-from peermean.protocol.core.frames import Direct, Frame, Gossip, Relayed, decode_frame
+from peermean.protocol.core.frames import BaseFrame, Direct, Frame, Gossip, Relayed, decode_frame, encode
 from peermean.protocol.core.quorum import get_leader
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_rotation_seed
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.engine.base import BaseEngine
-from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.endpoint import MESSAGE_TYPES, decode_message
-from peermean.protocol.instance.state_machine import Instance
+from peermean.protocol.sharded.result_run import ResultRun
+from peermean.protocol.sharded.slot import ShardedSlot
 from peermean.testing.history import History
 
-FRAME_TYPE_NAMES = tuple(
-    sorted(kind.__name__ for kind in {*get_args(Frame), *MESSAGE_TYPES} - {Direct, Gossip, Relayed})
-)
 LARGE_ALLIANCE_THRESHOLDS = {
     "engine.lifecycle.MIN_SKIPPED_COUNT": 1,
-    "phases.mixing.phase.MAX_REDUNDANT_BYTES": 0,
+    "summation.exchange.SMALL_BATCH_BYTES": 0,
     "delivery.gossip.MAX_FLOODED_BYTES": 256,
 }
 """Constants in `peermean.protocol`, with values at which a few members, lanes and sessions are many."""
@@ -36,8 +34,36 @@ class FrameDescription(NamedTuple):
     """The consensus ID or session ID to which the frame is addressed, or `b""`."""
 
 
+class _Envelope(msgspec.Struct, array_like=True):
+    """The first item of any frame."""
+
+    tag: int
+
+
+@cache
+def _get_component_types() -> dict[object, type[BaseFrame]]:
+    """Return, by tag, the frame types that components declare outside of `core.frames`."""
+    types = {kind for kind in BaseFrame.__subclasses__() if kind.__module__ != BaseFrame.__module__}
+    return {kind.__struct_config__.tag: kind for kind in types}
+
+
+def find_component_type(data: bytes) -> type[BaseFrame] | None:
+    try:
+        return _get_component_types().get(msgspec.msgpack.decode(data, type=_Envelope).tag)
+    except ValueError:
+        return None
+
+
+def list_frame_type_names(engine: BaseEngine) -> list[str]:
+    types = {*get_args(Frame), *MESSAGE_TYPES, *engine._control_handlers} - {Direct, Gossip, Relayed}
+    return sorted(kind.__name__ for kind in types)
+
+
 @lru_cache(maxsize=256)
 def describe_frame(data: bytes) -> FrameDescription:
+    """A component's frame has no `subject_id`, and an encrypted one has the type `Encrypted`."""
+    if component_type := find_component_type(data):
+        return FrameDescription(component_type.__name__, b"")
     try:
         frame = decode_frame(data)
         content = decode_message(frame.body) if isinstance(frame, Direct | Gossip | Relayed) else frame
@@ -69,32 +95,31 @@ def use_large_alliance_paths() -> Iterator[None]:
 
 
 class DecisionRecorder:
-    """Records each committed manifest and result certificate, even if only one member has it in memory."""
+    """Records each decided value and result certificate, even if only one member has it in memory."""
 
     def __init__(self, history: History) -> None:
         self._history = history
-        self._decided_slots: set[Slot] = set()
-        self._certified_instances: set[Instance] = set()
+        self._recorded: set[object] = set()
 
     def inspect_engine(self, engine: BaseEngine) -> None:
-        for slot in cast(Engine, engine).chain.slots.values():
-            if slot.decided is not None and slot not in self._decided_slots:
-                self._decided_slots.add(slot)
-                self._record_manifest(f"slot {slot.number}", slot.decided)
-            instance = slot.instance
-            if instance and instance.certification.certificate and instance not in self._certified_instances:
-                self._certified_instances.add(instance)
-                self._record_certificate(instance)
+        for slot in engine.chain.slots.values():
+            if slot.decided is not None and slot not in self._recorded:
+                self._recorded.add(slot)
+                self._record_slot(slot)
+            for run in slot.runs if isinstance(slot, ShardedSlot) else ():
+                if run.certification.certificate and run not in self._recorded:
+                    self._recorded.add(run)
+                    self._record_results(run)
 
-    def _record_manifest(self, name: str, decided: SlotDecision) -> None:
-        self._history.record_decision("", f"manifest of {name}", decided.decision.value, name)
-        for index, session_id in enumerate(decided.consumed_ids):
-            self._history.record_decision(session_id.hex(), "opening", (name, index), name)
+    def _record_slot(self, slot: ShardedSlot) -> None:
+        name = f"slot {slot.number}"
+        if isinstance(slot, ShardedSlot):
+            self._history.record_decision("", f"value of {name}", encode(slot.decided), name)
+        for session_id in slot.session_ids:
+            self._history.record_decision(session_id.hex(), "opening", name, name)
 
-    def _record_certificate(self, instance: Instance) -> None:
-        certificate, name = instance.certification.certificate, f"slot {instance.context.slot_number}"
+    def _record_results(self, run: ResultRun) -> None:
+        certificate, name = run.certification.certificate, f"slot {run.context.slot_number}"
         assert certificate is not None
-        self._history.record_decision("", f"result of {name}", certificate.digests, name)
-        for progress in (part.progress for part in instance.parts if part.progress.is_final):
-            if (digest := progress.compute_digest()) in certificate.digests:
-                self._history.record_decision(progress.session_id.hex(), "result", digest, name)
+        for session_id, digest in zip(run.session_ids, certificate.digests, strict=True):
+            self._history.record_decision(session_id.hex(), "result", digest, name)

@@ -5,12 +5,18 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import cache, lru_cache, partial
 
+from peermean.protocol.sharded.engine import ShardedEngine
 from peermean.storage.store_format import StorageError
-from peermean.testing.engine_adapter import FRAME_TYPE_NAMES, describe_frame, list_consensus_ids
+from peermean.testing.engine_adapter import (
+    describe_frame,
+    find_component_type,
+    list_consensus_ids,
+    list_frame_type_names,
+)
 from peermean.testing.fault_schedule import Fault, Incident, draw_log_uniform
 from peermean.testing.history import History
 from peermean.testing.scenario import FreightSession
-from peermean.testing.simulated_node import Callback
+from peermean.testing.simulated_node import DAMAGED_VALUE, Callback
 from peermean.testing.simulator import FrameFilter, Simulation
 
 MAX_COMMITS_UNTIL_CRASH = 16
@@ -19,6 +25,7 @@ MAX_CLOCK_SKEW_SECONDS = 900.0
 RESTART_CHECK_SECONDS = 0.05
 DOWNTIME_RANGE_SECONDS = (0.001, 0.5)
 MAX_OCCURRENCE = 4
+MAX_DAMAGED_COUNT = 3
 READ_ERROR_PROBABILITY_RANGE = (0.001, 1.0)
 
 _IDENTIFIER_PATTERN = re.compile(r"[0-9a-f]{16,}|\d+")
@@ -40,6 +47,22 @@ def list_record_kinds() -> tuple[str, ...]:
         session.close()
     for session in sessions:
         simulation.wait_until_final(session.id, [1])
+    return _repeat_kinds(counts)
+
+
+@cache
+def list_session_record_kinds() -> tuple[str, ...]:
+    """Like `list_record_kinds`, from an announcement to its result."""
+    simulation = Simulation(member_count=9, seed=0, engine_class=ShardedEngine)
+    counts: Counter[tuple[int, str]] = Counter()
+    simulation.write_listeners.append(lambda member, key: counts.update([(member, get_record_kind(key))]))
+    session = FreightSession(simulation, 0, 1, dense=True, mode="protected")
+    session.close()
+    simulation.wait_until_final(session.id, [1])
+    return _repeat_kinds(counts)
+
+
+def _repeat_kinds(counts: Counter[tuple[int, str]]) -> tuple[str, ...]:
     kinds = sorted(kind for member, kind in counts if member == 1)
     return tuple(kind for kind in kinds for _ in range(min(counts[1, kind], MAX_OCCURRENCE)))
 
@@ -79,6 +102,7 @@ class FaultInjector:
             "read errors": self._apply_read_errors,
             "empty disk": self._apply_disk_loss,
             "old disk": self._apply_disk_loss,
+            "damaged values": self._apply_damage,
         }
 
     def schedule_fault(self, fault: Fault) -> None:
@@ -131,6 +155,18 @@ class FaultInjector:
     def _apply_disk_loss(self, fault: Fault) -> Callback:
         for member in fault.members:
             self._simulation.nodes[member].disk = self._snapshots.get((fault, member), {})
+            self._history.record_disk_loss(member)
+        return self._apply_crash(fault)
+
+    def _apply_damage(self, fault: Fault) -> Callback:
+        """Damage a few values of one record kind, so that rare kinds are as likely as frequent ones."""
+        generator = self._simulation.random
+        for member in fault.members:
+            disk = self._simulation.nodes[member].disk
+            kind = generator.choice(sorted(set(map(get_record_kind, disk))) or [""])
+            keys = sorted(key for key in disk if get_record_kind(key) == kind)
+            for key in generator.sample(keys, min(len(keys), generator.randint(1, MAX_DAMAGED_COUNT))):
+                disk[key] = DAMAGED_VALUE
             self._history.record_disk_loss(member)
         return self._apply_crash(fault)
 
@@ -197,7 +233,7 @@ class FaultInjector:
         generator, nodes = self._simulation.random, self._simulation.nodes
         candidates: Sequence[str | bytes]
         if fault.target == "types":
-            candidates, count = FRAME_TYPE_NAMES, generator.choice((1, 2, 4, 8, 16))
+            candidates, count = list_frame_type_names(nodes[0].engine), generator.choice((1, 2, 4, 8, 16))
         else:
             if fault.target == "instances":
                 candidates = sorted({item for node in nodes for item in list_consensus_ids(node.engine)})
@@ -210,7 +246,11 @@ class FaultInjector:
 
         def is_selected(source: int, destination: int, data: bytes) -> bool:
             member = source if is_outbound else destination
-            return member in fault.members and not selection.isdisjoint(describe_frame(data))
+            if member not in fault.members:
+                return False
+            if fault.target == "sessions" and find_component_type(data):
+                return any(isinstance(item, bytes) and item in data for item in selection)
+            return not selection.isdisjoint(describe_frame(data))
 
         return is_selected
 

@@ -1,9 +1,12 @@
 """One seeded run: concurrent sessions under random faults and cheaters, checked against the promises.
 
-Transient faults hit any number of members. Cheaters and members that lose their disk or depart are together
-at most F per neighborhood, the condition under which every session must finish once the faults stop.
+Transient faults and incidents hit any number of members. The seed selects a workload, and one of `SCENARIOS`:
 
-The seed selects one of `PERIOD_MODES`. An earlier period runs without faults, and leaves the topic's history.
+- `coalition`: cheaters and members that damage their disks or depart are together at most F per neighborhood.
+- `cheaters`: a maximal such set cheats, in half of the runs with one strategy.
+- `quarter`: a random quarter departs. Nobody restarts, because a disk check needs 6 of 8 neighbors.
+
+Once the faults have stopped, every remaining honest member must get every outcome.
 """
 
 import contextlib
@@ -11,22 +14,22 @@ import hashlib
 import random
 import struct
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
 
-import numpy as np
-
 from peermean.membership.roster import Roster
+from peermean.protocol.core.slots import MANIFEST_ROLE
 from peermean.protocol.engine.base import BaseEngine
-from peermean.testing.cheaters import CHAIN_STRATEGIES, ORGANIZER_STRATEGIES, STRATEGIES, get_engine_class
-from peermean.testing.engine_adapter import (
-    DecisionRecorder,
-    get_slot_leader,
-    has_unverified_disk,
-    use_large_alliance_paths,
+from peermean.testing.cheaters.sharded import (
+    ATTACK_COUNTER,
+    COORDINATOR_STRATEGIES,
+    ORGANIZER_STRATEGIES,
+    STRATEGIES,
 )
-from peermean.testing.fault_injector import FaultInjector, list_record_kinds
+from peermean.testing.engine_adapter import get_slot_leader, has_unverified_disk, use_large_alliance_paths
+from peermean.testing.fault_injector import FaultInjector, list_session_record_kinds
 from peermean.testing.fault_schedule import (
     DISK_FAULT_KINDS,
     Fault,
@@ -36,38 +39,27 @@ from peermean.testing.fault_schedule import (
     plan_incident,
     plan_read_errors,
 )
-from peermean.testing.frame_recorder import FrameRecorder
-from peermean.testing.freight import Market, generate_market
-from peermean.testing.history import History, Violation
-from peermean.testing.history_checks import find_violations
-from peermean.testing.lane_checks import find_published_lanes
+from peermean.testing.history import Violation
+from peermean.testing.period_workload import PeriodWorkload
 from peermean.testing.placement import place_cheaters
-from peermean.testing.simulated_client import SimulatedClient, create_spec
-from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
-from peermean.testing.simulator import Simulation, create_members
+from peermean.testing.recorded_network import RecordedNetwork
+from peermean.testing.request_workload import RequestWorkload
+from peermean.testing.resources import Resources
+from peermean.testing.simulator import create_members
+from peermean.testing.workload import POLL_SECONDS, Workload
 
-MEMBER_COUNTS = (9, 10, 10, 10, 11, 12, 12, 12, 14, 16)
-PERIOD_MODES: tuple[tuple[str | None, str], ...] = (
-    (None, "exact"),
-    (None, "protected"),
-    ("exact", "protected"),
-    ("protected", "protected"),
-    ("exact", "protected"),
-)
-"""The mode of an earlier period, if any, and that of the sessions under faults."""
-ENDINGS = ("close", "close", "close", "close", "schedule", "grace", "cancel")
-LONG_GRACE_SECONDS = 10
-DEPARTURE_PROBABILITY = 0.4
+MEMBER_COUNTS = (9, 9, 9, 10, 10, 10, 11, 12, 12, 12, 14, 16, 16, 20)
+WORKLOADS: tuple[type[Workload], ...] = (RequestWorkload, PeriodWorkload)
+SCENARIOS = ("coalition", "cheaters", "coalition", "quarter", "coalition")
 DEGREE = 8
-LANE_COUNT = 3
+ROSTER_COUNT = 4
 MESSAGE_DELAYS_SECONDS = (0.001, 0.005, 0.005, 0.04)
-SESSION_MESSAGE_DELAYS = 60
-"""About the length of a session without faults, in maximum message delays."""
-POLL_SECONDS = 0.1
-UNREACHED_UNIX_SECONDS = 4_000_000_000
+CLOSE_RANGE_SECONDS = (2.0, 8.0)
+MIN_OUTBOUND_ONLY_MEMBER_COUNT = 16
+RESTARTING_FAULT_KINDS = ("crash", "crash in commit", "restart after commit")
+DEPARTURE_PROBABILITY = 0.3
 PROGRESS_TIMEOUT_SECONDS = 300.0
 ABSENCE_SECONDS = 20.0
-
 _FRAME_HEADER = struct.Struct("<dHH")
 
 
@@ -76,13 +68,13 @@ class RunOptions:
     member_count: int | None = None
     """By default, the seed selects one of `MEMBER_COUNTS`."""
     session_fields: dict[str, Any] = field(default_factory=dict)
-    """Added to each session's document, for example further statistics."""
+    """Added to each session's document, for example further statistics. They select `PeriodWorkload`."""
     excess_disk_count: int = 0
     """This many further members lose their disk, regardless of F. Progress is then not required."""
     absent_share: float = 0.0
     """This share of the members also pauses before the first close, for `ABSENCE_SECONDS`."""
     organizer_count: int = 3
-    """Of several, the last cheats, and in half of the runs also a leader of an early slot."""
+    """Of several, the last can cheat."""
     max_incident_count: int = 3
     large_alliance_share: float = 0.5
     """In this share of the runs, the size thresholds are so low that the code for large alliances runs."""
@@ -103,225 +95,159 @@ class RunReport:
     trace_digest: str
 
 
-def _choose_chain_cheaters(roster: Roster, generator: random.Random) -> dict[int, str]:
-    """Return the strategy of the last organizer and, in half of the runs, that of an early slot's leader."""
-    strategies = {max(roster.organizers): generator.choice(ORGANIZER_STRATEGIES)}
-    strategy, role = generator.choice(list(CHAIN_STRATEGIES.items()))
-    leader = get_slot_leader(roster, generator.randrange(3), role)
-    if leader not in roster.organizers and generator.random() < 0.5:
-        strategies[leader] = strategy
-    return strategies
-
-
 class FaultRun:
     def __init__(self, seed: int, options: RunOptions = DEFAULT_OPTIONS) -> None:
-        self._options = options
-        self.seed = seed
         generator = self._generator = random.Random(f"fault run {seed}")
-        member_count = options.member_count or generator.choice(MEMBER_COUNTS)
-        roster = create_members(member_count, DEGREE, 0, options.organizer_count)[1]
-        # A separate generator, so that the incidents do not change the seed's other choices.
-        variation = self._variation = random.Random(f"variation {seed}")
-        self.strategies = _choose_chain_cheaters(roster, variation) if options.organizer_count > 1 else {}
-        damaged_members = []
-        for member in place_cheaters(roster.neighbors, None, seed, excluded=(), required=[*self.strategies]):
-            draw = generator.random()
-            if member in self.strategies:
-                continue
-            if draw < 0.35 and member not in roster.organizers:
-                self.strategies[member] = generator.choice(sorted(STRATEGIES))
-            elif draw < 0.75:
-                damaged_members.append(member)
-        # Honest organizers stay, because their sessions could otherwise remain open.
-        departing_members = sorted({*self.strategies, *set(damaged_members) - roster.organizers})
-        honest_members = [member for member in range(member_count) if member not in self.strategies]
-        damaged_members += generator.sample(honest_members, options.excess_disk_count)
-        classes = {member: get_engine_class(name) for member, name in self.strategies.items()}
-        delay_seconds = generator.choice(MESSAGE_DELAYS_SECONDS)
-        self.simulation = Simulation(
+        self.seed, self._options = seed, options
+        self.scenario = SCENARIOS[seed % len(SCENARIOS)]
+        workload_class = PeriodWorkload if options.session_fields else WORKLOADS[seed % len(WORKLOADS)]
+        member_count, roster_seed = (
+            options.member_count or generator.choice(MEMBER_COUNTS),
+            generator.randrange(ROSTER_COUNT),
+        )
+        may_be_outbound_only = member_count >= MIN_OUTBOUND_ONLY_MEMBER_COUNT and self.scenario != "quarter"
+        outbound_only_share = generator.choice((0.0, 0.25)) if may_be_outbound_only else 0.0
+        _, roster = create_members(
+            member_count,
+            DEGREE,
+            roster_seed,
+            options.organizer_count,
+            round(outbound_only_share * member_count),
+        )
+        self.strategies: dict[int, str] = {}
+        self._damaged_members: list[int] = []
+        if self.scenario != "quarter":
+            self._place_coalition(
+                roster, [item for item in STRATEGIES if item not in workload_class.excluded_strategies]
+            )
+        self.network = RecordedNetwork(
             member_count,
             seed,
-            DEGREE,
-            classes,
-            max_delay_seconds=delay_seconds,
+            strategies=self.strategies,
             organizer_count=options.organizer_count,
+            roster_seed=roster_seed,
+            max_delay_seconds=generator.choice(MESSAGE_DELAYS_SECONDS),
+            resources=Resources(outbound_only_share=outbound_only_share),
         )
-        self.history = History(roster, self.strategies, self.simulation.identities)
-        self._client = SimulatedClient(self.simulation, self.history)
-        self._recorder = FrameRecorder(self.history)
+        self.simulation, self.history = self.network.simulation, self.network.history
+        self.injector = FaultInjector(self.simulation, self.history)
         self._trace = hashlib.sha256()
-        self.simulation.frame_listeners += [self._recorder.handle_frame, self._hash_frame]
-        self.simulation.engine_listeners.append(DecisionRecorder(self.history).inspect_engine)
+        self.simulation.frame_listeners.append(self._hash_frame)
         self._unverified_engines: set[BaseEngine] = set()
         if options.excess_disk_count:
             self.simulation.engine_listeners.append(self._record_unverified_disk)
-        self.injector = FaultInjector(self.simulation, self.history)
-        session_count = options.organizer_count - 1 + generator.choice((1, 1, 2, 2, 3))
-        self._close_times = [generator.uniform(1.0, 1.5) for _ in range(session_count)]
-        self._markets: dict[str, Market] = {}
-        """Per acknowledged announcement."""
-        self._earlier_mode, self._mode = PERIOD_MODES[seed % len(PERIOD_MODES)]
-        self._periods = {"earlier"}
-        """Those for which the owners submit inputs."""
-        self._earlier_ids: list[str] = []
-        market = generate_market(3 * member_count, LANE_COUNT, seed)
-        self._topic_market = replace(market, lane_popularity=np.array([np.inf, np.inf, 0.5]))
-        """The catalog of the protected sessions. Its last lane is near the contributor threshold."""
-        self.faults: list[Fault] = plan_faults(generator, member_count, damaged_members, self._draw_start)
-        self.has_large_alliance_paths = variation.random() < options.large_alliance_share
-        self.incidents = [
-            plan_incident(variation, member_count, damaged_members, list_record_kinds())
-            for _ in range(variation.randint(0, options.max_incident_count))
+        common_seconds = draw_log_uniform(generator, *CLOSE_RANGE_SECONDS)
+        self._close_times = [
+            generator.choice((common_seconds, draw_log_uniform(generator, *CLOSE_RANGE_SECONDS)))
+            for _ in range(generator.choice((1, 2, 2, 3, 4)))
         ]
-        organizers = range(options.organizer_count)
-        self._organizers = variation.choices(organizers, [3, *(1 for _ in organizers[1:])], k=session_count)
-        if self.incidents:
-            # Many independent faults would end most instances before any incident.
-            self.faults = [fault for fault in self.faults if variation.random() < 0.25]
-            # Some sessions close during an incident.
-            self._close_times[-1] += variation.choice((0.0, draw_log_uniform(variation, 0.2, 6.0)))
-            self._earlier_mode = variation.choice((None, self._earlier_mode))
-            self.injector.fault_listeners.append(self._schedule_correction)
-            if variation.random() < DEPARTURE_PROBABILITY:
-                self.incidents[0] = add_departure(variation, self.incidents[0], departing_members)
-        if absent_count := round(options.absent_share * member_count):
-            absent_members = tuple(generator.sample(range(1, member_count), absent_count))
-            self.faults.append(Fault("pause", absent_members, 0.9, ABSENCE_SECONDS))
-        for _ in range(options.read_fault_count):
-            self.faults.append(plan_read_errors(generator, member_count, self._draw_start()))
+        self.workload = workload_class(self.network, generator, options.session_fields)
+        self.injector.fault_listeners.append(self.workload.handle_fault)
 
     def run(self) -> RunReport:
-        with use_large_alliance_paths() if self.has_large_alliance_paths else contextlib.nullcontext():
-            return self._run_sessions()
-
-    def _run_sessions(self) -> RunReport:
-        simulation, injector = self.simulation, self.injector
-        self._poll_periodically()
-        if self._earlier_mode is not None:
-            self._run_earlier_period(self._earlier_mode)
-        simulation.call_later(
-            min(self._close_times), partial(injector.pending_incidents.extend, self.incidents)
-        )
-        for fault in self.faults:
-            injector.schedule_fault(fault)
-            if fault.kind in DISK_FAULT_KINDS and self._generator.random() < 0.5:
-                simulation.call_later(fault.end_seconds, partial(self._resubmit_inputs, fault.members[0]))
-        for number, close_seconds in enumerate(self._close_times):
-            start_seconds = self._generator.uniform(0.0, close_seconds - 0.5)
-            start_session = partial(self._start_session, number, close_seconds - start_seconds)
-            simulation.call_later(start_seconds, start_session)
-        self._wait_for_recovery()
-        violations = find_violations(self.history, self._list_remaining_members())
+        record_kinds = list_session_record_kinds()
+        has_large_alliance_paths = self._generator.random() < self._options.large_alliance_share
+        with use_large_alliance_paths() if has_large_alliance_paths else contextlib.nullcontext():
+            self.workload.prepare_network(PROGRESS_TIMEOUT_SECONDS)
+            self._schedule_faults(record_kinds)
+            self.workload.start_sessions(self._close_times)
+            self._wait_for_recovery()
+        violations = self.network.find_violations(self._list_remaining_members())
         if self._is_announcement_pending():
-            violations.append(Violation("progress", "", "the organizer did not accept an announcement"))
+            violations.append(Violation("progress", "", "an organizer did not accept an announcement"))
         counters = self._count_events()
-        counters["runs with guests"] = any(
-            node.engine.counters["bytes_GuestMessage"] for node in simulation.nodes
-        )
         if self._options.excess_disk_count:
             counters["runs without progress"] = int(not self._is_finished())
             violations = [violation for violation in violations if violation.check != "progress"]
-        recovery_seconds = simulation.now_seconds - injector.end_seconds
+        recovery_seconds = self.simulation.now_seconds - self.injector.end_seconds
         return RunReport(self.seed, violations, counters, recovery_seconds, self._trace.hexdigest())
+
+    def _place_coalition(self, roster: Roster, strategies: list[str]) -> None:
+        """Prefer an organizer and an early slot's coordinator, which a random placement would rarely have."""
+        generator = self._generator
+        if len(roster.organizers) > 1 and generator.random() < 0.4:
+            self.strategies[max(roster.organizers)] = generator.choice(ORGANIZER_STRATEGIES)
+        leader = get_slot_leader(roster, generator.randrange(4), MANIFEST_ROLE)
+        if leader not in roster.organizers and generator.random() < 0.3:
+            self.strategies[leader] = generator.choice(COORDINATOR_STRATEGIES)
+        is_cheating_only = self.scenario == "cheaters"
+        if is_cheating_only and generator.random() < 0.5:
+            strategies = [generator.choice(strategies)]
+        excluded = roster.organizers if is_cheating_only else ()
+        members = place_cheaters(roster.neighbors, None, self.seed, excluded, required=[*self.strategies])
+        for member in sorted(set(members) - self.strategies.keys()):
+            draw = generator.random()
+            if (is_cheating_only or draw < 0.35) and member not in roster.organizers:
+                self.strategies[member] = generator.choice(strategies)
+            elif draw < 0.9:
+                self._damaged_members.append(member)
+
+    def _schedule_faults(self, record_kinds: tuple[str, ...]) -> None:
+        generator, roster, options = self._generator, self.network.roster, self._options
+        # Honest organizers stay, because their sessions could otherwise remain open.
+        departing_members = sorted({*self.strategies, *set(self._damaged_members) - roster.organizers})
+        damaged = self._damaged_members + generator.sample(
+            self.history.honest_members, options.excess_disk_count
+        )
+        faults = plan_faults(generator, roster.member_count, damaged, self._draw_fault_start)
+        incidents = [
+            plan_incident(generator, roster.member_count, damaged, record_kinds)
+            for _ in range(generator.randint(0, options.max_incident_count))
+        ]
+        if incidents:  # Many independent faults would end most sessions before any incident.
+            faults = [fault for fault in faults if generator.random() < 0.5]
+        faults = self._adapt_faults(faults)
+        incidents = [replace(item, faults=tuple(self._adapt_faults(item.faults))) for item in incidents]
+        if self.scenario == "quarter":
+            candidates = sorted(set(self.network.members) - roster.organizers)
+            quarter = tuple(generator.sample(candidates, roster.member_count // 4))
+            faults.append(Fault("departure", quarter, self._draw_fault_start(), 0.0))
+        else:
+            if incidents and departing_members and generator.random() < DEPARTURE_PROBABILITY:
+                incidents[0] = add_departure(generator, incidents[0], departing_members)
+            for _ in range(options.read_fault_count):
+                faults.append(plan_read_errors(generator, roster.member_count, self._draw_fault_start()))
+        if absent_count := round(options.absent_share * roster.member_count):
+            absent_members = tuple(generator.sample(range(1, roster.member_count), absent_count))
+            start_seconds = generator.uniform(0.0, min(self._close_times))
+            faults.append(Fault("pause", absent_members, start_seconds, ABSENCE_SECONDS))
+        for fault in faults:
+            self.injector.schedule_fault(fault)
+        start_seconds = generator.choice((0.2, min(self._close_times)))
+        self.simulation.call_later(start_seconds, partial(self.injector.pending_incidents.extend, incidents))
+
+    def _adapt_faults(self, faults: Iterable[Fault]) -> list[Fault]:
+        """Remove the restarts that the scenario excludes, and turn some lost disks into damaged ones."""
+        return [
+            replace(fault, kind="damaged values")
+            if fault.kind in DISK_FAULT_KINDS and self._generator.random() < 0.3
+            else fault
+            for fault in faults
+            if self.scenario != "quarter" or fault.kind not in RESTARTING_FAULT_KINDS
+        ]
+
+    def _draw_fault_start(self) -> float:
+        """A fault starts during the submissions, between the last requests and the result, or later."""
+        generator = self._generator
+        close_seconds, draw = generator.choice(self._close_times), generator.random()
+        if draw < 0.35:
+            return generator.uniform(0.0, close_seconds)
+        if draw < 0.85:
+            return close_seconds + self.simulation.max_delay_seconds * generator.uniform(-10, 30)
+        return close_seconds + draw_log_uniform(generator, 0.05, 4.0)
 
     def _wait_for_recovery(self) -> None:
         """Run until the faults have ended, and then until the sessions are final or the timeout expires."""
         simulation, injector = self.simulation, self.injector
         injector.end_seconds = max(injector.end_seconds, simulation.now_seconds + max(self._close_times))
         while (quiet_seconds := simulation.now_seconds - injector.end_seconds) < PROGRESS_TIMEOUT_SECONDS:
+            self.workload.poll_members()
             if quiet_seconds >= POLL_SECONDS and self._is_finished():
                 return
             simulation.run_for(POLL_SECONDS)
 
-    def _run_earlier_period(self, mode: str) -> None:
-        history, market = self.history, self._topic_market
-
-        def submit_inputs(session_id: str) -> None:
-            self._earlier_ids.append(session_id)
-            for member in range(len(self.simulation.nodes)):
-                self._client.submit_inputs(member, session_id, [market.get_submission(member)])
-            self.simulation.call_later(5 * POLL_SECONDS, partial(self._client.close_session, session_id))
-
-        def is_finished() -> bool:
-            return any(
-                not history.list_pending_members(item, history.honest_members) for item in self._earlier_ids
-            )
-
-        spec = create_spec(market, "earlier", **{"mode": mode} | self._options.session_fields)
-        self._client.announce_session(spec, submit_inputs)
-        self.simulation.run_until(is_finished, PROGRESS_TIMEOUT_SECONDS, POLL_SECONDS)
-
-    def _draw_start(self) -> float:
-        """Most faults start while a session would be running, and the others before or after it."""
-        generator, draw = self._generator, self._generator.random()
-        close_seconds = generator.choice(self._close_times)
-        if draw < 0.15:
-            return generator.uniform(0.0, close_seconds)
-        if draw < 0.7:
-            session_seconds = SESSION_MESSAGE_DELAYS * self.simulation.max_delay_seconds
-            return close_seconds + session_seconds * generator.random() ** 2
-        return close_seconds + draw_log_uniform(generator, 0.05, 4.0)
-
-    def _start_session(self, number: int, open_seconds: float) -> None:
-        """Some sessions repeat the first one's period, and some members correct or omit their input."""
-        generator, member_count = self._generator, len(self.simulation.nodes)
-        market = generate_market(3 * member_count, LANE_COUNT, generator.getrandbits(32), number == 0)
-        if self._mode == "protected":
-            market = replace(self._topic_market, seed=market.seed)
-        period = str(number if generator.random() < 0.85 else 0)
-        # A distinct closes_at keeps a repeated period with the same catalog from being the same session.
-        fields = {"mode": self._mode, "closes_at": UNREACHED_UNIX_SECONDS + number}
-        close_seconds = self.simulation.now_seconds + open_seconds
-        ending = self._variation.choice(ENDINGS) if self.incidents else "close"
-        if ending == "schedule":
-            fields["closes_at"] = UNIX_EPOCH_SECONDS + close_seconds
-        elif ending == "grace":
-            fields["grace_seconds"] = LONG_GRACE_SECONDS
-        spec = create_spec(market, period, **fields | self._options.session_fields)
-        self._periods.add(period)
-
-        def submit_inputs(session_id: str) -> None:
-            self._markets[session_id] = market
-            for member in range(member_count):
-                indexes = generator.choices([[], [member_count + member, member], [member]], (1, 1, 12))[0]
-                self._client.submit_inputs(member, session_id, [market.get_submission(i) for i in indexes])
-            delay_seconds = max(close_seconds - self.simulation.now_seconds, 3 * POLL_SECONDS)
-            self.simulation.call_later(delay_seconds, partial(self._client.close_session, session_id))
-            if ending == "cancel":
-                delay_seconds += self._variation.uniform(-0.2, 0.8)
-                self.simulation.call_later(delay_seconds, partial(self._client.cancel_session, session_id))
-
-        self._client.announce_session(spec, submit_inputs, self._organizers[number])
-
-    def _schedule_correction(self, fault: Fault) -> None:
-        """During or just after some faults, the owner of an affected member corrects its inputs."""
-        generator = self._variation
-        if fault.members and generator.random() < (0.6 if fault.kind in DISK_FAULT_KINDS else 0.2):
-            resubmit = partial(
-                self._resubmit_inputs, generator.choice(fault.members), generator.randint(1, 2)
-            )
-            self.simulation.call_later(
-                fault.duration_seconds * generator.choice((1.0, generator.random() ** 3)), resubmit
-            )
-
-    def _resubmit_inputs(self, member: int, revision: int = 2) -> None:
-        """The owner submits new data to every session."""
-        for session_id, market in self._markets.items():
-            submission = market.get_submission(revision * len(self.simulation.nodes) + member)
-            self._client.submit_inputs(member, session_id, [submission])
-
-    def _poll_periodically(self) -> None:
-        self._client.poll()
-        for session_id, session in self.history.sessions.items():
-            if session.spec.period not in self._periods:  # A cheating organizer has made it up.
-                self._periods.add(session.spec.period)
-                market = replace(self._topic_market, seed=self._variation.getrandbits(32))
-                for member in range(len(self.simulation.nodes)) if self._mode == "protected" else ():
-                    self._client.submit_inputs(member, session_id, [market.get_submission(member)])
-        self.simulation.call_later(POLL_SECONDS, self._poll_periodically)
-
     def _record_unverified_disk(self, engine: BaseEngine) -> None:
-        """With more than F lost witnesses, a member cannot check its disk, and discards its inputs."""
+        """With more than F lost witnesses, a member cannot check its disk, and treats it as an old one."""
         if has_unverified_disk(engine) and engine not in self._unverified_engines:
             self._unverified_engines.add(engine)
             self.history.record_disk_loss(engine.services.own_index)
@@ -330,8 +256,7 @@ class FaultRun:
         return [item for item in self.history.honest_members if item not in self.injector.departed_members]
 
     def _is_announcement_pending(self) -> bool:
-        announced_counts = Counter(self.history.sessions[item].organizer for item in self._markets)
-        return not self.injector.departed_members.issuperset(Counter(self._organizers) - announced_counts)
+        return not self.injector.departed_members.issuperset(+self.workload.pending_announcements)
 
     def _is_finished(self) -> bool:
         history, members = self.history, self._list_remaining_members()
@@ -343,21 +268,16 @@ class FaultRun:
         self._trace.update(_FRAME_HEADER.pack(self.simulation.now_seconds, source, destination) + frame)
 
     def _count_events(self) -> Counter[str]:
-        faults = [fault for _, fault in self.injector.started_faults]
-        counters = Counter(f"fault: {fault.kind}" for fault in faults)
+        history, counters = self.history, self.workload.count_events()
+        counters.update([f"members: {len(self.network.members):02}", f"scenario: {self.scenario}"])
+        counters.update(f"fault: {fault.kind}" for _, fault in self.injector.started_faults)
         counters.update(f"cheater: {strategy}" for strategy in self.strategies.values())
-        faulty_members = {member for fault in faults for member in fault.members}
-        for session_id, session in self.history.sessions.items():
-            if session_id in self._earlier_ids:
-                continue
+        for session in history.sessions.values():
             counters.update(f"session: {status}" for status, _ in session.answers)
-            counters += self.history.count_exclusions(session_id, faulty_members)
-            counters["contributions read"] += len(session.report_digests)
             for result in session.list_results():
-                history = "with" if result["history_session"] else "without"
-                counters[f"result: {session.spec.mode} {history} history"] += 1
-                counters["published lanes"] += int(find_published_lanes(result["lanes"]).sum())
+                counters.update(f"excluded: {reason}" for reason in result["excluded"].values())
+        counters["attacks since the last restart"] = self.network.count_events(ATTACK_COUNTER)
         counters["aborted runs"] = sum(node.abort_count for node in self.simulation.nodes)
-        counters["recorded votes"] = self._recorder.vote_count
-        counters["recorded decisions"] = self.history.count_decisions()
+        counters["recorded votes"] = self.network.frame_recorder.vote_count
+        counters["recorded decisions"] = history.count_decisions()
         return counters

@@ -1,17 +1,20 @@
 """Reads the frames of a simulation, and records in a history what a member may send only once."""
 
 import msgspec
+from blake3 import blake3
 
 from peermean.protocol.consensus.decision import compute_value_digest, compute_vote_statement
 from peermean.protocol.consensus.messages import Phase, Proposal
-from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame, encode
+from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame
 from peermean.protocol.core.quorum import Vote
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.phases.contribution.messages import Dealing
+from peermean.protocol.snapshot.frames import SnapshotReport
+from peermean.protocol.summation.frames import SummationPayloads
+from peermean.testing.engine_adapter import find_component_type
 from peermean.testing.history import History
 
-_RecordedMessage = Proposal | Vote | Dealing
+_RecordedMessage = Proposal | Vote
 _decoder: msgspec.msgpack.Decoder[_RecordedMessage] = msgspec.msgpack.Decoder(_RecordedMessage)
 
 
@@ -25,6 +28,9 @@ class FrameRecorder:
 
     def handle_frame(self, source: int, destination: int, data: bytes) -> None:
         try:
+            if frame_type := find_component_type(data):
+                self._record_component_frame(source, frame_type, data)
+                return
             frame = decode_frame(data)
             if not isinstance(frame, Direct | Gossip | Relayed):
                 return
@@ -35,7 +41,7 @@ class FrameRecorder:
         if isinstance(message, Proposal):
             self._register_proposal(consensus_id, message)
         elif not isinstance(frame, Relayed) or frame.source == source:
-            self._record_message(source, consensus_id.hex(), message)
+            self._record_vote(source, consensus_id.hex(), message)
 
     def _register_proposal(self, consensus_id: bytes, proposal: Proposal) -> None:
         value_digest = compute_value_digest(proposal.value)
@@ -45,9 +51,20 @@ class FrameRecorder:
             slot = f"{kind} vote on the {proposal.role} in view {proposal.view}"
             self._votes_by_digest[digest] = (slot, value_digest)
 
-    def _record_message(self, sender: int, consensus_id: str, message: Vote | Dealing) -> None:
-        if isinstance(message, Dealing):
-            self._history.record_statement(sender, consensus_id, "dealing", encode(message.header))
-        elif message.digest in self._votes_by_digest:
+    def _record_vote(self, sender: int, consensus_id: str, vote: Vote) -> None:
+        if vote.digest in self._votes_by_digest:
             self.vote_count += 1
-            self._history.record_statement(sender, consensus_id, *self._votes_by_digest[message.digest])
+            self._history.record_statement(sender, consensus_id, *self._votes_by_digest[vote.digest])
+
+    def _record_component_frame(self, sender: int, frame_type: type, data: bytes) -> None:
+        """A second report could omit an acknowledged input, and the shares of two sums reveal one."""
+        record = self._history.record_statement
+        if frame_type is SnapshotReport:
+            frame = msgspec.msgpack.decode(data, type=SnapshotReport)
+            for session_id, digest in frame.tagged.report.table_digests.items():
+                record(sender, session_id.hex(), f"report of shard {frame.shard_index}", digest)
+        elif frame_type is SummationPayloads:
+            for payload in msgspec.msgpack.decode(data, type=SummationPayloads).payloads:
+                kind, step, block = payload.key
+                subject = f"{kind.name} of step {step}, block {block} and share index {payload.share_index}"
+                record(sender, payload.session_id.hex(), subject, blake3(payload.data).digest())

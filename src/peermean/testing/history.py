@@ -40,6 +40,7 @@ class SubmissionAttempt:
     allow_repeat: bool
     disk_generation: int
     response: Response = "unknown"
+    precedes_withdrawal: bool = False
     is_withdrawn: bool = False
 
 
@@ -120,9 +121,10 @@ class History:
     def record_withdrawal(self, member: int, session_id: str, is_acknowledged: bool) -> None:
         """Call this before the request, and again after its acknowledgment."""
         for attempt in self.sessions[session_id].attempts[member]:
-            attempt.response = "rejected" if attempt.response == "rejected" else "unknown"
-            if is_acknowledged:
-                attempt.is_withdrawn = True
+            if attempt.precedes_withdrawal or not is_acknowledged:
+                attempt.response = "rejected" if attempt.response == "rejected" else "unknown"
+                attempt.precedes_withdrawal = True
+                attempt.is_withdrawn |= is_acknowledged
 
     def record_lock_conflict(self, member: int, session_id: str) -> None:
         """Note that `member` rejected a submission to another session because of the lock of `session_id`."""

@@ -5,10 +5,8 @@ from collections.abc import Callable, Collection
 from functools import partial
 from typing import Any
 
-from peermean.protocol.core.frames import encode
-from peermean.protocol.engine.base import BaseEngine
-from peermean.protocol.sharded.slot import ShardedSlot
 from peermean.statistics.spec import decode_spec
+from peermean.testing.engine_adapter import DecisionRecorder
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.history import Violation
 from peermean.testing.history_checks import find_violations
@@ -23,29 +21,13 @@ class RecordedNetwork(ShardedNetwork):
         super().__init__(member_count, seed, **options)
         self.records: dict[str, RequestRecord] = {}
         self.frame_recorder = FrameRecorder(self.history)
-        self._decided_slots: set[ShardedSlot] = set()
         self.simulation.frame_listeners.append(self.frame_recorder.handle_frame)
-        self.simulation.engine_listeners.append(self._record_decisions)
-
-    def corrupt_frames(self, cheaters: Collection[int], probability: float) -> None:
-        """Make `cheaters` flip one bit in each frame to another member with `probability`."""
-        generator, transmit = self.simulation.random, self.simulation.transmit
-        self.history.strategies = dict.fromkeys(cheaters, "corrupt-frames")
-        self.history.honest_members = [member for member in self.members if member not in cheaters]
-
-        def transmit_corrupted(source: int, destination: int, frame: bytes) -> None:
-            if source in cheaters and destination != source and generator.random() < probability:
-                altered = bytearray(frame)
-                altered[generator.randrange(len(frame))] ^= 1 << generator.randrange(8)
-                frame = bytes(altered)
-            transmit(source, destination, frame)
-
-        self.simulation.transmit = transmit_corrupted  # type: ignore[method-assign]
+        self.simulation.engine_listeners.append(DecisionRecorder(self.history).inspect_engine)
 
     def start_announcement(
         self, period: str, organizer: int, on_announced: Callable[[str], None], **fields: Any
     ) -> None:
-        record = RequestRecord(self.roster, self.simulation.random.getrandbits(32))
+        record = RequestRecord(self.roster, self.simulation.random.getrandbits(32), self.history.strategies)
 
         def add_record(session_id: str) -> None:
             self.records[session_id] = record
@@ -103,7 +85,12 @@ class RecordedNetwork(ShardedNetwork):
                         if request.revision == revision != NO_INPUT:
                             submission = record.build_submission(member, revision)
                             history.record_submission(member, session_id, submission, request.allows_repeat)
-            if session.answers and not session.list_results() and not session.is_cancellation_requested:
+            is_refused = session.answers and not session.list_results()
+            if (
+                is_refused
+                and not session.is_cancellation_requested
+                and session.organizer not in history.strategies
+            ):
                 failures += record.check_refusal(counted_elsewhere)
             violations += [Violation(check, session_id, description) for check, description in failures]
         return violations + find_violations(history, live_members)
@@ -117,12 +104,3 @@ class RecordedNetwork(ShardedNetwork):
             for result in other.list_results()
             for name in result["counted"]
         }
-
-    def _record_decisions(self, engine: BaseEngine) -> None:
-        for slot in self.get_engine(engine.services.own_index).chain.slots.values():
-            if slot.decided is not None and slot not in self._decided_slots:
-                self._decided_slots.add(slot)
-                name = f"slot {slot.number}"
-                self.history.record_decision("", f"value of {name}", encode(slot.decided), name)
-                for session_id in slot.decided.consumed_ids:
-                    self.history.record_decision(session_id.hex(), "opening", name, name)

@@ -54,10 +54,13 @@ class OwnerRecord:
 
 
 class RequestRecord:
-    def __init__(self, roster: Roster, seed: int) -> None:
+    def __init__(self, roster: Roster, seed: int, cheaters: Collection[int] = ()) -> None:
         self.owners = [OwnerRecord() for _ in roster.members]
         self._roster = roster
         self._seed = seed
+        self._honest_owners = {
+            member: item for member, item in enumerate(self.owners) if member not in cheaters
+        }
         self._digit_lane_count = -(-roster.member_count // MEMBERS_PER_LANE)
 
     def get_spec_document(self, period: str) -> dict[str, Any]:
@@ -88,7 +91,7 @@ class RequestRecord:
     def check_result(self, result: dict[str, Any], counted_elsewhere: Collection[int]) -> Iterator[Failure]:
         """`counted_elsewhere` has the members that other sessions of the period count."""
         revisions = self.decode_revisions(result)
-        for member, owner in enumerate(self.owners):
+        for member, owner in self._honest_owners.items():
             if result["excluded"].get(self._roster.members[member].name) == REPEAT_REASON:
                 if member not in counted_elsewhere:
                     yield "repeat", f"member {member} is dropped, but no other session counts it"
@@ -113,7 +116,7 @@ class RequestRecord:
     def check_refusal(self, counted_elsewhere: Collection[int]) -> Iterator[Failure]:
         input_count = sum(
             NO_INPUT not in owner.list_possible_revisions() and member not in counted_elsewhere
-            for member, owner in enumerate(self.owners)
+            for member, owner in self._honest_owners.items()
         )
         if input_count >= self._roster.policy.minimum_inputs:
             yield "refusal", f"the session is refused with {input_count} acknowledged inputs"

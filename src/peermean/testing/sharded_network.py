@@ -5,10 +5,10 @@ from collections.abc import Collection, Iterable, Mapping
 from typing import Any, cast
 
 from peermean.protocol.sharded.engine import ShardedEngine
-from peermean.protocol.sharded.slot import REPEAT_REASON
 from peermean.protocol.status import SessionStatus
 from peermean.statistics.spec import decode_spec
 from peermean.statistics.submission import Submission
+from peermean.testing.cheaters.sharded import get_engine_class
 from peermean.testing.freight import Market, generate_market
 from peermean.testing.history import History, Violation
 from peermean.testing.history_checks import find_violations
@@ -18,19 +18,27 @@ from peermean.testing.simulator import Simulation
 
 
 class ShardedNetwork:
-    """`engines` replaces the class of some members. `options` are those of `Simulation`."""
+    """`engines` replaces the class of some members, and `strategies` makes some cheat.
+
+    `options` are those of `Simulation`.
+    """
 
     def __init__(
         self,
         member_count: int,
         seed: int,
         engines: Mapping[int, type[ShardedEngine]] | None = None,
+        strategies: Mapping[int, str] | None = None,
         **options: Any,
     ) -> None:
         self.members = range(member_count)
-        simulation = Simulation(member_count, seed, cheaters=engines, engine_class=ShardedEngine, **options)
+        strategies = strategies or {}
+        classes = {member: get_engine_class(name) for member, name in strategies.items()} | dict(
+            engines or {}
+        )
+        simulation = Simulation(member_count, seed, cheaters=classes, engine_class=ShardedEngine, **options)
         self.simulation, self.roster = simulation, simulation.roster
-        self.history = History(self.roster, {}, simulation.identities)
+        self.history = History(self.roster, strategies, simulation.identities, excuses_lost_disks=False)
         self.client = SimulatedClient(simulation, self.history)
         self.markets: dict[str, Market] = {}
 
@@ -135,15 +143,5 @@ class ShardedNetwork:
         return list(map(self.roster.get_index, self.simulation.get_result(members[0], session_id).counted))
 
     def find_violations(self, live_members: Collection[int] = ()) -> list[Violation]:
-        """Run the history checker, and also require every acknowledged input, whatever its disk has lost."""
         self.client.poll()
-        violations = find_violations(self.history, live_members)
-        for session_id, session in self.history.sessions.items():
-            for result in session.list_results():
-                for name, reason in result["excluded"].items():
-                    attempts = session.attempts[self.roster.get_index(name)]
-                    if reason != REPEAT_REASON and any(item.response == "accepted" for item in attempts):
-                        violations.append(
-                            Violation("omission", session_id, f"{name} has an acknowledged input")
-                        )
-        return violations
+        return find_violations(self.history, live_members)

@@ -7,7 +7,6 @@ import pytest
 from peermean.protocol.core.slots import MANIFEST_ROLE
 from peermean.protocol.sharded.transitions import SessionStage
 from peermean.testing.engine_adapter import get_slot_leader
-from peermean.testing.sharded_fault_run import ShardedFaultRun
 from peermean.testing.sharded_network import ShardedNetwork
 from peermean.testing.simulated_node import DAMAGED_VALUE
 from tests.protocol.sharded.support import MEMBER, MEMBER_COUNT, MEMBERS, OTHERS, get_frame_name, get_stage
@@ -111,10 +110,3 @@ def test_damaged_value_loses_no_acknowledged_input(prefix):
     network.replace_disk(MEMBER, disk | {max(key for key in disk if key.startswith(prefix)): DAMAGED_VALUE})
     network.close_session(session_id)
     assert network.wait_for_result(session_id) == MEMBERS
-
-
-@pytest.mark.parametrize("seed", range(5))
-def test_random_faults_break_no_promise(seed):
-    run = ShardedFaultRun(seed)
-    assert run.run() == []
-    assert run.counters["done"] + run.counters["refused"] > 0

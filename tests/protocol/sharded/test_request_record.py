@@ -1,4 +1,4 @@
-"""Seeded fault runs with a record of all requests, and planted defects that its checks must report."""
+"""Planted defects that the checks of a request record must report."""
 
 import numpy as np
 import pytest
@@ -8,7 +8,6 @@ from peermean.protocol.register.versions import NO_VERSION
 from peermean.protocol.sharded.counted_members import CountedMembers
 from peermean.protocol.summation.lane_stages import LaneStages
 from peermean.testing.recorded_network import RecordedNetwork
-from peermean.testing.request_fault_run import RequestFaultRun
 
 MEMBERS = range(9)
 MEMBER = 5
@@ -85,11 +84,3 @@ def test_shifted_sum_is_reported(network, monkeypatch):
     open_session(network)
     monkeypatch.setattr(LaneStages, "open_stage", open_shifted_stage)
     assert list_failed_checks(network) == ["exactness"]
-
-
-@pytest.mark.parametrize("seed", range(8))
-def test_random_faults_break_no_promise(seed):
-    run = RequestFaultRun(seed, member_count=9 + seed // 4)
-    assert run.run() == []
-    assert run.counters["submission: accepted"]
-    assert run.counters["recorded decisions"]

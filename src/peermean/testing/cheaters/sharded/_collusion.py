@@ -42,7 +42,7 @@ class ColludingVerifier(Verifier):
         verify_header(roster, header)
         statement = compute_certificate_statement(roster, header.digest, header.scope.is_lane_mask)
         signature = Signature(header.digest, self._services.identity.sign(statement))
-        self._services.send_frame(header.scope.owner, signature)
+        self._context.channel.send_encrypted(header.scope.owner, signature)
 
 
 class ColludingEntry(EntryComponent):
