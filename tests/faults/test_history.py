@@ -77,7 +77,9 @@ def test_half_counted_input_is_reported():
     result = create_result()
     result["lanes"][1] = create_result(counted=range(7))["lanes"][1]
     assert check_result(create_history(), result) == ["exactness"]
-    assert check_result(create_history(pending=MEMBERS[7:]), create_result(counted=range(7), added=MEMBERS)) == ["exactness"]
+    assert check_result(
+        create_history(pending=MEMBERS[7:]), create_result(counted=range(7), added=MEMBERS)
+    ) == ["exactness"]
 
 
 def test_error_of_one_cent_in_a_sum_is_reported():

@@ -38,6 +38,7 @@ import numpy as np
 
 from peermean.protocol.chain.refusals import CANCELLATION_REASON
 from peermean.protocol.sessions.contributions import OpenedSession
+from peermean.protocol.sessions.registry import compute_period_digest
 from peermean.protocol.sharded.slot import REPEAT_REASON
 from peermean.statistics.contribution import Contribution
 from peermean.statistics.submission import Submission, create_extreme_submission
@@ -233,15 +234,19 @@ def _check_exclusions(
 
 
 def _find_period_members(history: History, session: SessionHistory) -> set[int]:
-    """Return the members that other sessions with the topic and period of `session` have counted."""
-    return {
-        history.member_indexes[name]
-        for other in history.sessions.values()
-        if other is not session
-        and (other.spec.topic, other.spec.period) == (session.spec.topic, session.spec.period)
-        for result in other.list_results()
-        for name in history.member_indexes.keys() & result["counted"]
-    }
+    """Return the members that other sessions with the topic and period of `session` count, or still may."""
+    members: set[int] = set()
+    for other in history.sessions.values():
+        if other is not session and compute_period_digest(
+            other.spec.topic, other.spec.period
+        ) == compute_period_digest(session.spec.topic, session.spec.period):
+            if not other.answers:
+                members.update(member for member, attempts in other.attempts.items() if attempts)
+            for result in other.list_results():
+                members.update(
+                    history.member_indexes[name] for name in history.member_indexes.keys() & result["counted"]
+                )
+    return members
 
 
 def _check_figures(

@@ -1,6 +1,6 @@
 """The base classes of all cheaters: one replaces components, and the other also alters outgoing frames."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from random import Random
 from typing import Any, cast
@@ -73,7 +73,11 @@ class InterceptingCheater(BaseCheater):
 
     def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
         self._real_host = host
+        self._is_intercepted = False
+        """Whether the data that reaches the host has passed through `send_frame` already."""
         super().__init__(roster, identity, cast(Host, _InterceptedHost(host, self._intercept_data)))
+        self._multicast_frame = self.services.multicast_frame
+        vars(self.services)["multicast_frame"] = self._intercept_multicast
         self._send_encrypted = self.entry.channel.send_encrypted
         self.entry.channel.send_encrypted = self._intercept_secret  # type: ignore[method-assign]
 
@@ -90,11 +94,28 @@ class InterceptingCheater(BaseCheater):
         return frame
 
     def _intercept_data(self, peer: int, data: bytes) -> None:
-        frame = self.decode_frame(bytes(data))
-        if isinstance(frame, Encrypted):
+        if self._is_intercepted:
             self._real_host.send_frame(peer, data)
         else:
+            frame = self.decode_frame(bytes(data))
             self.send_frame(peer, frame, lambda item: self._real_host.send_frame(peer, encode(item)))
+
+    def _intercept_multicast(self, peers: Iterable[int], frame: BaseFrame) -> None:
+        """Take a component's frame before it is split or tunneled."""
+        for peer in peers:
+            if peer == self.services.own_index:
+                self._multicast_frame((peer,), frame)
+            elif isinstance(frame, Encrypted):
+                self._send_plain(peer, frame)
+            else:
+                self.send_frame(peer, frame, partial(self._send_plain, peer))
+
+    def _send_plain(self, peer: int, frame: Any) -> None:
+        self._is_intercepted = True
+        try:
+            self._multicast_frame((peer,), frame)
+        finally:
+            self._is_intercepted = False
 
     def _intercept_secret(self, peer: int, frame: BaseFrame) -> None:
         if peer == self.services.own_index or isinstance(frame, Raw):  # A raw one has waited for a key.

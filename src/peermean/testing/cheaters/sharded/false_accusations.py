@@ -8,7 +8,7 @@ Defense: holders recompute the accuser's share before they disclose. The other c
 from msgspec.msgpack import encode
 
 from peermean.crypto.sharing.commitment import Role
-from peermean.crypto.sharing.fraud import prove_fraud
+from peermean.crypto.sharing.fraud import FraudProof
 from peermean.protocol.consensus.views import MAX_VIEW, VIEW_WINDOW, ViewNotice
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.entry.frames import Cause, Certify, Rejection, Signature
@@ -39,9 +39,13 @@ class CheatingEngine(InterceptingCheater):
         self.entry.registers.entry_listeners.append(self._request_disclosures)
         super().start()
 
-    def alter_frame(self, peer: int, frame: BaseFrame) -> BaseFrame:
+    def alter_frame(self, peer: int, frame: BaseFrame) -> BaseFrame | None:
         if isinstance(frame, Signature):
-            return Rejection(frame.version_digest, Certify.__name__, Cause.INVALID, "the proof is invalid")
+            rejection = Rejection(
+                frame.version_digest, Certify.__name__, Cause.INVALID, "the proof is invalid"
+            )
+            self.services.send_frame(peer, rejection)
+            return None
         return frame
 
     def _request_disclosures(self, shard_index: int, entry: Entry) -> None:
@@ -53,7 +57,11 @@ class CheatingEngine(InterceptingCheater):
         if (key := self.entry.context.prekey_store.find_key(offset.prekey)) is None:
             return
         record_attack(self.services)
-        proof = prove_fraud(source.sharing, index, key, offset, source.session_index)
+        sharing, possession_proof = source.sharing, source.sharing.commitment.possession_proof
+        exchange_proof = key.prove_shared_secret(
+            sharing.commitment.one_time_key, possession_proof, sharing.digest
+        )
+        proof = FraudProof(index, source.session_index, offset, possession_proof, exchange_proof)
         request = FetchRequest(((FetchKey(Kind.DISCLOSURE, session_id, shard_index, digest), encode(proof)),))
         holders = self.chain.pipeline.repair.exchange.list_other_holders(shard_index)
         self.services.multicast_frame(self.random.sample(holders, ASKED_HOLDER_COUNT), request)
