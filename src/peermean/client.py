@@ -44,6 +44,7 @@ from peermean.api.documents import (
     SubmissionReceipt,
     Turnout,
 )
+from peermean.api.proposals import CreatedInvitation, ProposalInfo, ProposalList, ProposalRequest
 from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError, PeermeanError, UnavailableError
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
 from peermean.files.previews import SubmissionPreview, SubmittedLane
@@ -227,6 +228,47 @@ class Client:
     def get_roster(self, version: int) -> bytes:
         """Return the file of an installed or fetched roster version, for `peermean verify`."""
         return self._request_bytes("GET", "/v1/roster", query={"version": version})
+
+    def propose_changes(self, request: ProposalRequest) -> ProposalInfo:
+        """Propose a change of the roster, and approve it as this member."""
+        body = self._request_bytes(
+            "POST", "/v1/roster/proposals", msgspec.json.encode(request), "application/json"
+        )
+        return msgspec.json.decode(body, type=ProposalInfo)
+
+    def list_proposals(self) -> list[ProposalInfo]:
+        return self._get_document("/v1/roster/proposals", ProposalList).proposals
+
+    def get_proposal(self, proposal_id: str, wait_seconds: float = 0.0) -> ProposalInfo:
+        """Return the proposal's state, as soon as it has applied or after `wait_seconds`."""
+        return self._get_document(f"/v1/roster/proposals/{proposal_id}", ProposalInfo, wait=wait_seconds)
+
+    def approve_proposal(self, proposal_id: str) -> ProposalInfo:
+        body = self._request_bytes("POST", f"/v1/roster/proposals/{proposal_id}/approve")
+        return msgspec.json.decode(body, type=ProposalInfo)
+
+    def veto_proposal(self, proposal_id: str) -> ProposalInfo:
+        body = self._request_bytes("POST", f"/v1/roster/proposals/{proposal_id}/veto")
+        return msgspec.json.decode(body, type=ProposalInfo)
+
+    def wait_for_proposal(self, proposal_id: str, timeout_seconds: float = 600.0) -> ProposalInfo:
+        """Return the proposal's state once it is applied or withdrawn, or after `timeout_seconds`."""
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            remaining_seconds = max(deadline - time.monotonic(), 0)
+            try:
+                proposal = self.get_proposal(proposal_id, min(remaining_seconds, _LONG_POLL_SECONDS))
+                if proposal.status in ("applied", "withdrawn") or not remaining_seconds:
+                    return proposal
+            except UnavailableError:  # A node restarts when it adopts its new key.
+                if not remaining_seconds:
+                    raise
+                time.sleep(_RETRY_INTERVAL_SECONDS)
+
+    def create_invitation(self, name: str) -> CreatedInvitation:
+        """Invite a carrier. This replaces an earlier invitation for `name`."""
+        body = self._request_bytes("POST", "/v1/roster/invitations", query={"name": name})
+        return msgspec.json.decode(body, type=CreatedInvitation)
 
     def get_session(self, session_id: str, wait_seconds: float = 0.0) -> SessionInfo:
         """Return the session's state, as soon as it is final or after `wait_seconds`."""

@@ -58,15 +58,21 @@ def create_application(command_name: str | None) -> typer.Typer:
     app.add_typer(sessions.app, name="session")
     if command_name == "session":
         return app
-    from peermean.cli import cluster, demo, doctor, member_setup, node, roster, seeding
+    from peermean.cli import cluster, demo, doctor, member_setup, node, proposals, roster, seeding
 
     app.add_typer(node.app, name="node")
     app.add_typer(cluster.app, name="cluster")
+    roster.app.command("propose")(proposals.propose_changes)
+    roster.app.command("pending")(proposals.list_pending_proposals)
+    roster.app.command("veto")(proposals.veto_proposal)
+    roster.app.command("wait")(proposals.wait_for_proposal)
+    roster.app.command("invite")(proposals.create_invitation)
     roster.app.command("seed")(seeding.sign_graph_seed)
     roster.app.command("finish")(seeding.finish_first_roster)
     app.add_typer(roster.app, name="roster")
     app.add_typer(member_setup.app, name="member")
     app.command("init")(member_setup.initialize_member)
+    app.command("join")(member_setup.join_by_invitation)
     app.command("doctor")(doctor.run_doctor)
     app.command("verify")(results.verify_result)
     app.command("demo")(demo.run_demo)

@@ -1,15 +1,29 @@
-"""`peermean init` and `peermean member`: a member's keys and its requests to the alliance."""
+"""`peermean init`, `join` and `peermean member`: a member's keys and its requests to the alliance."""
 
+import math
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
+from peermean.alliance.joining import join_alliance
 from peermean.alliance.member_directory import MemberDirectory, create_member
-from peermean.api.config import DEFAULT_API_ADDRESS
-from peermean.cli.common import DEFAULT_CONFIG_FILE, ConfigOption, JsonOption, print_json
-from peermean.documents import save_document
-from peermean.errors import InvalidInputError
+from peermean.api.config import CONFIG_FILE_NAME, DEFAULT_API_ADDRESS
+from peermean.api.proposals import ProposalRequest
+from peermean.cli.common import (
+    DEFAULT_CONFIG_FILE,
+    ConfigOption,
+    ExitCode,
+    JsonOption,
+    escape_text,
+    print_json,
+)
+from peermean.cli.proposals import send_proposal
+from peermean.cli.roster import describe_roster
+from peermean.documents import load_document, save_document
+from peermean.errors import ConflictError, InvalidInputError
+from peermean.membership.invitations import Invitation
 from peermean.membership.member import Member
 
 app = typer.Typer(no_args_is_help=True, help="Request a change of your own roster record.")
@@ -23,19 +37,23 @@ OutboundOnlyOption = Annotated[
 RequestFileOption = Annotated[
     Path | None, typer.Option("--output", "-o", help="Default: NAME.request.json beside the configuration.")
 ]
+DirectoryOption = Annotated[Path, typer.Option(help="Receives the keys, configuration and state.")]
+ListenAddressOption = Annotated[
+    str | None, typer.Option(metavar="HOST:PORT", help="Default: all interfaces, the port of --address.")
+]
+ApiAddressOption = Annotated[str, typer.Option(metavar="HOST:PORT", help="For your own API and dashboard.")]
+ProposeOption = Annotated[
+    bool, typer.Option("--propose", help="Propose the request through your node instead of writing it.")
+]
 
 
 def initialize_member(
     name: Annotated[str, typer.Argument(help="The member's name in the roster: letters, digits, . _ -")],
     address: AddressOption = None,
     is_outbound_only: OutboundOnlyOption = False,
-    directory: Annotated[Path, typer.Option(help="Receives the keys, configuration and state.")] = Path(),
-    listen_address: Annotated[
-        str | None, typer.Option(metavar="HOST:PORT", help="Default: all interfaces, the port of --address.")
-    ] = None,
-    api_address: Annotated[
-        str, typer.Option(metavar="HOST:PORT", help="For your own API and dashboard.")
-    ] = DEFAULT_API_ADDRESS,
+    directory: DirectoryOption = Path(),
+    listen_address: ListenAddressOption = None,
+    api_address: ApiAddressOption = DEFAULT_API_ADDRESS,
     as_json: JsonOption = False,
 ) -> None:
     """Create a member's keys, node configuration and join request."""
@@ -44,10 +62,55 @@ def initialize_member(
     _publish_request(request, directory, None, as_json)
 
 
+def join_by_invitation(
+    invitation_text: Annotated[str, typer.Argument(metavar="INVITATION", help="From `roster invite`.")],
+    address: AddressOption = None,
+    is_outbound_only: OutboundOnlyOption = False,
+    directory: DirectoryOption = Path(),
+    listen_address: ListenAddressOption = None,
+    api_address: ApiAddressOption = DEFAULT_API_ADDRESS,
+    timeout_seconds: Annotated[
+        float, typer.Option("--timeout", min=0, help="Seconds to wait for the approvals.")
+    ] = math.inf,
+) -> None:
+    """Create a member, request its admission, and install the roster. Run it again to continue waiting."""
+    invitation = Invitation.from_text(invitation_text)
+    config_file, request_file = directory / CONFIG_FILE_NAME, directory / f"{invitation.name}.request.json"
+    if not config_file.exists():
+        _check_address_options(address, is_outbound_only)
+        save_document(
+            create_member(directory, invitation.name, address, listen_address, api_address), request_file
+        )
+    member = MemberDirectory(config_file)
+    if member.identity.name != invitation.name:
+        raise ConflictError(
+            f"{directory} belongs to {member.identity.name}; the invitation is for {invitation.name}"
+        )
+    if address is not None or is_outbound_only:
+        _check_address_options(address, is_outbound_only)
+        request = member.create_request(address)
+    else:
+        request = load_document(request_file, Member, "join request")
+    print(f"Key fingerprint of {request.name}: {request.compute_fingerprint()}", flush=True)
+    roster = join_alliance(
+        member,
+        invitation,
+        request,
+        timeout_seconds,
+        lambda text: print(f"Waiting: {escape_text(text)}", flush=True),
+    )
+    if roster is None:
+        print("Run the same command again to continue waiting.")
+        raise typer.Exit(ExitCode.TIMEOUT)
+    print(f"Installed: {describe_roster(roster)}")
+    print("Compare that id with another member's, and start your node with `peermean node run`.")
+
+
 @app.command("request")
 def create_request(
     address: AddressOption = None,
     is_outbound_only: OutboundOnlyOption = False,
+    is_proposed: ProposeOption = False,
     output_file: RequestFileOption = None,
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
     as_json: JsonOption = False,
@@ -55,22 +118,32 @@ def create_request(
     """Write a request with another address. Adjust listen_address in the configuration yourself."""
     _check_address_options(address, is_outbound_only)
     request = MemberDirectory(config_file).create_request(address)
-    _publish_request(request, config_file.parent, output_file, as_json)
+    _publish_update(request, is_proposed, output_file, config_file, as_json)
 
 
 @app.command("rotate-key")
 def rotate_key(
+    is_proposed: ProposeOption = False,
     output_file: RequestFileOption = None,
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
     as_json: JsonOption = False,
 ) -> None:
     """Generate new keys and their request. The current keys stay in use until a roster lists the new ones."""
-    _publish_request(MemberDirectory(config_file).rotate_key(), config_file.parent, output_file, as_json)
+    _publish_update(MemberDirectory(config_file).rotate_key(), is_proposed, output_file, config_file, as_json)
 
 
 def _check_address_options(address: str | None, is_outbound_only: bool) -> None:
     if (address is None) != is_outbound_only:
         raise InvalidInputError("give either --address HOST:PORT or --outbound-only")
+
+
+def _publish_update(
+    request: Member, is_proposed: bool, output_file: Path | None, config_file: Path, as_json: bool
+) -> None:
+    if is_proposed:
+        send_proposal(ProposalRequest(update=[msgspec.to_builtins(request)]), config_file, as_json)
+    else:
+        _publish_request(request, config_file.parent, output_file, as_json)
 
 
 def _publish_request(request: Member, directory: Path, output_file: Path | None, as_json: bool) -> None:

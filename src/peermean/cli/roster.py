@@ -1,11 +1,12 @@
-"""`peermean roster`: draft, approve, assemble and install roster versions.
+"""`peermean roster`: draft, approve, assemble and install roster versions as files.
 
 Only `approve`, `seed` and `install` need a member's keys. Anyone can run the others.
 """
 
+import re
 import sys
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
 import msgspec
 import typer
@@ -22,11 +23,28 @@ from peermean.alliance.member_directory import MemberDirectory
 from peermean.alliance.seeding import create_seed_request
 from peermean.api.config import load_config
 from peermean.cli.common import DEFAULT_CONFIG_FILE, ConfigOption, JsonOption, print_json, print_table
+from peermean.cli.proposals import approve_proposal
+from peermean.cli.roster_options import (
+    AddedOption,
+    BoardOption,
+    DegreeOption,
+    ExpelledOption,
+    MinimumInputsOption,
+    OrganizersOption,
+    PolicyOption,
+    ReinstatedOption,
+    RenewBoardOption,
+    SuspendedOption,
+    ThresholdOption,
+    UpdatedOption,
+    collect_settings,
+    load_requests,
+)
 from peermean.documents import load_document, save_document
 from peermean.errors import NotFoundError
 from peermean.membership.founding import get_approval_threshold
-from peermean.membership.member import Member
-from peermean.membership.policy import SessionPolicy, update_session_policy
+from peermean.membership.policy import SessionPolicy, update_policy
+from peermean.membership.proposals import get_board_allowance
 from peermean.membership.roster import Policy, Roster, RosterDraft, load_roster, save_roster
 from peermean.membership.roster_directory import get_roster_path, load_roster_directory, repair_roster
 
@@ -42,23 +60,6 @@ PreviousOption = Annotated[
     Path | None,
     typer.Option("--previous", help="The current roster file; default: your newest installed one."),
 ]
-OrganizersOption = Annotated[
-    list[str] | None,
-    typer.Option("--organizer", metavar="NAME", help="A member that may announce sessions. Repeatable."),
-]
-DegreeOption = Annotated[int | None, typer.Option(help="Neighbors per member; initially 8.")]
-ThresholdOption = Annotated[
-    int | None, typer.Option(help="Fewest contributors of a published lane; initially 5.")
-]
-MinimumInputsOption = Annotated[int | None, typer.Option(help="Fewest inputs of a session; initially 5.")]
-SessionPolicyOption = Annotated[
-    list[str] | None,
-    typer.Option(
-        "--policy",
-        metavar="NAME=VALUE",
-        help=f"A limit on sessions: {', '.join(SessionPolicy.__struct_fields__)}. Repeatable.",
-    ),
-]
 
 
 @app.command("draft")
@@ -69,7 +70,8 @@ def draft_first_roster(
     degree: DegreeOption = None,
     contributor_threshold: ThresholdOption = None,
     minimum_inputs: MinimumInputsOption = None,
-    assignments: SessionPolicyOption = None,
+    board: BoardOption = None,
+    assignments: PolicyOption = None,
     # Off, because it adds a round and admits members that may never run a node. Use it if a large alliance
     # cannot collect every approval (journal/roster.md).
     allows_absent: Annotated[
@@ -78,9 +80,9 @@ def draft_first_roster(
     output_file: DraftFileOption = DEFAULT_DRAFT_FILE,
 ) -> None:
     """Draft roster version 1. Without --allow-absent, every member must approve it."""
-    settings = _collect_policy(organizers, degree, contributor_threshold, minimum_inputs)
-    settings["sessions"] = update_session_policy(SessionPolicy(), assignments or [])
-    draft = create_first_draft(alliance, _load_requests(request_files), Policy(**settings), allows_absent)
+    settings = collect_settings(organizers, board, degree, contributor_threshold, minimum_inputs, assignments)
+    policy = update_policy(Policy(sessions=SessionPolicy()), settings)
+    draft = create_first_draft(alliance, load_requests(request_files), policy, allows_absent)
     save_document(draft, output_file)
     _print_draft(draft, None)
     print(f"Send {output_file} to every member for `peermean roster approve`.")
@@ -88,26 +90,18 @@ def draft_first_roster(
 
 @app.command("amend")
 def draft_next_roster(
-    added: Annotated[
-        list[Path] | None, typer.Option("--add", metavar="REQUEST", help="Add a member.")
-    ] = None,
-    updated: Annotated[
-        list[Path] | None, typer.Option("--update", metavar="REQUEST", help="Accept a new key or address.")
-    ] = None,
-    suspended: Annotated[
-        list[str] | None, typer.Option("--suspend", metavar="NAME", help="Remove a member until reinstated.")
-    ] = None,
-    reinstated: Annotated[
-        list[str] | None, typer.Option("--reinstate", metavar="NAME", help="End a suspension.")
-    ] = None,
-    expelled: Annotated[
-        list[str] | None, typer.Option("--expel", metavar="NAME", help="Remove a member.")
-    ] = None,
+    added: AddedOption = None,
+    updated: UpdatedOption = None,
+    suspended: SuspendedOption = None,
+    reinstated: ReinstatedOption = None,
+    expelled: ExpelledOption = None,
     organizers: OrganizersOption = None,
     degree: DegreeOption = None,
     contributor_threshold: ThresholdOption = None,
     minimum_inputs: MinimumInputsOption = None,
-    assignments: SessionPolicyOption = None,
+    board: BoardOption = None,
+    renews_board: RenewBoardOption = False,
+    assignments: PolicyOption = None,
     seed_signers: Annotated[
         list[str] | None,
         typer.Option(
@@ -118,18 +112,18 @@ def draft_next_roster(
     output_file: DraftFileOption = DEFAULT_DRAFT_FILE,
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
 ) -> None:
-    """Draft the next version. Membership options are repeatable; --organizer replaces the whole list."""
+    """Draft the next version as a file, for when `propose` cannot be used. It has the same options."""
     previous = _load_current_roster(previous_file, config_file)
-    settings = _collect_policy(organizers, degree, contributor_threshold, minimum_inputs)
-    if assignments:
-        settings["sessions"] = update_session_policy(previous.policy.session_policy, assignments)
     changes = RosterChanges(
-        added=_load_requests(added or []),
-        updated=_load_requests(updated or []),
+        added=load_requests(added),
+        updated=load_requests(updated),
         suspended=suspended or (),
         reinstated=reinstated or (),
         expelled=expelled or (),
-        policy=settings,
+        policy=collect_settings(
+            organizers, board, degree, contributor_threshold, minimum_inputs, assignments
+        ),
+        renews_board=renews_board,
     )
     draft = create_next_draft(previous, changes, seed_signers or ())
     save_document(draft, output_file)
@@ -139,7 +133,10 @@ def draft_next_roster(
 
 @app.command("approve")
 def approve_draft(
-    draft_file: DraftArgument,
+    subject: Annotated[
+        str,
+        typer.Argument(metavar="ID|DRAFT", help="From `roster pending`, or a file from `draft` or `amend`."),
+    ],
     is_confirmed: Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")] = False,
     replaces_earlier: Annotated[
         bool, typer.Option("--replace", help="The draft that you approved for this version was abandoned.")
@@ -149,7 +146,11 @@ def approve_draft(
     ] = None,
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
 ) -> None:
-    """Check a draft, show what it changes, and sign it."""
+    """Show what a proposal or a draft changes, and sign it."""
+    draft_file = Path(subject)
+    if re.fullmatch("[0-9a-f]+", subject) and not draft_file.exists():
+        approve_proposal(subject, is_confirmed, config_file)
+        return
     member = MemberDirectory(config_file)
     draft, previous = load_document(draft_file, RosterDraft, "roster draft"), member.load_latest_roster()
     review_draft(draft, previous)
@@ -196,7 +197,7 @@ def assemble_approved_roster(
 
 def write_roster(roster: Roster, path: Path) -> None:
     save_roster(roster, path)
-    print(_describe_roster(roster))
+    print(describe_roster(roster))
     print(f"Send {path} to every member for `peermean roster install`.")
 
 
@@ -210,7 +211,7 @@ def install_rosters(
     rosters: list[Roster] = []
     for roster in sorted(map(load_roster, roster_files), key=lambda item: -item.version):
         if repair_roster(member.config.roster_directory, roster):
-            print(f"Installed: {_describe_roster(roster)}")
+            print(f"Installed: {describe_roster(roster)}")
         else:
             rosters.insert(0, roster)
     installed = load_roster_directory(member.config.roster_directory)
@@ -218,7 +219,7 @@ def install_rosters(
     # The chain grows in both directions, so the versions nearest to its first one come first.
     for roster in sorted(rosters, key=lambda item: abs(item.version - first_version)):
         installation = member.install_roster(roster)
-        print(f"{'Installed' if installation.is_new else 'Already installed'}: {_describe_roster(roster)}")
+        print(f"{'Installed' if installation.is_new else 'Already installed'}: {describe_roster(roster)}")
         if installation.is_key_rotated:
             print("Your new key is now in effect. Back up the key file.")
         elif not installation.is_listed:
@@ -226,6 +227,24 @@ def install_rosters(
                 f"warning: the newest roster does not list {member.identity.name} with your key",
                 file=sys.stderr,
             )
+
+
+@app.command("export")
+def export_roster(
+    version: Annotated[int | None, typer.Argument(help="Default: your newest installed version.")] = None,
+    output_file: Annotated[
+        Path | None, typer.Option("--output", "-o", help="Default: roster-VERSION.json.")
+    ] = None,
+    config_file: ConfigOption = DEFAULT_CONFIG_FILE,
+) -> None:
+    """Write a whole roster version. A file in the roster directory may hold only the changes."""
+    directory = load_config(config_file).roster_directory
+    roster = _load_current_roster(
+        None if version is None else get_roster_path(directory, version), config_file
+    )
+    path = output_file or get_roster_path(Path(), roster.version)
+    save_roster(roster, path)
+    print(f"Wrote {path}: {describe_roster(roster)}")
 
 
 @app.command("show")
@@ -247,45 +266,44 @@ def show_roster(
         }
         for member, neighbors in zip(roster.members, roster.neighbors, strict=True)
     ]
-    suspended_names = [member.name for member in roster.draft.suspended]
+    suspended_names = [member.name for member in roster.draft.list_suspended_records()]
+    light_names = [member.name for member in roster.light_members]
     if as_json:
         header = {"alliance": roster.draft.alliance, "version": roster.version, "id": roster.roster_id.hex()}
         settings = roster.policy.list_settings()
-        print_json({**header, "policy": settings, "members": members, "suspended": suspended_names})
+        print_json(
+            {
+                **header,
+                "policy": settings,
+                "members": members,
+                "light_members": light_names,
+                "suspended": suspended_names,
+            }
+        )
         return
     policy = roster.policy
-    print(_describe_roster(roster))
+    print(describe_roster(roster))
     print(
         f"Degree {policy.degree}, contributor threshold {policy.contributor_threshold}, "
         f"minimum inputs {policy.minimum_inputs}"
     )
-    limits = msgspec.structs.asdict(policy.session_policy)
-    print(f"Sessions: {', '.join(f'{name}={value}' for name, value in limits.items())}")
+    settings = msgspec.structs.asdict(policy.session_policy)
+    print(f"Sessions: {', '.join(f'{name}={value}' for name, value in settings.items())}")
     print(f"Organizers: {', '.join(policy.organizers)}")
+    if (membership := policy.membership_policy).board:
+        counts, limits = roster.draft.get_extension().board_change_counts, get_board_allowance(roster)
+        print(
+            f"Board: {membership.board_quorum} of {', '.join(membership.board)}; "
+            f"{membership.board_veto_count} vetoes within {membership.board_veto_hours:g} hours stop it; "
+            f"it has changed {counts[0]} of {limits[0]} full and {counts[1]} of {limits[1]} light members"
+        )
+    if light_names:
+        print(f"Light members: {len(light_names)}")
     print(f"Suspended: {', '.join(suspended_names) or 'none'}\n")
     rows = [
         (row["name"], row["address"], row["fingerprint"], " ".join(row["neighbors"] or ())) for row in members
     ]
     print_table(("name", "address", "fingerprint", "neighbors"), rows)
-
-
-def _collect_policy(
-    organizers: list[str] | None,
-    degree: int | None,
-    contributor_threshold: int | None,
-    minimum_inputs: int | None,
-) -> dict[str, Any]:
-    settings = {
-        "organizers": tuple(sorted(set(organizers))) if organizers else None,
-        "degree": degree,
-        "contributor_threshold": contributor_threshold,
-        "minimum_inputs": minimum_inputs,
-    }
-    return {name: value for name, value in settings.items() if value is not None}
-
-
-def _load_requests(paths: list[Path]) -> list[Member]:
-    return [load_document(path, Member, "join request") for path in paths]
 
 
 def _load_current_roster(roster_file: Path | None, config_file: Path) -> Roster:
@@ -298,7 +316,7 @@ def _load_current_roster(roster_file: Path | None, config_file: Path) -> Roster:
     return rosters[-1]
 
 
-def _describe_roster(roster: Roster) -> str:
+def describe_roster(roster: Roster) -> str:
     return (
         f"{roster.draft.alliance}, roster version {roster.version}, {roster.member_count} members, "
         f"id {roster.roster_id.hex()[:32]}"

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from typing import Any
 
-from msgspec import UNSET
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from peermean.errors import InvalidInputError
@@ -64,7 +64,9 @@ def sort_members(members: Iterable[Member]) -> tuple[Member, ...]:
 
 def _apply_policy_changes(policy: Policy, values: Mapping[str, Any], names: Set[str]) -> Policy:
     """A removed member stops being an organizer and leaves the board, unless `values` names it again."""
-    fields = {name: values[name] for name in ("sessions", "membership") if name in values}
+    fields = {
+        name: values[name] for name in ("sessions", "membership") if isinstance(values.get(name), Struct)
+    }
     policy = replace(policy, **fields)
     settings: dict[str, Any] = {"organizers": [name for name in policy.organizers if name in names]}
     if not names >= set((membership := policy.membership_policy).board):

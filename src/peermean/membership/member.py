@@ -1,7 +1,9 @@
 """Members' public records. Each member signs its own, which also serves as the request to join a roster."""
 
 import re
+from collections.abc import Mapping
 from functools import lru_cache
+from typing import Any
 
 import msgspec
 from nacl.bindings import crypto_scalarmult
@@ -60,6 +62,18 @@ class LightMember(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=Fa
 
 
 Record = Member | LightMember
+
+
+def convert_record(request: Mapping[str, Any]) -> Record:
+    """Return the unverified record in the decoded JSON of a request file."""
+    try:
+        return (
+            msgspec.convert(request, Member)
+            if "vote_key" in request
+            else msgspec.convert(request, LightMember)
+        )
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"not a valid join request: {error}") from error
 
 
 def compute_member_id(name: str) -> bytes:

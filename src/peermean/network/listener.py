@@ -7,10 +7,11 @@ from collections.abc import Callable
 from peermean.addresses import parse_address
 from peermean.membership.member import Member
 from peermean.network.framing import HELLO_FRAME
+from peermean.network.guests import GuestServer
 from peermean.network.link import Link
 from peermean.network.peer import PeerEnvironment
 from peermean.network.rate_limiter import HandshakeLimiter
-from peermean.network.tls import LINK_PROTOCOL, PROBE_PROTOCOL, Authenticator
+from peermean.network.tls import GUEST_PROTOCOL, LINK_PROTOCOL, PROBE_PROTOCOL, Authenticator
 
 ACCEPT_BACKLOG = 4096
 
@@ -23,6 +24,7 @@ class Listener:
         on_link: Callable[[Member, Link], None],
     ) -> None:
         self.probe_response = b""
+        self.guests = GuestServer()
         self._authenticator = authenticator
         self._environment = environment
         self._limits = environment.limits
@@ -56,7 +58,9 @@ class Listener:
     def handle_handshake(self, link: Link) -> None:
         member = self._find_member(link)
         protocol = link.tls.selected_alpn_protocol()
-        if member is None:
+        if protocol == GUEST_PROTOCOL and (guest := self._authenticator.find_guest(_get_certificate(link))):
+            self.guests.adopt_link(guest, link)
+        elif member is None or protocol == GUEST_PROTOCOL:
             self._environment.counters.failed_handshakes += 1
             link.abort("unknown certificate")
         elif protocol not in (LINK_PROTOCOL, PROBE_PROTOCOL):
@@ -92,7 +96,7 @@ class Listener:
             self._environment.counters.failed_handshakes += 1
 
     def _find_member(self, link: Link) -> Member | None:
-        return self._authenticator.find_member(link.tls.getpeercert(binary_form=True) or b"")
+        return self._authenticator.find_member(_get_certificate(link))
 
     def _accept_connection(self, transport: asyncio.BaseTransport) -> None:
         environment, now_seconds = self._environment, time.monotonic()
@@ -120,6 +124,10 @@ class Listener:
         del self._pending_links[link]
         link.abort("handshake timeout")
         return True
+
+
+def _get_certificate(link: Link) -> bytes:
+    return link.tls.getpeercert(binary_form=True) or b""
 
 
 class _InboundConnection(asyncio.Protocol):

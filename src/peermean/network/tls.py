@@ -20,6 +20,7 @@ from peermean.membership.member import Member
 PROTOCOL_VERSION = 5
 LINK_PROTOCOL = f"peermean/{PROTOCOL_VERSION}"
 PROBE_PROTOCOL = f"peermean-probe/{PROTOCOL_VERSION}"
+GUEST_PROTOCOL = f"peermean-guest/{PROTOCOL_VERSION}"
 VERSION_MISMATCH_MESSAGE = (
     f"it does not run protocol version {PROTOCOL_VERSION}, as this node does; whoever has the older release "
     "of peermean must upgrade"
@@ -48,30 +49,43 @@ class Authenticator:
     """The acceptor's TLS context and the members that it admits."""
 
     def __init__(self, identity: Identity) -> None:
-        self.context = _create_context(ssl.PROTOCOL_TLS_SERVER, identity, [LINK_PROTOCOL, PROBE_PROTOCOL])
+        protocols = [LINK_PROTOCOL, PROBE_PROTOCOL, GUEST_PROTOCOL]
+        self.context = _create_context(ssl.PROTOCOL_TLS_SERVER, identity, protocols)
         self.context.verify_mode = ssl.CERT_REQUIRED
         self.context.verify_flags = ssl.VerifyFlags(_NO_CHECK_TIME)
         self.context.num_tickets = 0
         self.context.sni_callback = self._trust_named_member
         self._members_by_subject: dict[str, Member] = {}
+        self._guests_by_subject: dict[str, Member] = {}
         self._trusted_subjects: set[str] = set()
 
     def set_members(self, members: Iterable[Member]) -> None:
         self._members_by_subject = {compute_subject_name(member.signing_key): member for member in members}
 
+    def set_guests(self, guests: Iterable[Member]) -> None:
+        self._guests_by_subject = {compute_subject_name(guest.signing_key): guest for guest in guests}
+
     def find_member(self, certificate: bytes) -> Member | None:
-        member = self._members_by_subject.get(compute_subject_name(extract_public_key(certificate)))
-        return member if member is not None and get_certificate(member) == certificate else None
+        return _find_record(self._members_by_subject, certificate)
+
+    def find_guest(self, certificate: bytes) -> Member | None:
+        return _find_record(self._guests_by_subject, certificate)
 
     def _trust_named_member(self, _connection: object, name: str | None, _context: object) -> int | None:
         subject = (name or "").removeprefix(PROBE_NAME_PREFIX)
-        if subject not in self._members_by_subject:
+        record = self._members_by_subject.get(subject) or self._guests_by_subject.get(subject)
+        if record is None:
             is_probe = name is not None and name != subject
             return None if is_probe else ssl.ALERT_DESCRIPTION_ACCESS_DENIED
         if subject not in self._trusted_subjects:
-            self.context.load_verify_locations(cadata=get_certificate(self._members_by_subject[subject]))
+            self.context.load_verify_locations(cadata=get_certificate(record))
             self._trusted_subjects.add(subject)
         return None
+
+
+def _find_record(records_by_subject: dict[str, Member], certificate: bytes) -> Member | None:
+    record = records_by_subject.get(compute_subject_name(extract_public_key(certificate)))
+    return record if record is not None and get_certificate(record) == certificate else None
 
 
 def _create_context(side: ssl._SSLMethod, identity: Identity, protocols: list[str]) -> ssl.SSLContext:

@@ -22,6 +22,7 @@ from peermean.membership.identity import Identity
 from peermean.membership.member import Member
 from peermean.membership.roster import Roster
 from peermean.network.framing import INCARNATION_SIZE, Payload
+from peermean.network.guests import GuestHandler
 from peermean.network.key_conflicts import KeyConflicts
 from peermean.network.limits import TransportLimits, reserve_descriptors
 from peermean.network.link import Link
@@ -124,6 +125,11 @@ class Transport:
                 peer.abort_links("the member's key or address changed")
         if self._is_running:
             self._update_persistent_peers()
+
+    def set_guests(self, guests: Iterable[Member], handler: GuestHandler) -> None:
+        """Replace the holders of the keys that may send requests to `handler`, and nothing else."""
+        self._authenticator.set_guests(guests)
+        self._listener.guests.handler = handler
 
     async def start(self) -> None:
         """Listen, and dial the pinned peers. Raise OSError if `listen_address` cannot be bound."""
