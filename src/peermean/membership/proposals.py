@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import verify_signature
 from peermean.errors import InvalidInputError
-from peermean.membership.changes import RosterChanges, apply_changes
+from peermean.membership.changes import RosterChanges, apply_changes, sort_members
 from peermean.membership.identity import Identity
 from peermean.membership.member import LightMember, Member, Record
 from peermean.membership.validation import review_draft
@@ -202,16 +202,11 @@ def find_void_reason(roster: Roster, proposal: Proposal) -> str | None:
 
 def has_changes(previous: RosterDraft, draft: RosterDraft) -> bool:
     """Return whether the drafts differ in a member, in an effective setting or in the board's allowance."""
-    old, new = (
-        (
-            sorted(item.list_active_records(), key=lambda record: record.name),
-            set(item.list_suspended_records()),
-            item.policy.list_settings(),
-            item.get_extension().board_change_counts,
-        )
-        for item in (previous, draft)
+    return (
+        (sort_members(previous.members), previous.suspended) != (draft.members, draft.suspended)
+        or previous.get_extension() != draft.get_extension()
+        or previous.policy.list_settings() != draft.policy.list_settings()
     )
-    return old != new
 
 
 def get_board_allowance(roster: Roster) -> tuple[int, int]:

@@ -34,7 +34,7 @@ from peermean.membership.identity import Identity
 from peermean.membership.member import Member as Member
 from peermean.membership.policy import Policy as Policy
 from peermean.membership.validation import validate_draft as validate_draft
-from peermean.membership.validation import validate_structure, verify_draft
+from peermean.membership.validation import validate_structure, verify_draft, verify_link
 from peermean.membership.versions import DraftExtension
 from peermean.membership.versions import Roster as Roster
 from peermean.membership.versions import RosterDocument as RosterDocument
@@ -57,16 +57,17 @@ _loaded_deltas: WeakValueDictionary[RosterDelta, Roster] = WeakValueDictionary()
 
 def verify_succession(previous: Roster, roster: Roster) -> None:
     """Raise InvalidInputError unless a quorum of `previous` approved `roster` as its successor."""
-    verify_draft(roster.draft, previous)
     if decision := roster.document.decision:
+        verify_link(roster.draft, previous)
         verify_decision(previous, decision)
         _verify_decided_id(roster, decision)
     else:
+        verify_draft(roster.draft, previous)
         _verify_authorization(roster, previous, previous.quorum, roster.draft.seed_signers)
 
 
 def _verify_decided_id(roster: Roster, decision: RosterDecision) -> None:
-    """An honest signer of `decision` has derived the roster with that ID."""
+    """An honest signer of `decision` has checked and derived the roster with that ID."""
     if decision.decode_value()[0] != roster.roster_id:
         raise InvalidInputError(f"the decision of roster version {roster.version} names another roster")
 

@@ -95,12 +95,7 @@ def verify_draft(draft: RosterDraft, previous: Roster | None = None) -> None:
             verify_member(member)
     if previous is None:
         return
-    expected = (previous.draft.alliance, previous.version + 1, previous.roster_id)
-    if (draft.alliance, draft.version, draft.previous_id) != expected:
-        raise InvalidInputError(
-            f"version {draft.version} of {draft.alliance} does not succeed version {previous.version} "
-            f"of {previous.draft.alliance} (roster {previous.roster_id.hex()[:16]})"
-        )
+    verify_link(draft, previous)
     if draft.extension is UNSET and previous.draft.extension is not UNSET:
         raise InvalidInputError(f"a roster of format 1 cannot succeed version {previous.version} of format 2")
     if draft.extension and draft.extension.key_generations != compute_key_generations(
@@ -112,6 +107,15 @@ def verify_draft(draft: RosterDraft, previous: Roster | None = None) -> None:
         raise InvalidInputError(
             f"seed_signers must be at least {FAULT_BOUND + 1} members with a common neighbor "
             f"in roster version {previous.version}"
+        )
+
+
+def verify_link(draft: RosterDraft, previous: Roster) -> None:
+    expected = (previous.draft.alliance, previous.version + 1, previous.roster_id)
+    if (draft.alliance, draft.version, draft.previous_id) != expected:
+        raise InvalidInputError(
+            f"version {draft.version} of {draft.alliance} does not succeed version {previous.version} "
+            f"of {previous.draft.alliance} (roster {previous.roster_id.hex()[:16]})"
         )
 
 

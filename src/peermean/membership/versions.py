@@ -155,9 +155,9 @@ class Roster:
         self.organizers = frozenset(map(self.get_index, self.policy.organizers))
         self._get_cached_distances = lru_cache(maxsize=256)(partial(compute_distances, self.neighbor_array))
 
-    @cached_property
+    @property
     def vote_keys(self) -> VoteKeys:
-        return VoteKeys([member.vote_key for member in self.members])
+        return _create_vote_keys(self)
 
     @cached_property
     def shard_assignment(self) -> ShardAssignment:
@@ -234,3 +234,9 @@ class Roster:
         signers = np.unpackbits(np.frombuffer(bitmap, np.uint8), count=self.member_count).view(np.bool_)
         is_quorum = np.packbits(signers).tobytes() == bitmap and int(signers.sum()) >= self.quorum
         return is_quorum and self.vote_keys.verify(statement, signers, signature)
+
+
+@lru_cache(maxsize=16)
+def _create_vote_keys(roster: Roster) -> VoteKeys:
+    """Only the versions in use keep theirs, because they take 1.3 MB per 1,000 members."""
+    return VoteKeys([member.vote_key for member in roster.members])
