@@ -6,9 +6,11 @@ from msgspec.structs import replace
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.parameters import SHARE_COUNT
 from peermean.protocol.entry import frames, offset_server, verifier
-from peermean.protocol.entry.guard import MAX_VIOLATIONS_PER_WINDOW, WINDOW_SECONDS
+from peermean.protocol.entry.guard import MAX_REQUESTS_PER_SECOND, MAX_VIOLATIONS_PER_WINDOW, WINDOW_SECONDS
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.entry.issuer import MAX_MASKS_PER_OWNER
+from peermean.protocol.entry.lane_dealing import LaneDealing
+from peermean.protocol.entry.store import LANE_MASK_BUDGET_COUNT
 from peermean.protocol.register import budget
 from peermean.protocol.register.attempts import WriteResult
 from peermean.testing.entry_network import EntryNetwork
@@ -177,3 +179,41 @@ def test_stalled_dealings_whose_calls_have_ended_block_no_submission():
         network.run_on_member(OWNER, lambda entry, request=request: request.end_call())
     assert len({frame.header.digest for frame in withheld}) == MAX_MASKS_PER_OWNER
     network.check_committed(network.submit_input(OWNER, session_ids[-1]))
+
+
+def test_lane_mask_dealer_has_a_small_budget():
+    network = EntryNetwork(9)
+    session_id, dealer = open_ready_session(network), network.assignment.shards[0].holders[-1]
+
+    def deal_lane_mask(entry):
+        LaneDealing(
+            entry.context, entry.distributions, entry.context.create_scope((session_id,), dealer, 1, 0)
+        )
+
+    holder = network.get_component(network.assignment.lane_mask_shard.holders[0])
+    for _ in range(LANE_MASK_BUDGET_COUNT + 3):
+        network.run_on_member(dealer, deal_lane_mask)
+        network.simulation.run_for(0.1)
+    sharing_ids = [
+        key for key in holder.shares.list_sharings(session_id) if key.role is Role.UNPACKED_LANE_MASK
+    ]
+    scopes = [holder.shares.read_record(key).header.scope for key in sharing_ids]
+    assert (
+        sum((scope.owner, scope.masked_shard_index) == (dealer, 0) for scope in scopes)
+        == LANE_MASK_BUDGET_COUNT
+    )
+    assert f"the owner has {LANE_MASK_BUDGET_COUNT} sharings in a session" in list_reasons(network, dealer)
+
+
+def test_valid_duplicates_are_refused_above_a_rate_and_block_no_other_member():
+    network = EntryNetwork(9)
+    session_id, sent = open_ready_session(network), record_type(network, OWNER, frames.Register)
+    network.check_committed(network.submit_input(OWNER, session_id))
+    network.simulation.run_for(2)
+    holder, frame = next(item for item in sent if item[0] != OWNER)
+    replies = record_type(network, holder, frames.RegisterReply)
+    for _ in range(2 * MAX_REQUESTS_PER_SECOND):
+        network.run_on_member(OWNER, lambda entry: entry.services.send_frame(holder, frame))
+    network.simulation.run_for(0.1)
+    assert len(replies) == network.sum_counter("entry_throttled_requests") == MAX_REQUESTS_PER_SECOND
+    network.check_committed(network.submit_input(holder, session_id), network.submit_input(OWNER, session_id))

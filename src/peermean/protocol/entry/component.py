@@ -3,9 +3,10 @@
 from collections.abc import Callable
 from functools import partial
 from operator import attrgetter
+from typing import Any
 
 from peermean.crypto.circuit import Witness
-from peermean.protocol.components.component import Component, FrameHandlers
+from peermean.protocol.components.component import Component, FrameHandler, FrameHandlers
 from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.calls import Call
@@ -53,8 +54,8 @@ class EntryComponent(Component):
             {
                 frames.MaskOffer: self.submitter.handle_offer,
                 frames.Signature: self._handle_signature,
-                frames.Share: guard_handler(self.holder.handle_share),
-                frames.Certify: guard_handler(self.verifier.handle_certify),
+                frames.Share: guard_handler(self.guard.limit_rate(self.holder.handle_share)),
+                frames.Certify: guard_handler(self.guard.limit_rate(self.verifier.handle_certify)),
                 frames.OffsetReply: guard_handler(self.holder.handle_offset_reply),
             }
         )
@@ -64,7 +65,10 @@ class EntryComponent(Component):
         return self.submitter.is_active or self.reader.is_active or self.lane_masks.is_active
 
     def get_frame_handlers(self) -> FrameHandlers:
-        wrap, get_request_id = self.guard.wrap_handler, attrgetter("request_id")
+        def wrap(handler: FrameHandler, get_subject: Callable[[Any], bytes]) -> FrameHandler:
+            return self.guard.wrap_handler(self.guard.limit_rate(handler), get_subject)
+
+        get_request_id = attrgetter("request_id")
         return {
             frames.KeyOffer: self.channel.handle_key_offer,
             frames.Encrypted: self.channel.handle_encrypted,
@@ -83,10 +87,10 @@ class EntryComponent(Component):
             frames.RegisterQuery: wrap(self.registers.handle_query, attrgetter("nonce")),
             frames.RegisterAnswer: self.reader.handle_answer,
             frames.Rejection: self._handle_rejection,
-            frames.OffsetOffer: self.holder.handle_offset_offer,
+            frames.OffsetOffer: wrap(self.holder.handle_offset_offer, lambda offer: b""),
             frames.OffsetRequest: self.offset_server.handle_request,
             frames.LaneMaskQuery: self.lane_masks.handle_query,
-            frames.LaneMaskNotice: self.lane_masks.handle_notice,
+            frames.LaneMaskNotice: wrap(self.lane_masks.handle_notice, lambda notice: b""),
         }
 
     def open_session(self, session: AdmittedSession) -> None:

@@ -49,6 +49,8 @@ class EntryContext:
         self.prekey_directory = PrekeyDirectory(services)
         self.prekey_store = PrekeyStore(services, self.prekey_directory)
         self.sessions: dict[bytes, AdmittedSession] = {}
+        self.fraudulent_dealers: set[int] = set()
+        """Those with a verified fraud proof. They get no further receipts."""
         self.silent_holders: dict[int, float] = {}
         """For each holder that owes a receipt, the clock's round trip count at the first unanswered share."""
         self._evidence_sent_at_seconds = 0.0
@@ -78,6 +80,10 @@ class EntryContext:
 
     def get_aligned_length(self, session_id: bytes) -> int:
         return self._aligned_lengths.get(session_id) or self.get_batch((session_id,)).aligned_lengths[0]
+
+    def get_max_aligned_length(self) -> int:
+        """Return the length of the longest open session that has had a header."""
+        return max(self._aligned_lengths.values(), default=0)
 
     def select_batch(self, session_ids: Iterable[bytes], max_length: int) -> tuple[bytes, ...]:
         """Return, sorted, the first session and as many of the following ones as fit `max_length`."""
@@ -151,7 +157,7 @@ class EntryContext:
         return ranked[:PRIVACY_THRESHOLD]
 
     def is_down(self, peer: int) -> bool:
-        """Return whether `peer` is unreachable or known to be down. That sends no probe."""
+        """Return whether `peer` is behind a tunnel or known to be down. That sends no probe."""
         state = self.services.failure_detector.peers.get(peer)
         return not self.services.can_reach(peer) or (state is not None and state.is_down)
 

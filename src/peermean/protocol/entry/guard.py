@@ -1,4 +1,4 @@
-"""Turns a refused or invalid request into a `Rejection`, and stops reading a peer that keeps violating."""
+"""Turns a refused or invalid request into a `Rejection`, and limits the requests of each peer."""
 
 from collections import Counter, deque
 from collections.abc import Callable
@@ -15,6 +15,8 @@ from peermean.protocol.instance.context import Services
 MAX_VIOLATIONS_PER_WINDOW = 32
 """Per peer. An invalid request can cost a joint circuit and a key exchange before its fault is found."""
 WINDOW_SECONDS = 10.0
+MAX_REQUESTS_PER_SECOND = 256
+"""Per peer. A valid duplicate still costs its signature checks, and a withdrawal a write."""
 MAX_REASON_LENGTH = 200
 RECENT_REJECTION_COUNT = 64
 
@@ -25,6 +27,21 @@ class RequestGuard:
         """The peer, cause and reason of the final rejections that this member has received, for diagnosis."""
         self._services = services
         self._violation_counts: Counter[int] = Counter()
+        self._request_counts: Counter[int] = Counter()
+
+    def limit_rate(self, handler: FrameHandler) -> FrameHandler:
+        """Return `handler` with the rate limit, for `wrap_handler`. A sender repeats a refused frame."""
+
+        def handle_request(peer: int, frame: object) -> None:
+            if not self._request_counts:
+                self._services.host.call_later(1.0, self._request_counts.clear)
+            self._request_counts[peer] += 1
+            if self._request_counts[peer] > MAX_REQUESTS_PER_SECOND:
+                self._services.counters["entry_throttled_requests"] += 1
+                raise RefusalError(Cause.UNAVAILABLE, f"more than {MAX_REQUESTS_PER_SECOND} requests in 1 s")
+            handler(peer, frame)
+
+        return handle_request
 
     def wrap_handler(self, handler: FrameHandler, get_subject: Callable[[Any], bytes]) -> FrameHandler:
         return partial(self._handle_request, handler, get_subject)

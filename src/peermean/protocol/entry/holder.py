@@ -25,7 +25,7 @@ from peermean.protocol.entry.frames import (
 from peermean.protocol.entry.header import Header, SharingId, verify_header
 from peermean.protocol.entry.registers import Registers
 from peermean.protocol.entry.share_store import DerivedShare, ShareStore
-from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
+from peermean.protocol.entry.store import get_budget
 
 
 class ShareHolder:
@@ -61,6 +61,8 @@ class ShareHolder:
         sharing = self._verify_frame(frame)
         if dealer != header.scope.get_dealer(frame.role):
             raise ProtocolViolationError(f"member {dealer} is not the dealer of the share")
+        if not self._context.fraudulent_dealers.isdisjoint((dealer, header.scope.owner)):
+            raise RefusalError(Cause.INVALID, "a fraud proof shows that the dealer has dealt a false share")
         batch = self._context.verify_terms(header.scope)
         reply = self._registers.prepare_version(header.signed) if frame.role is Role.INPUT else None
         if reply is None:
@@ -123,9 +125,7 @@ class ShareHolder:
 
     def _check_budget(self, header: Header, role: Role) -> None:
         if not self.shares.has_room(header, role):
-            raise RefusalError(
-                Cause.OVER_BUDGET, f"the owner has {BUDGET_VERSION_COUNT} sharings in a session"
-            )
+            raise RefusalError(Cause.OVER_BUDGET, f"the owner has {get_budget(header)} sharings in a session")
 
     def _list_missing_sessions(self, header: Header, role: Role) -> list[int]:
         sharing_id = SharingId(header.digest, role)

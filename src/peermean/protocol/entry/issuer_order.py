@@ -39,7 +39,7 @@ class IssuerOrder:
     def select_issuer(self, session_ids: tuple[bytes, ...]) -> int | None:
         """Return the first usable neighbor, or else this member. Return None while it is offline itself."""
         assignment = self._context.roster.shard_assignment
-        failed_issuers = self.find_failed_issuers(session_ids)
+        failed_issuers = self.find_failed_issuers(session_ids) | self._context.fraudulent_dealers
 
         def count_demotions(issuer: int) -> int:
             return max(self._outage_counts[key][issuer] for key in session_ids) // OUTAGES_PER_DEMOTION

@@ -156,7 +156,11 @@ class LaneMasks:
     def _begin_dealings(self) -> None:
         own_index, now = self._services.own_index, self._services.clock.count_round_trips()
         for shard_index, state in self._shards.items():
-            if state.dealing or not state.incomplete_sessions:
+            if (
+                state.dealing
+                or not state.incomplete_sessions
+                or own_index in self._context.fraudulent_dealers
+            ):
                 continue
             delay = self._compute_delay_round_trips(state)
             due_ids = [
@@ -174,7 +178,8 @@ class LaneMasks:
 
     def _compute_delay_round_trips(self, state: _ShardState) -> float:
         """The fourth dealer starts soon. Each later one also waits for a slow upload of its predecessor."""
-        turn = state.holders.index(self._services.own_index) - LANE_MASK_COUNT
+        dealers = [holder for holder in state.holders if holder not in self._context.fraudulent_dealers]
+        turn = dealers.index(self._services.own_index) - LANE_MASK_COUNT
         if turn < 0:
             return 0.0
         length = (1 + ROW_COUNT) * sum(map(self._context.get_aligned_length, state.incomplete_sessions))

@@ -70,9 +70,7 @@ class OffsetServer:
 
     def _schedule_offers(self, sharing_id: SharingId, record: ShareRecord) -> None:
         holders = self._context.get_shard(record.header.scope, sharing_id.role).holders
-        for holder in filter(
-            self._context.services.can_reach, map(holders.__getitem__, record.offset_digests)
-        ):
+        for holder in map(holders.__getitem__, record.offset_digests):
             self._undelivered[holder][sharing_id] = None
             self._backoffs.setdefault(holder, Backoff(self._context.services.clock, STALL_ROUND_TRIPS))
 

@@ -17,8 +17,16 @@ from peermean.protocol.entry.header import Header, SharingId
 from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
 from peermean.protocol.register.records import Writes
 
+LANE_MASK_BUDGET_COUNT = 8
+"""A dealer needs one, and another after each restart during its dealing. Other dealers can replace it."""
+
 Record = TypeVar("Record")
 Part = TypeVar("Part")
+
+
+def get_budget(header: Header) -> int:
+    """Return the most sharings of one account in a session."""
+    return LANE_MASK_BUDGET_COUNT if header.scope.is_lane_mask else BUDGET_VERSION_COUNT
 
 
 def apply_writes(host: Host, writes: Writes) -> None:
@@ -63,7 +71,7 @@ class SharingStore(Generic[Record, Part]):
         """Return whether the sharing is stored, or fits its owner's budget in each of its sessions."""
         account = _format_account(header, role)
         return self.has_record(SharingId(header.digest, role)) or all(
-            self._charges[session_id][account] < BUDGET_VERSION_COUNT
+            self._charges[session_id][account] < get_budget(header)
             for session_id in header.scope.session_ids
             if session_id in self._charges
         )

@@ -99,6 +99,8 @@ class Submitter:
         self._issuers.finish_session(session_id)
 
     def handle_round(self) -> None:
+        if self._services.own_index in self._context.fraudulent_dealers:
+            self._fail_uncertified_inputs()
         for operation in list(self._operations.values()):
             if len(operation.attempt.session_ids) > 1 and self._is_stalled(operation):
                 self._split_operation(operation)
@@ -162,6 +164,12 @@ class Submitter:
             operation = self._find_issued_operation(peer, rejection.subject)
         if operation and operation.dealing:
             self._replace_issuer(operation, operation.dealing, rejection.cause)
+
+    def _fail_uncertified_inputs(self) -> None:
+        for attempt in (None, *(item.attempt for item in self._operations.values() if item.dealing)):
+            for call in self._calls.list_first_calls(attempt):
+                if call.build_witness:
+                    self._fail_call(call, WriteResult.FRAUDULENT)
 
     def _schedule_attempts(self) -> None:
         """Begin attempts after the current job, whose further calls then share them."""

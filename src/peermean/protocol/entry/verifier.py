@@ -6,11 +6,12 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from peermean.crypto.field import ELEMENT_SIZE
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.entry import verify_input
 from peermean.crypto.sharing.lane_masks import verify_lane_mask
 from peermean.crypto.sharing.layout import BatchCircuit
-from peermean.crypto.sharing.parameters import SHARE_COUNT
+from peermean.crypto.sharing.parameters import READ_QUORUM, ROW_COUNT, SHARE_COUNT
 from peermean.crypto.sharing.receipts import TAG_SIZE, compute_receipt_subject, find_confirmed_indexes
 from peermean.crypto.sharing.verifier import IncompleteEvidenceError, VerifiedSharing, verify_sharing
 from peermean.crypto.signatures import verify_signature
@@ -29,6 +30,8 @@ from peermean.protocol.entry.offset_server import OffsetServer
 
 MAX_PENDING_BYTES = 48 * 2**20
 """For evidence that waits for more. Above it, the owner with the most byte-seconds loses its oldest."""
+MAX_EVIDENCE_BYTES_PER_ELEMENT = (SHARE_COUNT - READ_QUORUM + 1) * ELEMENT_SIZE * (1 + 1 / ROW_COUNT)
+"""Of one lane mask. The limit is at least that of the longest session, which would otherwise evict itself."""
 MIN_AGE_SECONDS = 0.001
 PENDING_OVERHEAD_BYTES = 2**14
 MAX_REMEMBERED_ANSWERS = 256
@@ -178,10 +181,13 @@ class Verifier:
     def _add_pending(self, sharing_id: SharingId, pending: _PendingSharing) -> None:
         self._pending[sharing_id] = pending
         self.pending_bytes[pending.frame.header.scope.owner] += pending.byte_count
-        if self.pending_bytes.total() > MAX_PENDING_BYTES:
-            self._evict_evidence()
+        max_bytes = max(
+            MAX_PENDING_BYTES, MAX_EVIDENCE_BYTES_PER_ELEMENT * self._context.get_max_aligned_length()
+        )
+        if self.pending_bytes.total() > max_bytes:
+            self._evict_evidence(max_bytes)
 
-    def _evict_evidence(self) -> None:
+    def _evict_evidence(self, max_bytes: float) -> None:
         """Weight bytes by their age. Otherwise cheaters that each keep fewer bytes evict every new entry."""
         now_seconds = self._services.clock.get_seconds()
         byte_seconds: defaultdict[int, float] = defaultdict(float)
@@ -191,7 +197,7 @@ class Verifier:
             cost = pending.byte_count * (now_seconds - pending.created_at_seconds + MIN_AGE_SECONDS)
             byte_seconds[owner] += cost
             queues[owner].append((sharing_id, cost))
-        while self.pending_bytes.total() > MAX_PENDING_BYTES:
+        while self.pending_bytes.total() > max_bytes:
             owner = max(filter(queues.get, queues), key=byte_seconds.__getitem__)
             sharing_id, cost = queues[owner].pop()
             byte_seconds[owner] -= cost

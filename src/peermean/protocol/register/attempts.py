@@ -33,6 +33,8 @@ class WriteResult(Enum):
     UNDECIDED = auto()
     """The attempt can no longer commit. The input stays pending, and the outcome decides."""
     OVER_BUDGET = auto()
+    FRAUDULENT = auto()
+    """A fraud proof accuses this member, so the holders refuse its sharings."""
     UNAVAILABLE = auto()
     """Too many holders abstain, or refuse for reasons that only cheaters may have given."""
 

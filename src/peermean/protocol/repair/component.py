@@ -8,6 +8,7 @@ from peermean.protocol.core.timeouts import MAX_LAG_SECONDS
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.instance.context import Services
 from peermean.protocol.repair.exchange import Exchange, FetchReply, FetchRequest
+from peermean.protocol.repair.fraud_reports import FraudOffer, FraudQuery, FraudReport
 from peermean.protocol.repair.inventory import Inventory
 from peermean.protocol.repair.shares import ShareRepair
 
@@ -21,6 +22,7 @@ class RepairComponent(Component):
         super().__init__(services)
         self.exchange = Exchange(entry.context)
         self.shares = ShareRepair(entry, self.exchange)
+        self.fraud_reports = self.shares.fraud.reports
         self.inventory = Inventory(entry, self.exchange, self.shares)
         self._was_absent = True
         self._compared_at_seconds = -math.inf
@@ -32,7 +34,13 @@ class RepairComponent(Component):
         return self.exchange.fetcher.is_active or self.shares.fetcher.is_active
 
     def get_frame_handlers(self) -> FrameHandlers:
-        return {FetchRequest: self.exchange.handle_request, FetchReply: self.exchange.handle_reply}
+        return {
+            FetchRequest: self.exchange.handle_request,
+            FetchReply: self.exchange.handle_reply,
+            FraudOffer: self.fraud_reports.handle_offer,
+            FraudQuery: self.fraud_reports.handle_query,
+            FraudReport: self.fraud_reports.handle_report,
+        }
 
     def open_session(self, session: AdmittedSession) -> None:
         self.inventory.open_session(session.session_id)
@@ -46,6 +54,7 @@ class RepairComponent(Component):
     def handle_round(self) -> None:
         self._compare_after_absence()
         self.exchange.handle_round()
+        self.fraud_reports.handle_round()
         self.shares.fetcher.send_due_requests()
 
     def handle_link_loss(self, peer: int) -> None:

@@ -25,6 +25,7 @@ from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.entry.share_store import ShareSource
 from peermean.protocol.repair.exchange import MAX_SERVED_BYTES_PER_ROUND, Exchange, FetchKey, Kind, Provider
+from peermean.protocol.repair.fraud_reports import FraudReport, FraudReports
 
 MAX_PROOFS_PER_ROUND = 16
 """Per accuser."""
@@ -44,6 +45,7 @@ class FraudRecovery:
     def __init__(
         self, entry: EntryComponent, exchange: Exchange, on_recovered: Callable[[bytes, SharingId], None]
     ) -> None:
+        self.reports = FraudReports(entry.context)
         self._entry = entry
         self._exchange = exchange
         self._on_recovered = on_recovered
@@ -88,6 +90,8 @@ class FraudRecovery:
                 source.sharing, index, exchange_key, source.offsets[index], source.session_index
             )
             self._recoveries[session_id, sharing_id] = _Recovery(source, proof)
+            report = FraudReport(source.header, sharing_id.role, source.sharing.commitment, proof)
+            self.reports.add_report(report)
         shard_index = self._recoveries[session_id, sharing_id].source.sharing.context.shard
         digest, role = sharing_id
         key = FetchKey(Kind.DISCLOSURE, session_id, shard_index, digest, role=role)

@@ -314,6 +314,11 @@ def create_error(session_id: bytes, result: WriteResult | None) -> PeermeanError
             return LimitExceededError(
                 f"{session} takes no further correction from this member; a withdrawal works"
             )
+        case WriteResult.FRAUDULENT:
+            return ConflictError(
+                f"{session} takes no input from this member, because a proof shows that its key signed a "
+                "false share; check the node, and replace its key with a roster amendment"
+            )
         case WriteResult.UNDECIDED:
             return UnavailableError(
                 f"a request to {session} is pending: too few holders have registered it, so it may or "

@@ -1,0 +1,120 @@
+"""Floods one fraud proof per cheating dealer, so that every member names it and refuses its new sharings.
+
+A report needs no agreement, because any member can verify it under the roster. Only new receipts depend on
+it: a certified entry stays valid, and its shares are still repaired (rule 23). The refusal covers the
+sessions of this roster version. A member offers its reports to its neighbors at once and then periodically.
+"""
+
+from collections.abc import Callable
+
+import msgspec
+
+from peermean.crypto.sharing.commitment import Commitment, Role
+from peermean.crypto.sharing.fraud import FraudProof, verify_fraud
+from peermean.crypto.signatures import verify_signature
+from peermean.decoding import ProtocolViolationError
+from peermean.membership.roster import Roster
+from peermean.protocol.core.frames import BaseFrame, encode
+from peermean.protocol.core.timeouts import INVENTORY_INTERVAL_SECONDS
+from peermean.protocol.entry.context import EntryContext
+from peermean.protocol.entry.header import Header, compute_issuer_statement, verify_header
+
+MAX_REPORT_BYTES = 2**21
+"""Every member stores it, and a cheater can accuse itself. A larger proof only recovers its share."""
+FRAUD_DESCRIPTION = "it dealt a false share, as a verified proof shows, so its later sharings are refused"
+_PREFIX = "repair/fraud-report/"
+
+
+class FraudReport(BaseFrame, tag=154, frozen=True):
+    header: Header
+    role: Role
+    commitment: Commitment
+    proof: FraudProof
+
+    @property
+    def dealer(self) -> int:
+        return self.header.scope.get_dealer(self.role)
+
+
+class FraudOffer(BaseFrame, tag=155, frozen=True):
+    dealers: frozenset[int]
+
+
+class FraudQuery(BaseFrame, tag=156, frozen=True):
+    dealers: frozenset[int]
+
+
+class FraudReports:
+    def __init__(self, context: EntryContext) -> None:
+        self.listeners: list[Callable[[int, bytes], None]] = []
+        """Called once per dealer, with its index and the ID of the session in which it cheated."""
+        self._services = services = context.services
+        self._dealers = context.fraudulent_dealers
+        self._dealers.update(int(key.split("/")[-2]) for key in services.host.list_keys(_PREFIX))
+        self._served_reports: set[tuple[int, int]] = set()
+        """The neighbor and the dealer of each report that was sent in this interval."""
+        self._muted_peers: set[int] = set()
+        """Those that have sent an invalid report in this interval."""
+        self._interval_started_at_seconds = services.clock.get_seconds()
+
+    def add_report(self, report: FraudReport) -> None:
+        """Store and offer a dealer's first `report`. Raise ProtocolViolationError if it is invalid."""
+        if report.dealer in self._dealers or len(data := encode(report)) > MAX_REPORT_BYTES:
+            return
+        verify_report(self._services.roster, report)
+        self._dealers.add(report.dealer)
+        self._services.host.write(_get_key(report.dealer), data)
+        self._services.counters["repair_fraud_reports"] += 1
+        self._services.multicast_frame(self._services.neighbors, FraudOffer(frozenset((report.dealer,))))
+        for listener in self.listeners:
+            listener(report.dealer, report.header.scope.session_ids[report.proof.session_index])
+
+    def handle_report(self, peer: int, report: FraudReport) -> None:
+        self._check_neighbor(peer)
+        if peer not in self._muted_peers:
+            self._muted_peers.add(peer)
+            self.add_report(report)
+            self._muted_peers.remove(peer)
+
+    def handle_offer(self, peer: int, offer: FraudOffer) -> None:
+        self._check_neighbor(peer)
+        if unknown_dealers := offer.dealers - self._dealers:
+            self._services.send_frame(peer, FraudQuery(unknown_dealers))
+
+    def handle_query(self, peer: int, query: FraudQuery) -> None:
+        self._check_neighbor(peer)
+        for dealer in sorted(query.dealers & self._dealers):
+            if (peer, dealer) not in self._served_reports and (
+                data := self._services.host.read(_get_key(dealer))
+            ):
+                self._served_reports.add((peer, dealer))
+                self._services.send_frame(peer, msgspec.msgpack.decode(data, type=FraudReport))
+
+    def handle_round(self) -> None:
+        now_seconds = self._services.clock.get_seconds()
+        if now_seconds - self._interval_started_at_seconds >= INVENTORY_INTERVAL_SECONDS:
+            self._interval_started_at_seconds = now_seconds
+            self._served_reports.clear()
+            self._muted_peers.clear()
+            if self._dealers:
+                self._services.multicast_frame(self._services.neighbors, FraudOffer(frozenset(self._dealers)))
+
+    def _check_neighbor(self, peer: int) -> None:
+        if peer not in self._services.neighbors:
+            raise ProtocolViolationError(f"member {peer} exchanges fraud reports but is not a neighbor")
+
+
+def verify_report(roster: Roster, report: FraudReport) -> None:
+    """Raise ProtocolViolationError unless the dealer has signed a sharing with a false share."""
+    header = report.header
+    verify_header(roster, header)
+    sharing = header.create_sharing(roster, report.role, report.commitment)
+    if report.role is Role.MASK and not verify_signature(
+        sharing.context.dealer, compute_issuer_statement(sharing.digest), header.issuer_signature
+    ):
+        raise ProtocolViolationError("the header lacks the issuer's signature of the mask")
+    verify_fraud(sharing, report.proof)
+
+
+def _get_key(dealer: int) -> str:
+    return f"{_PREFIX}{dealer}/"
