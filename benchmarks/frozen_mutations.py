@@ -90,14 +90,12 @@ def run_tests(mutant, directory, cases):
     paths = [str(REPOSITORY / f"tests/upgrade/test_{name}.py") for name in TEST_NAMES]
     if "version1" in packages:
         sys.exit(int(pytest.main(["-x", "--timeout=0", "-k", "test_version1", *paths])))
-    from tests.upgrade.test_derivations import check_derivations, check_interrupted_opening
+    from tests.upgrade.test_derivations import check_derivations
 
     for case in cases:
         is_version2 = not case.submission
         if ("protected" if is_version2 else "version2") not in packages:
             check_derivations(case)
-            if not is_version2:
-                check_interrupted_opening(case)
     if "statistics" not in packages:
         sys.exit(int(pytest.main(["-x", "--timeout=0", *paths])))
 

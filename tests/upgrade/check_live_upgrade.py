@@ -89,8 +89,12 @@ class UpgradeCheck:
         self.counted[session_id] = set(range(submitter_count))
         return session_id
 
-    def withdraw_input(self, member, session_id):
-        self.send_request(member, "DELETE", f"sessions/{session_id}/input")
+    def withdraw_input(self, member, session_id, is_first_release):
+        path = f"sessions/{session_id}/input"
+        if is_first_release:
+            self.send_request(member, "PUT", path, content=b"lane,cost\n")
+        else:
+            self.send_request(member, "DELETE", path)
         self.counted[session_id].remove(member)
         del self.submissions[member, session_id]
 
@@ -214,8 +218,7 @@ def run_releases(check, commands, kill_phase, amends_roster):
             schedules = check.send_request(0, "GET", "schedules").json()
         print(command, check.wait_for_sessions(session_ids), flush=True)
         open_ids += [check.open_session(kind, modes[-1], f"open {kind}") for kind in TOPIC_FIELDS]
-        if not is_first_release:
-            check.withdraw_input(WITHDRAWING_MEMBER, open_ids[-len(TOPIC_FIELDS)])
+        check.withdraw_input(WITHDRAWING_MEMBER, open_ids[-len(TOPIC_FIELDS)], is_first_release)
         if amends_roster:
             check.amend_roster(command)
             open_ids.append(check.open_session("mean", modes[0], "open after the amendment"))

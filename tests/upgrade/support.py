@@ -3,9 +3,19 @@
 from functools import partial
 
 import msgspec
+import numpy as np
 
+from peermean.crypto.multisignatures import aggregate_signatures
+from peermean.protocol.core.quorum import QuorumCertificate, encode_bitmap
 from peermean.testing.scenario import FreightSession
-from peermean.testing.simulator import Simulation
+from peermean.testing.simulator import Simulation, create_members
+
+IDENTITIES, ROSTER = create_members(12, 8, 0)
+
+
+def sign_quorum(statement, signers=range(ROSTER.member_count)):
+    signature = aggregate_signatures(IDENTITIES[signer].sign_vote(statement) for signer in signers)
+    return QuorumCertificate(encode_bitmap(np.isin(range(ROSTER.member_count), signers)), signature)
 
 
 def read_disks(path):
@@ -21,6 +31,12 @@ def restart_from_disks(disks, seed=2, absent_members=(), **options):
         if node.index not in absent_members:
             simulation.restart(node.index)
     return simulation
+
+
+def replace_disk(simulation, member, disk):
+    simulation.crash(member)
+    simulation.nodes[member].disk = dict(disk)
+    simulation.restart(member)
 
 
 def suspend_chain(simulation):

@@ -14,7 +14,7 @@ from peermean.frozen.contributions import build_contribution_report
 from peermean.frozen.omissions import describe_omissions, list_holders
 from peermean.frozen.statistics.names import normalize_name
 from peermean.testing.simulator import create_members
-from tests.protocol.injection_harness import IDENTITIES, ROSTER, sign_quorum
+from tests.upgrade.support import IDENTITIES, ROSTER, sign_quorum
 
 STATEMENT = bytes(32)
 

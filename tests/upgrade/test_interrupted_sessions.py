@@ -19,9 +19,7 @@ from peermean.protocol.sessions.announcement import compute_denial_statement, si
 from peermean.statistics.spec import encode_spec
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
-from tests.faults.test_recovery import replace_disk
-from tests.protocol.injection_harness import sign_quorum
-from tests.upgrade.support import create_stored_session, stop_for_upgrade
+from tests.upgrade.support import create_stored_session, replace_disk, sign_quorum, stop_for_upgrade
 
 MEMBERS = range(12)
 HOLDER = 3

@@ -12,7 +12,7 @@ from peermean.protocol.core.frames import Inventory, decode_frame, encode
 from peermean.statistics.spec import LEGACY_ENCODING_VERSION, decode_encoded_spec, decode_spec, encode_spec
 from peermean.testing.freight import generate_market
 from peermean.testing.simulator import Simulation
-from tests.faults.test_recovery import replace_disk
+from tests.upgrade.support import replace_disk
 
 MEMBER = 8
 

@@ -26,7 +26,7 @@ from peermean.protocol.sessions.outcome import (
 )
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.statistics.spec import decode_encoded_spec
-from tests.protocol.chain_support import create_simulation
+from peermean.testing.simulator import Simulation
 from tests.upgrade.generate_version2_outcomes import ARCHIVE_PATH
 
 
@@ -68,7 +68,7 @@ def test_prices_of_the_last_outcome_are_substitutes_in_the_next_session(roster, 
     )
     stores, record = [], first.summarize_history(roster)
     for index in (0, 1):
-        host = create_simulation().nodes[index].host
+        host = Simulation(12, seed=1).nodes[index].host
         stores.append(HistoryStore(host, 1, (), None, None, None))
         stores[-1].add_history("topic", record)
         OutcomeStore(roster, host, None, stores[-1]).write_whole_outcome(first)

@@ -21,7 +21,7 @@ from tests.upgrade.generate_version4_sessions import (
     create_market,
     create_spec,
 )
-from tests.upgrade.support import read_disks, restart_from_disks
+from tests.upgrade.support import read_disks, replace_disk, restart_from_disks
 
 pytestmark = [
     pytest.mark.sharded_only,
@@ -105,6 +105,7 @@ def test_migrated_input_counts_without_its_node_and_yields_to_later_requests(rel
     simulation.run_for(2)
     simulation.crash(SLOW_MEMBER)
     upgrade.close_sessions("exact")
+    simulation.wait_until_final(session_id, [0], timeout_seconds=MIN_ABSENCE_SECONDS / 2)
     assert upgrade.wait_for_counted("exact", (CORRECTING, 4)) == SUBMITTERS["exact"] - {3}
 
 
@@ -115,9 +116,7 @@ def test_old_or_empty_disk_revives_no_request_and_counts_no_period_twice(release
     simulation = upgrade.simulation
     upgrade.close_sessions("exact")
     assert upgrade.wait_for_counted("exact") == SUBMITTERS["exact"] - {CORRECTING}
-    simulation.crash(3)
-    simulation.nodes[3].disk = {}
-    simulation.restart(3)
+    replace_disk(simulation, 3, {})
     upgrade.assert_results_are_unchanged()
     repeat_id = simulation.announce(create_spec("correction", topic="counted", mode="protected"))
     simulation.run_for(5)
@@ -151,6 +150,16 @@ def test_closed_session_awaits_a_late_member_until_the_absence_timeout(release, 
     expected = SUBMITTERS["closed"] - (set() if start_seconds else {SLOW_MEMBER})
     assert upgrade.wait_for_counted("closed") == expected
     assert upgrade.simulation.now_seconds < MIN_ABSENCE_SECONDS + 15
+
+
+def test_member_that_upgrades_after_the_absence_timeout_counts_in_an_immediate_close(release):
+    upgrade = Upgrade(release, absent_members=[SLOW_MEMBER])
+    simulation = upgrade.simulation
+    simulation.run_for(2 * MIN_ABSENCE_SECONDS)
+    simulation.restart(SLOW_MEMBER)
+    simulation.run_until(lambda: upgrade.get_owner(SLOW_MEMBER).accepts_submissions, step_seconds=0.001)
+    upgrade.close_sessions("exact")
+    assert upgrade.wait_for_counted("exact") == SUBMITTERS["exact"]
 
 
 def test_live_member_is_awaited_beyond_the_absence_timeout_although_two_neighbors_deny_it(release):

@@ -2,9 +2,9 @@
 
 For each such session, a member reports to its neighbors its *distance* to the nearest member that is still
 migrating: 0 if it is one, or else 1 more than its nearest neighbor. The distances reach `MAX_DISTANCE` only
-once nobody is, and that ends the barrier. A cheater that reports too large a distance hides nobody, because
-the honest members are connected. One that reports too small a distance delays the session, by
-`MAX_MIGRATION_SECONDS` at most.
+once nobody is, and that ends the barrier. Before the close they stay 1 below it, so that a member that
+upgrades late is awaited too. A cheater that reports too large a distance hides nobody, because the honest
+members are connected. One that reports too small a distance delays the session for a bounded time.
 
 A neighbor that is silent for the absence timeout counts as absent, and so does a member that cannot start or
 commit its write in that time. A member that has missed the announcement, or lost its disk, joins the barrier
@@ -31,13 +31,14 @@ from peermean.protocol.sessions.migration import BARRIER_PREFIX, list_marked_ses
 from peermean.protocol.sessions.registry import Registry
 from peermean.protocol.sharded.admitted_sessions import AdmittedSessions
 from peermean.protocol.sharded.input_migration import InputMigration
+from peermean.protocol.sharded.transitions import SessionStage
 
 MAX_DISTANCE = 32
 """It exceeds the diameter of the honest members' graph, which is about 5 at 1,000 members."""
 MIN_ABSENCE_SECONDS = 10 * PROBE_INTERVAL_SECONDS
 """The absence timeout, unless the session's `grace_seconds` is longer."""
 MAX_MIGRATION_SECONDS = 5 * OUTAGE_SECONDS
-"""For live members, after the absence timeout. Both count from the admission, not from the close."""
+"""For live members, from the admission. A closed session waits at least the absence timeout for them."""
 
 
 class MigrationReport(BaseFrame, tag=165, frozen=True):
@@ -112,7 +113,9 @@ class MigrationBarrier(Component):
             self._timeouts[session_id] = now_seconds, max(grace_seconds, MIN_ABSENCE_SECONDS)
         admitted_at_seconds, absence_seconds = self._timeouts[session_id]
         elapsed_seconds = now_seconds - admitted_at_seconds
-        if elapsed_seconds > absence_seconds + MAX_MIGRATION_SECONDS:
+        closed_seconds = self._sessions.get_stage_seconds(session_id)
+        is_closing = self._sessions.states[session_id].stage is not SessionStage.OPEN
+        if elapsed_seconds > MAX_MIGRATION_SECONDS and is_closing and closed_seconds > absence_seconds:
             return MAX_DISTANCE
         is_overdue = elapsed_seconds > absence_seconds
         if session_id in self._migration.unshared_ids and (not is_overdue or self._is_dealing(session_id)):
@@ -122,7 +125,7 @@ class MigrationBarrier(Component):
             received_at_seconds, report = self._reports.get(neighbor, (-math.inf, None))
             if not is_overdue or now_seconds - received_at_seconds <= absence_seconds:
                 distances.append(report.distances.get(session_id, MAX_DISTANCE) if report else 0)
-        return 1 + min(distances)
+        return min(1 + min(distances), MAX_DISTANCE if record.is_closed else MAX_DISTANCE - 1)
 
     def _is_dealing(self, session_id: bytes) -> bool:
         """Return whether this member's write has begun, and cannot count yet."""
