@@ -29,6 +29,7 @@ from peermean.api.documents import (
     SUBMISSION_MEDIA_TYPE,
     AnnouncementQuery,
     ComparisonQuery,
+    CostDefinition,
     CreatedSession,
     EarlierResults,
     ErrorDocument,
@@ -208,10 +209,20 @@ class Client:
         return self._get_document(f"/v1/sessions/{session_id}/turnout", Turnout)
 
     def schedule_topic(
-        self, session_id: str, every: Literal["day", "week", "month", "quarter"], open_hours: float
+        self,
+        session_id: str,
+        every: Literal["day", "week", "month", "quarter"],
+        open_hours: float,
+        period_offset: int = 0,
+        delay_hours: float = 0.0,
     ) -> Schedule:
         """Announce the session's specification again in every period. It replaces the topic's schedule."""
-        query = {"every": every, "open_hours": open_hours}
+        query = {
+            "every": every,
+            "open_hours": open_hours,
+            "period_offset": period_offset,
+            "delay_hours": delay_hours,
+        }
         body = self._request_bytes("PUT", f"/v1/sessions/{session_id}/schedule", query=query)
         return msgspec.json.decode(body, type=Schedule)
 
@@ -285,6 +296,10 @@ class Client:
         from peermean.statistics.spec import SessionSpec  # Loads numpy.
 
         return self._get_document(f"/v1/sessions/{session_id}/spec", SessionSpec)
+
+    def get_cost_definition(self, session_id: str) -> CostDefinition:
+        """Return two fields of `get_spec`, without loading numpy."""
+        return self._get_document(f"/v1/sessions/{session_id}/spec", CostDefinition)
 
     def get_input(self, session_id: str) -> list[SubmittedLane]:
         """Return this member's stored submission."""

@@ -7,7 +7,7 @@ import pytest
 from peermean.errors import InvalidInputError
 from peermean.files.costs.submissions import parse_file
 from peermean.files.options import ReadOptions, parse_option_pairs
-from peermean.files.readers.dates import parse_period
+from peermean.statistics.periods import parse_period
 from tests.files.support import SPEC, create_spec, create_workbook, preview_file, read_costs
 
 LOADS = """Load,Shipped,Equipment,Month,O City,O State,D City,D State,Linehaul

@@ -5,7 +5,7 @@ import pytest
 
 from peermean.api.config import StandingSubmission
 from peermean.errors import InvalidInputError
-from peermean.node.automation.runner import get_period
+from peermean.node.automation.schedule_runs import get_period
 from peermean.node.automation.standing import get_source_file
 
 

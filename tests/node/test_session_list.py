@@ -98,7 +98,7 @@ def test_incomplete_announcement_names_the_parameter(client):
     for data, query, message in [
         (CATALOG, AnnouncementQuery(period="2"), "needs topic$"),
         (b"", AnnouncementQuery(copy_from=source_id), "needs period$"),
-        (b"{}", AnnouncementQuery(period="2", copy_from=source_id), "no JSON document"),
+        (b"{}", AnnouncementQuery(copy_from=source_id), "missing required field `period`"),
         (CATALOG, AnnouncementQuery("incomplete", "2", max_slope=3), "max_slope applies only"),
     ]:
         with pytest.raises(InvalidInputError, match=message):

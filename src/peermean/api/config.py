@@ -22,6 +22,16 @@ MINIMUM_TOKEN_LENGTH = 16
 MAX_OPEN_HOURS = 1_000_000
 """Over a century. It keeps `closes_at` within the range of `datetime`."""
 
+PeriodOffset = Annotated[int, msgspec.Meta(ge=-400, le=400)]
+
+
+def check_delay(delay_hours: float, open_hours: float) -> None:
+    if delay_hours >= open_hours:
+        raise InvalidInputError(
+            f"delay_hours is {delay_hours:g}, expected less than open_hours ({open_hours:g}), "
+            "because both count from the period's start"
+        )
+
 
 class RecurringSession(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """A session that this organizer's node announces once in every period."""
@@ -31,6 +41,13 @@ class RecurringSession(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     every: Literal["day", "week", "month", "quarter"]
     open_hours: Annotated[float, msgspec.Meta(gt=0, le=MAX_OPEN_HOURS)]
     """Time from the start of the period, in UTC, to `closes_at`."""
+    period_offset: PeriodOffset = 0
+    """-1 announces the previous period. The hours still count from the current period's start."""
+    delay_hours: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    """Time from the start of the period, in UTC, to the announcement."""
+
+    def __post_init__(self) -> None:
+        check_delay(self.delay_hours, self.open_hours)
 
 
 class StandingSubmission(

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from peermean import errors
+from peermean.api.config import PeriodOffset
 from peermean.files.previews import ReadReport, SubmittedLane
 from peermean.protocol.status import LossCause, SessionStatus, Status
 from peermean.statistics.repeats.exposure_report import Exposure
@@ -63,6 +64,21 @@ class Turnout(msgspec.Struct, frozen=True):
     unreachable_count: int
 
 
+class CostDefinition(msgspec.Struct, frozen=True):
+    """The fields of a session's specification that say which costs to submit."""
+
+    currency: str | None = None
+    cost_includes: str | None = None
+
+
+class ScheduledRun(msgspec.Struct, frozen=True):
+    """One session of a schedule. The times are in Unix seconds."""
+
+    period: str
+    opens_at: float
+    closes_at: float
+
+
 class Schedule(msgspec.Struct, frozen=True):
     """The node announces the specification of `session` again in every period."""
 
@@ -70,6 +86,10 @@ class Schedule(msgspec.Struct, frozen=True):
     session: str
     every: Literal["day", "week", "month", "quarter"]
     open_hours: float
+    period_offset: int = 0
+    delay_hours: float = 0.0
+    next_run: ScheduledRun | None = None
+    """The first run that is not announced yet. It is derived for each response, and never stored."""
 
 
 class ScheduleList(msgspec.Struct, frozen=True):
@@ -206,6 +226,8 @@ class AnnouncementQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     copy_from: Annotated[
         str | None, Meta(description="The ID of a session to copy, except its period and closes_at.")
     ] = None
+    currency: Annotated[str | None, Meta(description="The ISO 4217 code of all costs.")] = None
+    cost_includes: Annotated[str | None, Meta(description="What a cost must contain.")] = None
 
 
 class SessionListQuery(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -231,6 +253,8 @@ class SessionListQuery(msgspec.Struct, frozen=True, omit_defaults=True):
 class ScheduleQuery(msgspec.Struct, frozen=True):
     every: Annotated[Literal["day", "week", "month", "quarter"], Meta(description="The period.")]
     open_hours: Annotated[float, Meta(gt=0, description="From the period's start, in UTC, to the close.")]
+    period_offset: Annotated[PeriodOffset, Meta(description="-1 announces the previous period.")] = 0
+    delay_hours: Annotated[float, Meta(ge=0, description="From the period's start to the opening.")] = 0.0
 
 
 class NodeQuery(msgspec.Struct, frozen=True):

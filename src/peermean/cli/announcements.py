@@ -12,6 +12,7 @@ from peermean.cli.common import DEFAULT_CONFIG_FILE, ConfigOption, JsonOption, e
 from peermean.cli.sessions import resolve_session_id
 from peermean.client import Client
 from peermean.errors import InvalidInputError
+from peermean.files.options import ReadOptions
 
 _SPREADSHEET = "Reading a spreadsheet"
 
@@ -48,6 +49,19 @@ def create_session(
     copy_from: Annotated[
         str | None, typer.Option(metavar="SESSION", help="Copy this session. FILE then replaces its lanes.")
     ] = None,
+    currency: Annotated[str | None, typer.Option(help="The ISO 4217 code of all costs, such as USD.")] = None,
+    cost_includes: Annotated[
+        str | None, typer.Option(help="What a cost must contain, such as 'linehaul and fuel, no tolls'.")
+    ] = None,
+    locations_file: Annotated[
+        Path | None,
+        typer.Option(
+            "--locations",
+            exists=True,
+            dir_okay=False,
+            help="CSV or xlsx with the columns location and market, so that ZIP codes and towns match lanes.",
+        ),
+    ] = None,
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
     as_json: JsonOption = False,
 ) -> None:
@@ -70,6 +84,8 @@ def create_session(
         below_cost_penalty,
         max_slope,
         copy_from,
+        currency,
+        cost_includes,
     )
     try:
         query = msgspec.convert(
@@ -80,7 +96,10 @@ def create_session(
     with Client.from_config(config_file) as client:
         if copy_from is not None:
             query = msgspec.structs.replace(query, copy_from=resolve_session_id(client, copy_from))
-        session = client.get_session(client.create_session_from_file(file or b"", query))
+        source: Path | bytes = file or b""
+        if locations_file is not None:
+            source, query = _add_markets(file, locations_file, query)
+        session = client.get_session(client.create_session_from_file(source, query))
     if session.status != "open":
         note = f"{session.topic} {session.period} was already announced and is {session.status}"
         print(escape_text(f"note: {note}; for a new session, set --period"), file=sys.stderr)
@@ -88,3 +107,25 @@ def create_session(
         print_json({"id": session.id})
     else:
         print(session.id)
+
+
+def _add_markets(
+    file: Path | None, locations_file: Path, query: AnnouncementQuery
+) -> tuple[bytes, AnnouncementQuery]:
+    """A request has one body, so return a JSON document with both files, and the remaining `query`."""
+    from peermean.files.catalogs import is_session_document, read_catalog, split_names  # They load numpy.
+    from peermean.files.markets import read_markets
+    from peermean.statistics.spec import load_spec_document
+
+    try:
+        data, markets = file.read_bytes() if file else b"{}", read_markets(locations_file.read_bytes())
+    except OSError as error:
+        raise InvalidInputError(f"cannot read {error.filename}: {error.strerror}") from error
+    if is_session_document(data):
+        document = load_spec_document(data)
+    else:
+        names = None if query.attributes is None else split_names(query.attributes)
+        options = ReadOptions(sheet=query.sheet, decimal_separator=query.decimal_separator)
+        document = {"lanes": read_catalog(data, names, options)}
+        query = msgspec.structs.replace(query, attributes=None, sheet=None, decimal_separator=None)
+    return msgspec.json.encode(document | {"markets": markets}), query

@@ -1,11 +1,13 @@
 """`peermean session`: an organizer's turnout and schedules, and a new member's earlier results."""
 
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 import typer
 
+from peermean.api.documents import ScheduledRun
 from peermean.cli.common import (
     DEFAULT_CONFIG_FILE,
     ConfigOption,
@@ -37,12 +39,20 @@ def schedule_topic(
     session: SessionArgument,
     every: Annotated[Literal["day", "week", "month", "quarter"], typer.Option(help="The period.")],
     open_hours: Annotated[float, typer.Option(help="From the start of each period, in UTC, to the close.")],
+    period_offset: Annotated[
+        int, typer.Option(help="-1 announces the previous period. The hours count from the current one.")
+    ] = 0,
+    delay_hours: Annotated[
+        float, typer.Option(help="From the start of each period, in UTC, to the announcement.")
+    ] = 0.0,
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
     as_json: JsonOption = False,
 ) -> None:
     """Announce a session's lanes and parameters again in every period."""
     with Client.from_config(config_file) as client:
-        client.schedule_topic(resolve_session_id(client, session), every, open_hours)
+        client.schedule_topic(
+            resolve_session_id(client, session), every, open_hours, period_offset, delay_hours
+        )
     list_schedules(config_file, as_json)
 
 
@@ -63,9 +73,21 @@ def list_schedules(config_file: ConfigOption = DEFAULT_CONFIG_FILE, as_json: Jso
         print_json(schedules)
         return
     rows = (
-        (item.topic, item.every, f"{item.open_hours:g}", item.session[:SHORT_ID_LENGTH]) for item in schedules
+        (
+            item.topic,
+            item.every,
+            f"{item.open_hours:g}",
+            item.session[:SHORT_ID_LENGTH],
+            item.next_run and _describe_run(item.next_run),
+        )
+        for item in schedules
     )
-    print_table(("topic", "every", "open hours", "repeats session"), rows)
+    print_table(("topic", "every", "open hours", "repeats session", "next run"), rows)
+
+
+def _describe_run(run: ScheduledRun) -> str:
+    opens_at, closes_at = (datetime.fromtimestamp(seconds, UTC) for seconds in (run.opens_at, run.closes_at))
+    return f"period {run.period}, open from {opens_at:%Y-%m-%d %H:%M} to {closes_at:%Y-%m-%d %H:%M} UTC"
 
 
 def fetch_earlier_results(

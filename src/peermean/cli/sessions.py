@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, TextIO
 
 import msgspec
 import typer
@@ -145,7 +145,16 @@ def write_template(
     is_workbook = output_file is not None and output_file.suffix.lower() == ".xlsx"
     file_format: Literal["csv", "xlsx"] = "xlsx" if is_workbook else "csv"
     with Client.from_config(config_file) as client:
-        write_output(client.get_template(resolve_session_id(client, session), file_format), output_file)
+        session_id = resolve_session_id(client, session)
+        write_output(client.get_template(session_id, file_format), output_file)
+        _print_cost_definition(client, session_id, sys.stderr)
+
+
+def _print_cost_definition(client: Client, session_id: str, output: TextIO) -> None:
+    definition = client.get_cost_definition(session_id)
+    for label, text in (("Currency:", definition.currency), ("Includes:", definition.cost_includes)):
+        if text is not None:
+            print(f"{label:<10} {escape_text(text)}", file=output)
 
 
 @app.command("submit")
@@ -226,7 +235,10 @@ def show_status(
     with Client.from_config(config_file) as client:
         session_id = resolve_session_id(client, session)
         try:
-            _print_session(client.get_session(session_id), as_json)
+            info = client.get_session(session_id)
+            _print_session(info, as_json)
+            if info.status == "open" and not as_json:
+                _print_cost_definition(client, session_id, sys.stdout)
         except NotFoundError:  # The search raises UnavailableError if the node is still fetching sessions.
             client.get_session_page(SessionListQuery(limit=1, id_prefix=session_id))
             raise

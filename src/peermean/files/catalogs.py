@@ -1,5 +1,6 @@
 """Reads a session's lanes from an organizer's spreadsheet."""
 
+import codecs
 import contextlib
 import re
 from collections.abc import Container, Iterable, Sequence
@@ -26,6 +27,14 @@ _LANE_COLUMNS = (("lane",), ("origin", "destination"))
 _DEFAULT_PRICE = re.compile("default[ -]?price")
 _AMOUNT_TEXT = re.compile(r"[$€£]|[0-9][.,][0-9]{2}")
 _LENGTH = re.compile(r"[0-9]{2} ?ft\.?", re.I)  # `Ft` is also the sign of the forint.
+
+
+def is_session_document(data: bytes) -> bool:
+    return data.removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"{")
+
+
+def split_names(text: str) -> list[str]:
+    return [name.strip() for name in text.split(",") if name.strip()]
 
 
 def read_catalog(data: bytes, attribute_names: Sequence[str] | None, options: ReadOptions) -> list[LaneSpec]:

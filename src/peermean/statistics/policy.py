@@ -4,6 +4,7 @@ import numpy as np
 
 from peermean.errors import InvalidInputError
 from peermean.membership.policy import SessionPolicy
+from peermean.statistics.data_age import check_closing_time
 from peermean.statistics.spec import Objective, SessionSpec
 from peermean.statistics.vector.channels import compute_capacity
 
@@ -17,6 +18,7 @@ def check_policy(spec: SessionSpec, policy: SessionPolicy, member_count: int) ->
     if spec.mode == "exact" and not policy.allow_exact:
         raise InvalidInputError('the roster\'s policy does not allow "mode": "exact" (allow_exact is false)')
     _check_ranges(spec, policy, member_count)
+    check_closing_time(spec.period, spec.closes_at, policy.min_data_age_days)
     _check_maximum("max_volume", spec.max_volume or 0, "max_volume", policy.max_volume)
     _check_maximum("grace_seconds", spec.grace_seconds, "max_grace_seconds", policy.max_grace_seconds)
     if spec.needs_buckets:

@@ -10,7 +10,7 @@ from collections.abc import Mapping, Sequence
 from datetime import datetime
 from functools import cached_property
 from itertools import islice
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
@@ -19,8 +19,11 @@ from numpy.typing import NDArray
 
 from peermean.errors import InvalidInputError
 from peermean.statistics.catalog import Catalog, LaneSpec
+from peermean.statistics.markets import EncodedMarkets, Market, encode_markets
 
-ENCODING_VERSION = 2
+ENCODING_VERSION = 3
+# Has no `currency`, `cost_includes` or `markets`. A session without them keeps it, and thus its ID.
+BASIC_ENCODING_VERSION = 2
 # Has no `mode`, so its sessions are exact. Stored announcements keep it, because session IDs cover it.
 LEGACY_ENCODING_VERSION = 1
 DEFAULT_MODE: "Mode" = "protected"
@@ -93,10 +96,16 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     mode: Mode = DEFAULT_MODE
     grace_seconds: float = DEFAULT_GRACE_SECONDS
     """A member that is absent at the close for at most this long is counted."""
+    currency: str | None = None
+    """An ISO 4217 code. The reader rejects a file that states another currency."""
+    cost_includes: str | None = None
+    """What a cost must and must not contain, such as fuel and tolls. Members see it before they submit."""
+    markets: Sequence[Market] = ()
 
     def __post_init__(self) -> None:
-        if isinstance(self.lanes, list):
-            msgspec.structs.force_setattr(self, "lanes", tuple(self.lanes))
+        for name in ("lanes", "markets"):
+            if isinstance(value := getattr(self, name), list):
+                msgspec.structs.force_setattr(self, name, tuple(value))
 
     @cached_property
     def catalog(self) -> Catalog:
@@ -106,8 +115,10 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     @property
     def encoding_version(self) -> int:
         """The version that the specification was decoded from, which also selects its layout."""
+        if self.currency is not None or self.cost_includes is not None or self.markets:
+            return ENCODING_VERSION
         is_legacy = isinstance(self.lanes, Catalog) and self.lanes.is_legacy and self.mode == "exact"
-        return LEGACY_ENCODING_VERSION if is_legacy else ENCODING_VERSION
+        return LEGACY_ENCODING_VERSION if is_legacy else BASIC_ENCODING_VERSION
 
     @property
     def lane_count(self) -> int:
@@ -175,14 +186,14 @@ class _EncodedSpec(Struct, array_like=True, forbid_unknown_fields=True):
     bounds: memoryview
     attributes: memoryview | None = None
     default_prices: memoryview | None = None
+    markets: memoryview | None = None
 
 
 _encoder = msgspec.msgpack.Encoder(order="deterministic")
 _decoder = msgspec.msgpack.Decoder(_EncodedSpec)
 
 
-def decode_spec(json_bytes: bytes | str, replacements: Mapping[str, object] | None = None) -> SessionSpec:
-    """Parse the JSON form, where `closes_at` may also be an ISO 8601 time with a UTC offset."""
+def load_spec_document(json_bytes: bytes | str) -> dict[str, Any]:
     try:
         text = json_bytes if isinstance(json_bytes, str) else json_bytes.decode("utf-8-sig")
         if next(islice(_JSON_TOKEN.finditer(text), MAX_JSON_TOKEN_COUNT, None), None):
@@ -193,9 +204,19 @@ def decode_spec(json_bytes: bytes | str, replacements: Mapping[str, object] | No
         document = msgspec.json.decode(text)
     except (ValueError, msgspec.DecodeError, RecursionError) as error:
         raise InvalidInputError(f"the session is not valid JSON: {error}") from error
-    if isinstance(document, dict) and replacements:
-        document |= replacements
-    if isinstance(document, dict) and isinstance(document.get("closes_at"), str):
+    if not isinstance(document, dict):
+        raise InvalidInputError("invalid session: expected a JSON object")
+    return document
+
+
+def decode_spec(
+    json_bytes: bytes | str,
+    replacements: Mapping[str, object] | None = None,
+    defaults: Mapping[str, object] | None = None,
+) -> SessionSpec:
+    """Parse the JSON form, where `closes_at` may also be an ISO 8601 time with a UTC offset."""
+    document = {**(defaults or {}), **load_spec_document(json_bytes), **(replacements or {})}
+    if isinstance(document.get("closes_at"), str):
         document["closes_at"] = _parse_time(document["closes_at"])
     try:
         return msgspec.convert(document, SessionSpec)
@@ -210,17 +231,25 @@ def encode_spec(spec: SessionSpec) -> bytes:
     mode = DEFAULT_MODE if version == LEGACY_ENCODING_VERSION else spec.mode
     # The round trip turns an integer in a float field into a float.
     parameters = _EncodedParameters(
-        **msgspec.structs.asdict(msgspec.structs.replace(spec, lanes=(), mode=mode))
+        **msgspec.structs.asdict(msgspec.structs.replace(spec, lanes=(), markets=(), mode=mode))
     )
     parameters = msgspec.msgpack.decode(_encoder.encode(parameters), type=_EncodedParameters)
+    # msgspec sizes a map's header for all fields of a Struct, so a new field would change every encoding.
+    encoded_parameters = msgspec.msgpack.encode(msgspec.msgpack.decode(_encoder.encode(parameters)))
     bound_type: Literal["<i4", "<i8"] = "<i4" if (np.abs(spec.bounds) < 2**31).all() else "<i8"
     encoded_names = memoryview(spec.catalog.shared_names.canonical_encoding)
     bounds = memoryview(spec.bounds.astype(bound_type).tobytes())
     # The fields of `_EncodedSpec`. Empty ones at the end are absent, as in the releases before them.
-    columns = [spec.catalog.encode_attributes(), spec.catalog.encode_default_prices()]
+    columns = [
+        spec.catalog.encode_attributes(),
+        spec.catalog.encode_default_prices(),
+        encode_markets(spec.markets),
+    ]
     while columns and not columns[-1]:
         columns.pop()
-    return _encoder.encode([version, parameters, encoded_names, bound_type, bounds, *columns])
+    return _encoder.encode(
+        [version, msgspec.Raw(encoded_parameters), encoded_names, bound_type, bounds, *columns]
+    )
 
 
 def decode_encoded_spec(data: bytes) -> SessionSpec:
@@ -230,12 +259,13 @@ def decode_encoded_spec(data: bytes) -> SessionSpec:
         raise ValueError(f"decimals {encoded.parameters.decimals} is out of range")
     bounds = np.frombuffer(encoded.bounds, encoded.bound_type).reshape(2, -1)
     is_legacy = encoded.version == LEGACY_ENCODING_VERSION
-    prices = None if encoded.default_prices is None else np.frombuffer(encoded.default_prices, "<f8")
+    prices = np.frombuffer(encoded.default_prices, "<f8") if encoded.default_prices else None
     catalog = Catalog(
         encoded.encoded_names, bounds, encoded.parameters.scale, is_legacy, encoded.attributes or b"", prices
     )
     mode = "exact" if is_legacy else encoded.parameters.mode
-    parameters = msgspec.structs.replace(encoded.parameters, lanes=catalog, mode=mode)
+    markets = EncodedMarkets(encoded.markets) if encoded.markets else ()
+    parameters = msgspec.structs.replace(encoded.parameters, lanes=catalog, markets=markets, mode=mode)
     return SessionSpec(**msgspec.structs.asdict(parameters))
 
 
@@ -259,10 +289,10 @@ def _parse_time(text: str) -> float:
     return time.timestamp()
 
 
-def _describe_lane(document: object, error: msgspec.ValidationError) -> str:
+def _describe_lane(document: dict[str, Any], error: msgspec.ValidationError) -> str:
     """Name the lane at which `error` occurred, because its message only gives the index."""
     match = re.search(r"at `\$\.lanes\[(\d+)\][.\w]*`$", str(error))
-    if match is None or not isinstance(document, dict):
+    if match is None:
         return ""
     lane = document["lanes"][int(match[1])]
     return f" (lane {lane['lane']!r})" if isinstance(lane, dict) and "lane" in lane else ""

@@ -1,6 +1,7 @@
 """The rules and limits that a session specification must satisfy. Every node applies the same ones."""
 
 import math
+import re
 from collections import Counter
 
 import msgspec
@@ -12,9 +13,10 @@ from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.membership.policy import MAX_GRACE_SECONDS
 from peermean.statistics.catalog import is_printable
 from peermean.statistics.exact.ranks import list_edge_elements
+from peermean.statistics.markets import MAX_LOCATION_COUNT
+from peermean.statistics.names import normalize_location, normalize_name
 from peermean.statistics.pricing.constraints import PriceConstraints
 from peermean.statistics.spec import (
-    ENCODING_VERSION,
     STATISTIC_NAMES,
     Objective,
     SessionSpec,
@@ -24,6 +26,7 @@ from peermean.statistics.spec import (
 
 MAX_LANE_COUNT = 50_000
 MAX_NAME_LENGTH = 200
+MAX_DESCRIPTION_LENGTH = 1_000
 MAX_ENCODED_SPEC_BYTES = 128 * 2**20
 """Admits the most lanes, attributes and constraint terms with the longest names in any script."""
 MAX_DECIMALS = 9
@@ -53,6 +56,8 @@ def validate_spec(spec: SessionSpec, member_count: int) -> None:
     _check_lane_names(spec)
     _check_ranges(spec)
     _check_attributes(spec)
+    _check_cost_definition(spec)
+    _check_markets(spec)
     _check_statistics(spec)
     if spec.objective is not None:
         _check_objective(spec, spec.objective)
@@ -74,7 +79,7 @@ def verify_encoded_spec(data: bytes, member_count: int) -> SessionSpec:
     except (msgspec.DecodeError, RecursionError) as error:
         raise ValueError(f"malformed session encoding: {error}") from error
     if encode_spec(spec) != data:
-        raise ValueError(f"the session encoding is not canonical for version {ENCODING_VERSION}")
+        raise ValueError(f"the session encoding is not canonical for version {spec.encoding_version}")
     return spec
 
 
@@ -100,11 +105,11 @@ def exposes_highest_cost(spec: SessionSpec) -> bool:
     return spec.mode == "exact" and spec.trim_count < 2 and "trimmed_mean" in spec.statistics and has_average
 
 
-def _check_name(field: str, name: str) -> None:
+def _check_name(field: str, name: str, max_length: int = MAX_NAME_LENGTH) -> None:
     if not name.strip() or not is_printable(name):
         raise InvalidInputError(f"{field} {name[:MAX_NAME_LENGTH]!r} is empty or has unprintable characters")
-    if len(name) > MAX_NAME_LENGTH:
-        raise LimitExceededError(f"{field} {name[:40]!r}... is longer than {MAX_NAME_LENGTH} characters")
+    if len(name) > max_length:
+        raise LimitExceededError(f"{field} {name[:40]!r}... is longer than {max_length} characters")
 
 
 def _check_interval(field: str, value: float, minimum: float, maximum: float) -> None:
@@ -158,6 +163,33 @@ def _check_attributes(spec: SessionSpec) -> None:
                 _check_name(f"attribute {name!r}: the value", value)
             elif value is not None:
                 _check_interval(f"attribute {name!r}", value, -MAX_MAGNITUDE_UNITS, MAX_MAGNITUDE_UNITS)
+
+
+def _check_cost_definition(spec: SessionSpec) -> None:
+    if spec.currency is not None and not re.fullmatch("[A-Z]{3}", spec.currency):
+        raise InvalidInputError(f"currency is {spec.currency[:40]!r}, expected an ISO 4217 code such as USD")
+    if spec.cost_includes is not None:
+        _check_name("cost_includes", spec.cost_includes, MAX_DESCRIPTION_LENGTH)
+
+
+def _check_markets(spec: SessionSpec) -> None:
+    if (count := sum(1 + len(item.locations) for item in spec.markets)) > MAX_LOCATION_COUNT:
+        raise LimitExceededError(
+            f"{count:,} markets and locations exceed the limit of {MAX_LOCATION_COUNT:,}"
+        )
+    markets_by_location: dict[str, str] = {}
+    for item in spec.markets:
+        _check_name("market", item.market)
+        market = normalize_name(item.market)
+        for location in (item.market, *item.locations):
+            _check_name(f"market {item.market!r}: the location", location)
+            if re.fullmatch("[0-9]{1,2}", location.strip()) and location != item.market:
+                raise InvalidInputError(
+                    f"market {item.market!r}: the location {location!r} is no ZIP prefix; "
+                    "write three digits, with their leading zeros"
+                )
+            if (other := markets_by_location.setdefault(normalize_location(location), market)) != market:
+                raise InvalidInputError(f"location {location!r} is in the markets {other!r} and {market!r}")
 
 
 def _check_statistics(spec: SessionSpec) -> None:

@@ -8,8 +8,9 @@ from peermean.errors import InvalidInputError
 from peermean.files.costs.findings import Findings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import Cell, normalize_text
-from peermean.files.readers.dates import DateParser, parse_period
+from peermean.files.readers.dates import DateParser
 from peermean.files.readers.tables import Table
+from peermean.statistics.periods import parse_period
 
 
 def list_filter_columns(options: ReadOptions) -> list[str]:

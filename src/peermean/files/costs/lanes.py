@@ -4,6 +4,7 @@ import re
 from collections.abc import Sequence
 from functools import cached_property, lru_cache
 
+from peermean.files.costs.locations import LocationIndex
 from peermean.files.readers.cells import Cell
 from peermean.files.readers.grids import DELIMITERS
 from peermean.files.readers.numbers import is_number
@@ -40,7 +41,18 @@ class LaneMatcher:
         return self._separator.join(_PART_SEPARATOR.join(filter(None, parts)) for parts in ends)
 
     def find_lane(self, name: str) -> int | None:
-        """Return the catalog index of `name`."""
+        """Return the catalog index of `name`, whose ends may also be locations in the session's markets."""
+        index = self._find_named_lane(name)
+        if index is None and self._spec.markets:
+            indexes = {
+                self._find_named_lane(origin + separator + destination)
+                for origin, destination in self._locations.find_market_pairs(name)
+                for separator in (self._separator, " to ")
+            } - {None}
+            return indexes.pop() if len(indexes) == 1 else None
+        return index
+
+    def _find_named_lane(self, name: str) -> int | None:
         index = self._spec.lane_indexes.get(name)
         if index is None:
             index = self._spec.lane_indexes.get(name.removeprefix(TEXT_PREFIX))
@@ -71,7 +83,9 @@ class LaneMatcher:
 
     def find_lanes(self, cells: Sequence[Cell]) -> set[int]:
         """Return the catalog indexes of all lanes whose names consist of any of `cells`, in any order."""
-        parts = {_split_words(str(cell)[:500], self._separator) for cell in cells} - {()}
+        texts = {str(cell)[:500] for cell in cells}
+        texts |= set(filter(None, map(self._locations.find_market, texts)))
+        parts = {_split_words(text, self._separator) for text in texts} - {()}
         indexes: set[int] = set()
         prefixes: set[tuple[str, ...]] = {()}
         while prefixes:
@@ -81,7 +95,12 @@ class LaneMatcher:
 
     def is_name_part(self, cell: Cell, lane_index: int) -> bool:
         words = _split_words(self._spec.lane_names[lane_index], self._separator)
-        return set(_split_words(str(cell), self._separator)) <= set(words)
+        texts = filter(None, (self._locations.find_market(str(cell)),))
+        return any(set(_split_words(text, self._separator)) <= set(words) for text in (str(cell), *texts))
+
+    @cached_property
+    def _locations(self) -> LocationIndex:
+        return LocationIndex(self._spec.markets, self._separator)
 
     @cached_property
     def _prefixes(self) -> dict[tuple[str, ...], list[int]]:

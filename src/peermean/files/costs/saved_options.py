@@ -19,8 +19,8 @@ from peermean.files.costs.cost_tables import CostFile
 from peermean.files.meanings import merge_entries
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions, parse_read_options
 from peermean.files.readers.cells import normalize_column_name
-from peermean.files.readers.dates import parse_period
 from peermean.files.readers.numbers import is_number
+from peermean.statistics.periods import parse_period
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 

@@ -171,7 +171,8 @@ def _read_records(
 ) -> tuple[dict[int, list[Record]], set[str]]:
     """Return the records of each served lane, by catalog index, in file order, and all filtered values."""
     records: dict[int, list[Record]] = {}
-    parser = NumberParser((cell for table in file.tables for cell in table.read_value_cells()), separator)
+    cells = (cell for table in file.tables for cell in table.read_value_cells())
+    parser = NumberParser(cells, separator, spec.currency)
     readers = [RecordReader(table, spec, options, parser, findings, records) for table in file.tables]
     for source, reader in zip(file.tables, readers, strict=True):
         findings.sheet = source.table.grid.title if len(readers) > 1 else None

@@ -18,7 +18,14 @@ _SIGN_TABLE = """
     GTQ q; BOB bs; EGP e£; AED د.إ; SAR ر.س ﷼; MAD dh; XOF cfa; XAF fcfa
 """  # noqa: RUF001
 _SIGN_ENTRIES = [entry.split() for entry in _SIGN_TABLE.split(";")]
-SHARED_SIGNS = frozenset({"$", "£", "¥", "￥", "kr", "fr", "rs", "cfa", "dh", "lei"})
+_SHARED_SIGN_TABLE = """
+    $ USD CAD MXN AUD NZD SGD HKD TWD ARS BRL CLP COP CUP DOP UYU BBD BMD BND BSD BZD FJD GYD JMD KYD LRD
+    NAD SBD SRD TTD XCD; £ GBP EGP FKP GIP LBP SHP SSP SYP; ¥ JPY CNY; ￥ JPY CNY; kr SEK NOK DKK ISK;
+    fr CHF XOF XAF XPF BIF CDF DJF GNF KMF RWF; rs INR PKR LKR NPR MUR SCR; cfa XOF XAF;
+    dh MAD AED; lei RON MDL
+"""
+_SHARED_SIGN_CODES = {sign: codes for sign, *codes in map(str.split, _SHARED_SIGN_TABLE.split(";"))}
+SHARED_SIGNS = frozenset(_SHARED_SIGN_CODES)
 """Signs of several currencies. Each stands for its code in the table, unless its row states another."""
 _CODES = {code.casefold(): code for code in _ISO_4217_CODES.split()} | {
     sign: code for code, *signs in _SIGN_ENTRIES for sign in signs
@@ -37,9 +44,10 @@ def find_currency_code(mark: str) -> str | None:
 
 
 class CurrencyChecker:
-    """Checks that all amounts of one file are in one currency."""
+    """Checks that all amounts of one file are in one currency, which is `session_code` if that is given."""
 
-    def __init__(self) -> None:
+    def __init__(self, session_code: str | None = None) -> None:
+        self._session_code = session_code
         self._first_mark = ""
         self._first_code = ""
 
@@ -52,7 +60,13 @@ class CurrencyChecker:
         is_specific = cell_mark and cell_mark.casefold().removesuffix(".") not in SHARED_SIGNS
         if cell_mark and is_specific and (find_currency_code(cell_mark) or cell_mark.upper()) != code:
             raise CurrencyError(f"has currency {cell_mark}, but its row or header has {column_mark[:20]}")
-        if not self._first_code:
+        if self._session_code:
+            if self._session_code not in _SHARED_SIGN_CODES.get(mark.casefold().removesuffix("."), [code]):
+                raise CurrencyError(
+                    f"has currency {mark[:20]}, but the session's currency is {self._session_code}; "
+                    "convert all costs to it"
+                )
+        elif not self._first_code:
             self._first_mark, self._first_code = mark, code
         elif code != self._first_code:
             raise CurrencyError(

@@ -1,6 +1,5 @@
-"""Parses the dates of a load export, and the names of calendar periods."""
+"""Parses the dates of a load export."""
 
-import calendar
 import contextlib
 import re
 from collections.abc import Iterable
@@ -20,31 +19,12 @@ _DATE = re.compile(
 _COMPACT_DATE = re.compile(rf"([12][0-9]{{3}})([0-9]{{2}})([0-9]{{2}})(?:[0-9]{{4}}|[0-9]{{6}})?{_TIME}")
 _SERIAL_DATE = re.compile(r"[3-6][0-9]{4}(?:[.,][0-9]+)?")  # A spreadsheet's day number, from 1982 to 2091.
 _SERIAL_EPOCH = date(1899, 12, 30)
-_PERIOD = re.compile(r"([0-9]{4})(?:[- ]?q([1-4])|-w([0-9]{2})|-([0-9]{2})(?:-([0-9]{2}))?)?")
 _FORMAT_TOKEN = re.compile(r'\[[^\]]*\]|"([^"]*)"|\\(.)|(y+|m+|d+)')
 _ORDERS: tuple[DateOrder, ...] = ("mdy", "dmy")
 
 
 class DateFormatError(ValueError):
     """The message continues a sentence whose subject is the cell."""
-
-
-def parse_period(period: str) -> tuple[date, date] | None:
-    """Return the first and last day of `2027`, `2027-Q1`, `2027-01`, `2027-W05` or `2027-01-31`."""
-    match = _PERIOD.fullmatch(period.strip().lower())
-    if match is None:
-        return None
-    year, quarter, week, month, day = (int(group or 0) for group in match.groups())
-    try:
-        if match[3]:
-            monday = date.fromisocalendar(year, week, 1)
-            return monday, monday + timedelta(days=6)
-        if match[5]:
-            return date(year, month, day), date(year, month, day)
-        first, last = (month, month) if match[4] else (3 * quarter - 2, 3 * quarter) if quarter else (1, 12)
-        return date(year, first, 1), date(year, last, calendar.monthrange(year, last)[1])
-    except (ValueError, OverflowError):
-        return None
 
 
 def format_date_cell(cell: DateText) -> str:

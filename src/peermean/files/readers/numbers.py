@@ -120,11 +120,13 @@ def _parse_readings(text: str) -> tuple[dict[DecimalSeparator, Decimal], str | N
 class NumberParser:
     """Parses the numeric cells of one file, which share a decimal separator and a currency."""
 
-    def __init__(self, cells: Iterable[Cell], decimal_separator: DecimalSeparator | None) -> None:
+    def __init__(
+        self, cells: Iterable[Cell], decimal_separator: DecimalSeparator | None, currency: str | None = None
+    ) -> None:
         """`cells` is consumed only if a cell turns out to be ambiguous."""
         self._cells = cells
         self._decimal_separator = decimal_separator
-        self._currency_checker = CurrencyChecker()
+        self._currency_checker = CurrencyChecker(currency)
 
     def parse_cell(self, cell: Cell, row_currency: str = "") -> Decimal:
         """`row_currency` is the content of the row's currency column."""

@@ -8,7 +8,6 @@ import contextlib
 from peermean.api.config import StandingSubmission
 from peermean.errors import ConflictError, NotFoundError
 from peermean.files.periods import sort_period_indexes
-from peermean.files.readers.dates import parse_period
 from peermean.node.automation.export_decisions import (
     DAY_SECONDS,
     EarlierSession,
@@ -18,6 +17,7 @@ from peermean.node.automation.export_decisions import (
 from peermean.node.automation.export_files import ExportFile
 from peermean.node.automation.export_store import ExportStore
 from peermean.node.owner.sessions import SessionService
+from peermean.statistics.periods import parse_period
 from peermean.storage.session_table import SessionFilter, SessionRow
 
 MIN_STATIC_AGE_DAYS = 100

@@ -6,7 +6,7 @@ Both are derived from the node's sessions on every run, so a restart neither rep
 import asyncio
 import logging
 from collections.abc import Callable, Coroutine, Iterable
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -22,24 +22,9 @@ from peermean.node.automation.standing import StandingSubmitter, get_action_name
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import EngineGroup
 from peermean.node.runtime.guarded_tasks import run_guarded
-from peermean.statistics.names import normalize_session_name
 from peermean.statistics.spec import LEGACY_ENCODING_VERSION, SessionSpec, decode_spec
-from peermean.storage.session_table import SessionFilter
 
 logger = logging.getLogger(__name__)
-
-
-def get_period(every: str, now: datetime) -> tuple[str, datetime]:
-    """Return the name and the start of the day, ISO week, month or quarter that contains `now`."""
-    midnight = now.replace(hour=0, minute=0, second=0, microsecond=0)
-    if every == "day":
-        return f"{now:%Y-%m-%d}", midnight
-    if every == "week":
-        return f"{now:%G-W%V}", midnight - timedelta(days=now.weekday())
-    if every == "month":
-        return f"{now:%Y-%m}", midnight.replace(day=1)
-    quarter_index = (now.month - 1) // 3
-    return f"{now.year}-Q{quarter_index + 1}", midnight.replace(month=3 * quarter_index + 1, day=1)
 
 
 class Automation:
@@ -128,15 +113,13 @@ class Automation:
         check_period(rule.every, self._sessions.get_session_policy().min_period_hours)
         spec = read_spec()
         now = datetime.now(UTC)
-        period, start = get_period(rule.every, now)
-        closes_at = start + timedelta(hours=rule.open_hours)
-        query = SessionFilter(normalized_name=normalize_session_name(spec.topic, period))
-        if now >= closes_at or self._sessions.find_rows(query) or self._sessions.lacks_own_sessions():
+        run = self._schedules.find_next_run(rule, spec.topic, now)
+        if now.timestamp() < run.opens_at or self._sessions.lacks_own_sessions():
             return
-        if not await self._sessions.periods.has_unfetched_session(spec.topic, period):
+        if not await self._sessions.periods.has_unfetched_session(spec.topic, run.period):
             # A catalog of release 0.1.0 would keep its encoding, which takes no inputs.
             lanes = tuple(spec.lanes) if spec.encoding_version == LEGACY_ENCODING_VERSION else spec.lanes
-            spec = msgspec.structs.replace(spec, lanes=lanes, period=period, closes_at=closes_at.timestamp())
+            spec = msgspec.structs.replace(spec, lanes=lanes, period=run.period, closes_at=run.closes_at)
             await self._sessions.announce_session(spec, lambda: self._check_rule_current(rule))
 
     def _check_rule_current(self, rule: RecurringSession | Schedule) -> None:

@@ -1,13 +1,19 @@
 """Recurring topics that an organizer sets through the API. `automation` announces their sessions."""
 
+from datetime import UTC, datetime
+
 import msgspec
 
-from peermean.api.documents import Schedule, ScheduleQuery
+from peermean.api.config import RecurringSession, check_delay
+from peermean.api.documents import Schedule, ScheduledRun, ScheduleQuery
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError
+from peermean.node.automation.schedule_runs import list_runs
 from peermean.node.owner.sessions import SessionService
 from peermean.protocol.core.frames import encode
-from peermean.statistics.names import normalize_name
+from peermean.statistics.data_age import check_closing_time
+from peermean.statistics.names import normalize_name, normalize_session_name
+from peermean.storage.session_table import SessionFilter
 from peermean.storage.store import Store
 
 SHORTEST_PERIOD_HOURS = {"day": 24, "week": 7 * 24, "month": 28 * 24, "quarter": 90 * 24}
@@ -36,17 +42,34 @@ class ScheduleStore:
         schedules = (msgspec.msgpack.decode(data, type=Schedule) for data in stored)
         return sorted(schedules, key=lambda schedule: schedule.topic)
 
+    def describe_schedule(self, schedule: Schedule) -> Schedule:
+        next_run = self.find_next_run(schedule, schedule.topic, datetime.now(UTC))
+        return msgspec.structs.replace(schedule, next_run=next_run)
+
+    def find_next_run(self, rule: RecurringSession | Schedule, topic: str, now: datetime) -> ScheduledRun:
+        """Return the first run that has neither closed nor a session with its topic and period."""
+
+        def has_session(run: ScheduledRun) -> bool:
+            name = normalize_session_name(topic, run.period)
+            return bool(self._sessions.find_rows(SessionFilter(normalized_name=name)))
+
+        return next(run for run in list_runs(rule, now) if not has_session(run))
+
     async def save_schedule(self, session_id: str, query: ScheduleQuery) -> Schedule:
         session, organizer = self._sessions.get_session(session_id), self._sessions.get_organizer(session_id)
         if organizer != self._own_name:
             raise ForbiddenError(f"only the organizer {organizer} can repeat session {session_id}")
         if query.open_hours > (max_hours := SHORTEST_PERIOD_HOURS[query.every]):
             raise InvalidInputError(f"open_hours is {query.open_hours:g}, expected at most {max_hours}")
-        check_period(query.every, self._sessions.get_session_policy().min_period_hours)
-        schedule = Schedule(session.topic, session.id, query.every, query.open_hours)
+        check_delay(query.delay_hours, query.open_hours)
+        policy = self._sessions.get_session_policy()
+        check_period(query.every, policy.min_period_hours)
+        schedule = Schedule(session.topic, session.id, **msgspec.structs.asdict(query))
+        run = self.find_next_run(schedule, session.topic, datetime.now(UTC))
+        check_closing_time(run.period, run.closes_at, policy.min_data_age_days)
         self._store.write(_get_key(session.topic), encode(schedule))
         await self._sessions.wait_until_durable()
-        return schedule
+        return self.describe_schedule(schedule)
 
     async def delete_schedule(self, topic: str) -> None:
         """An empty value remains, so that a repeated request succeeds too, and only once it is durable."""

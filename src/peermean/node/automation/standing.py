@@ -36,7 +36,6 @@ from peermean.errors import (
 )
 from peermean.files.costs.submissions import ParsedFile
 from peermean.files.options import ReadOptions, parse_read_options
-from peermean.files.readers.dates import parse_period
 from peermean.node.automation.export_decisions import (
     DAY_SECONDS,
     Decision,
@@ -52,6 +51,7 @@ from peermean.node.automation.export_periods import check_export_period
 from peermean.node.automation.export_store import ExportStore
 from peermean.node.owner.private_text import mark_private
 from peermean.node.owner.sessions import AutomaticInput, SessionService
+from peermean.statistics.periods import parse_period
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.submission import Submission, create_empty_submission
 

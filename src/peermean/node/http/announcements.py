@@ -1,7 +1,6 @@
 """Turns an organizer's session document, spreadsheet of lanes or earlier session into a specification."""
 
 import asyncio
-import codecs
 from functools import partial
 from typing import Any
 
@@ -9,7 +8,7 @@ import msgspec
 
 from peermean.api.documents import AnnouncementQuery
 from peermean.errors import InvalidInputError
-from peermean.files.catalogs import read_catalog
+from peermean.files.catalogs import is_session_document, read_catalog, split_names
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import normalize_column_name
 from peermean.node.owner.sessions import SessionService
@@ -19,19 +18,16 @@ _OBJECTIVE_PARAMETERS = ("below_cost_penalty", "max_slope")
 
 
 async def read_announcement(data: bytes, query: AnnouncementQuery, sessions: SessionService) -> SessionSpec:
-    """The parameters of `query` replace the fields of a document or of the session `query.copy_from`."""
+    """The parameters of `query` replace a document's fields, and those the ones of `query.copy_from`."""
     fields = _parse_fields(query)
-    is_document = data.removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"{")
+    is_document = is_session_document(data)
     if not is_document:
         spec = await _assemble_spec(query.copy_from, fields, sessions)
-    elif query.copy_from is None:
-        async with sessions.announcement_lock:
-            spec = await asyncio.to_thread(decode_spec, data, fields)
     else:
-        raise InvalidInputError(
-            "a copied session takes a spreadsheet of lanes or no file, but no JSON document"
-        )
-    names = None if query.attributes is None else _split_names(query.attributes)
+        defaults = _copy_fields(query.copy_from, sessions)
+        async with sessions.announcement_lock:
+            spec = await asyncio.to_thread(decode_spec, data, fields, defaults)
+    names = None if query.attributes is None else split_names(query.attributes)
     if not is_document and (data or query.copy_from is None):
         options = ReadOptions(sheet=query.sheet, decimal_separator=query.decimal_separator)
         lanes = await sessions.uploads.run_in_worker(partial(read_catalog, data, names, options))
@@ -51,7 +47,7 @@ def _parse_fields(query: AnnouncementQuery) -> dict[str, Any]:
         if name in SessionSpec.__struct_fields__ and name != "objective"
     }
     if query.statistics is not None:
-        fields["statistics"] = _split_names(query.statistics)
+        fields["statistics"] = split_names(query.statistics)
     if query.closes_at is not None:
         fields["closes_at"] = (
             float(query.closes_at) if query.closes_at.isdecimal() else query.closes_at or None
@@ -63,13 +59,18 @@ async def _assemble_spec(
     source_id: str | None, fields: dict[str, Any], sessions: SessionService
 ) -> SessionSpec:
     """Apply `fields` to a copy of the session `source_id`, or else to a session without lanes."""
-    if source_id is not None:
-        source = msgspec.to_builtins(sessions.get_spec(source_id), enc_hook=list)
-        fields = source | {"period": None, "closes_at": None} | fields
+    fields = _copy_fields(source_id, sessions) | fields
     if missing_names := [name for name in ("topic", "period") if fields.get(name) is None]:
         raise InvalidInputError(f"a session without a JSON document needs {' and '.join(missing_names)}")
     async with sessions.announcement_lock:
         return await asyncio.to_thread(decode_spec, '{"lanes": []}', fields)
+
+
+def _copy_fields(source_id: str | None, sessions: SessionService) -> dict[str, Any]:
+    if source_id is None:
+        return {}
+    fields = msgspec.to_builtins(sessions.get_spec(source_id), enc_hook=list)
+    return {name: value for name, value in fields.items() if name not in ("period", "closes_at")}
 
 
 def _select_attributes(spec: SessionSpec, names: list[str]) -> SessionSpec:
@@ -78,7 +79,7 @@ def _select_attributes(spec: SessionSpec, names: list[str]) -> SessionSpec:
     selected_names = set(map(normalize_column_name, names))
     # An attribute with a comma in its name arrives as several names.
     name_parts = {
-        attribute: set(map(normalize_column_name, _split_names(attribute)))
+        attribute: set(map(normalize_column_name, split_names(attribute)))
         for attribute in {attribute for lane in lanes for attribute in lane.attributes}
     }
     kept = {attribute: parts for attribute, parts in name_parts.items() if parts and parts <= selected_names}
@@ -104,7 +105,3 @@ def _update_objective(objective: Objective | None, query: AnnouncementQuery) -> 
     if objective is None and values:
         raise InvalidInputError(f"{next(iter(values))} applies only to a price session; set objective")
     return objective and msgspec.structs.replace(objective, **values)
-
-
-def _split_names(text: str) -> list[str]:
-    return [name.strip() for name in text.split(",") if name.strip()]

@@ -211,7 +211,8 @@ class _Handlers:
         return _encode_response(await self._node.schedules.save_schedule(request.match_info["id"], query))
 
     async def list_schedules(self, request: web.Request) -> web.Response:
-        return _encode_response(ScheduleList(self._node.schedules.list_schedules()))
+        store = self._node.schedules
+        return _encode_response(ScheduleList(list(map(store.describe_schedule, store.list_schedules()))))
 
     async def unschedule_topic(self, request: web.Request) -> web.Response:
         await self._node.schedules.delete_schedule(_parse_query(request, TopicQuery).topic)

@@ -25,6 +25,7 @@ from peermean.protocol.sessions.exposure import Charge, ExposureLedger, Standing
 from peermean.protocol.sessions.history import HISTORY_PREFIX
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.repeats import SUMMARY_PREFIX, RepeatSearch
+from peermean.statistics.data_age import check_data_age
 from peermean.statistics.names import normalize_name
 from peermean.statistics.policy import check_policy
 from peermean.statistics.repeats.differencing import summarize_submission
@@ -133,6 +134,7 @@ class SubmissionStore:
             raise ConflictError("a standing submission cannot replace a manual submission or a withdrawal")
         check_policy(spec, self._policy, self._member_count)
         check_combination(spec)
+        check_data_age(spec.period, self._policy.min_data_age_days, self._host.get_unix_seconds())
         summary = standing.summary if standing else summarize_submission(spec, submission)
         is_exact = spec.mode == "exact"
         if not (is_exact and allow_repeat):

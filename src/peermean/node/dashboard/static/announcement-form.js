@@ -19,6 +19,8 @@ const DEFAULT_VALUES = {
   decimals: "",
   mode: "protected",
   grace_seconds: "",
+  currency: "",
+  cost_includes: "",
 };
 
 function createField(control, description, label) {
@@ -89,9 +91,11 @@ function createRareFields() {
   const fields = createElement(
     "div",
     { class: "options" },
+    createInputField("currency", "The ISO 4217 code of all costs, such as USD."),
+    createInputField("cost_includes", "What a cost must contain, such as linehaul and fuel."),
     createInputField("decimals", "Decimal places of a cost.", { type: "number", placeholder: 2 }),
     createField(createSelect("mode", MODES), "Exact figures can reveal costs, so a policy may forbid them."),
-    createInputField("grace_seconds", "How long the close waits for an absent node.", {
+    createInputField("grace_seconds", "How long the close waits for pending submissions, at most 20 s.", {
       ...DECIMAL_INPUT,
       placeholder: 0,
     }),

@@ -98,11 +98,15 @@ function describePrices({ type, below_cost_penalty: penalty = 1, max_slope: maxS
 export function createCatalogCard(spec) {
   const facts = {
     Needs: describeInput(spec),
+    ...(spec.currency && { Currency: spec.currency }),
+    ...(spec.cost_includes && { "Costs include": spec.cost_includes }),
     Publishes: describeOutput(spec),
     Protection: describeProtection(spec),
     ...(spec.objective && { Prices: describePrices(spec.objective) }),
     Closes: spec.closes_at ? formatTime(spec.closes_at) : "When the organizer closes it.",
-    ...(spec.grace_seconds > 0 && { Grace: `The close waits ${spec.grace_seconds} s for an absent node.` }),
+    ...(spec.grace_seconds > 0 && {
+      Grace: `The close waits ${Math.min(spec.grace_seconds, 20)} s for pending submissions.`,
+    }),
   };
   const summary = createElement("summary", {}, `Ranges of ${formatCount(spec.lanes.length, "lane")}`);
   const details = createElement("details", {}, summary);
