@@ -4,6 +4,8 @@ import pytest
 
 from peermean.testing.fault_run import FaultRun
 
+pytestmark = pytest.mark.dealing_only
+
 
 @pytest.mark.parametrize("seed", [4207858, 4218383])
 def test_session_without_a_departed_submitter_ends_within_the_progress_timeout(seed):

@@ -13,6 +13,7 @@ from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
+from peermean.testing.engine_adapter import describe_frame
 from peermean.testing.freight import generate_market
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_client import create_spec
@@ -81,17 +82,25 @@ def test_refusal_releases_the_lock(simulation):
     submit_same_data(simulation, session, 0)
 
 
-def test_exclusion_releases_the_lock_only_once_it_is_final(simulation):
-    session = FreightSession(simulation, 0, dense=True)
+@pytest.mark.sharded_only
+def test_pending_input_releases_its_lock_only_once_its_exclusion_is_final(simulation):
+    others = [member for member in MEMBERS if member != MEMBER]
+    session = FreightSession(simulation, 0, submitters=others, dense=True)
     other_session = FreightSession(simulation, 0, submitters=[], dense=True)
     submission = other_session.market.get_submission(MEMBER)
-    others = [member for member in MEMBERS if member != MEMBER]
+    stop_dropping = simulation.drop_frames(
+        lambda source, _, data: source == MEMBER and describe_frame(data).type_name == "Register"
+    )
+    call = simulation.start_submission(MEMBER, session.id, session.market.get_submission(MEMBER))
+    simulation.run_until(lambda: call.has_ended)
+    assert "is pending" in str(call.error)
     simulation.partition([MEMBER], others)
     session.close()
     assert session.list_counted(session.wait_for_result(others)) == others
     with pytest.raises(ConflictError, match=session.id):
         simulation.submit(MEMBER, other_session.id, submission)
     simulation.heal()
+    stop_dropping()
     simulation.wait_until_final(session.id, [MEMBER])
     simulation.submit(MEMBER, other_session.id, submission)
 
@@ -102,7 +111,7 @@ def test_input_without_lanes_is_an_error_and_a_withdrawal_is_not_taken_for_a_los
     empty = Submission(np.zeros(lane_count, np.bool_), np.zeros(lane_count, np.int64), None)
     with pytest.raises(InvalidInputError, match="serves no lane"):
         simulation.submit(MEMBER, session.id, empty)
-    node.execute(node.host, lambda: node.engine.owner.withdraw_input(session.id))
+    simulation.withdraw(MEMBER, session.id)
     submit_same_data(simulation, session, 1)
     session.close()
     result = session.wait_for_result(MEMBERS)

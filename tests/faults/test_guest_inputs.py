@@ -15,6 +15,8 @@ from tests.faults.test_recovery import replace_disk
 from tests.open_bugs.support import set_commit_latency
 from tests.protocol.absence_support import MEMBER_COUNT, ROSTER, create_retry_engine
 
+pytestmark = pytest.mark.dealing_only
+
 GUEST = next(member for member in range(1, MEMBER_COUNT) if 0 not in ROSTER.neighbors[member])
 NEIGHBORS = ROSTER.neighbors[GUEST]
 

@@ -8,6 +8,8 @@ from tests.faults.test_guest_inputs import GUEST, NEIGHBORS, lose_guest_dealing,
 from tests.faults.test_recovery import replace_disk
 from tests.protocol.absence_support import MEMBER_COUNT, ROSTER, create_retry_engine
 
+pytestmark = pytest.mark.dealing_only
+
 
 def waive_guest_entries(session):
     node = session.simulation.nodes[GUEST]

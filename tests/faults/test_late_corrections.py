@@ -1,17 +1,18 @@
 """A member that lacks the close acknowledges no change to its input that the result then ignores."""
 
-import contextlib
-
 import pytest
 
-from peermean.errors import ConflictError, UnavailableError
+from peermean.protocol.core.frames import Close
+from peermean.protocol.sessions.announcement import sign_close
 from peermean.testing.engine_adapter import describe_frame
 from peermean.testing.scenario import FreightSession
-from tests.protocol.chain_support import MEMBERS, create_simulation
+from tests.protocol.chain_support import MEMBERS, create_simulation, deliver_frames
+
+pytestmark = pytest.mark.sharded_only
 
 
 @pytest.mark.parametrize(("loses_disk", "restarts_again"), [(False, False), (True, False), (True, True)])
-def test_acknowledged_withdrawal_is_not_counted(loses_disk, restarts_again):
+def test_withdrawal_after_the_freeze_is_not_acknowledged(loses_disk, restarts_again):
     simulation = create_simulation()
     session, node = FreightSession(simulation, dense=True), simulation.nodes[5]
     informed_host = node.host if loses_disk else None
@@ -34,36 +35,32 @@ def test_acknowledged_withdrawal_is_not_counted(loses_disk, restarts_again):
             simulation.pause(member)
         simulation.restart(node.index)
         simulation.run_for(5.0)
-    is_withdrawn = False
-    with contextlib.suppress(ConflictError, UnavailableError):
-        node.engine.owner.withdraw_input(session.id)
-        is_withdrawn = True
+    call = simulation.start_withdrawal(node.index, session.id)
+    simulation.run_until(lambda: call.has_ended)
     for member in paused_members:
         simulation.resume(member)
     stop_dropping()
 
-    assert (node.index in session.list_counted(session.wait_for_result(MEMBERS))) != is_withdrawn
+    assert not call.is_acknowledged
+    assert node.index in session.list_counted(session.wait_for_result(MEMBERS))
 
 
 def test_backup_from_after_the_close_does_not_revive_an_input_withdrawn_on_an_empty_disk():
+    """Only the member has the close when it loses its disk."""
     simulation = create_simulation()
     session, node = FreightSession(simulation, dense=True), simulation.nodes[5]
-    first_host = node.host
-
-    def is_dropped(source, destination, data):
-        type_name = describe_frame(data).type_name
-        return type_name == "CompositionProposal" or (type_name == "Close" and node.host is not first_host)
-
-    stop_dropping = simulation.drop_frames(is_dropped)
-    session.close()
+    stop_dropping = simulation.drop_frames(lambda source, *_: source == node.index)
+    deliver_frames(
+        simulation, node.index, sign_close(simulation.identities[0], Close(bytes.fromhex(session.id)))
+    )
     simulation.run_for(0.1)
+    assert simulation.get_status(node.index, session.id) == "running"
     backup, node.disk = node.disk, {}
     simulation.restart(node.index)
+    stop_dropping()
     simulation.run_for(0.5)
-    node.engine.owner.withdraw_input(session.id)
-    simulation.run_for(0.1)
+    simulation.withdraw(node.index, session.id)
     node.disk = backup
     simulation.restart(node.index)
-    stop_dropping()
 
     assert node.index not in session.list_counted(session.wait_for_result(MEMBERS))

@@ -9,7 +9,6 @@ from peermean.protocol.core.frames import (
     RecordReply,
     WitnessAnswer,
     WitnessStore,
-    decode_frame,
     encode,
 )
 from peermean.protocol.core.timeouts import OUTAGE_SECONDS
@@ -24,6 +23,7 @@ from tests.faults.test_stale_inputs import (
     get_owner,
     restart_with_disk,
 )
+from tests.protocol.frame_support import decode_frame
 
 LATE_SECONDS = OUTAGE_SECONDS + 15
 

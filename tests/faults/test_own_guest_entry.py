@@ -10,6 +10,8 @@ from tests.faults.test_guest_inputs import GUEST, NEIGHBORS, lose_guest_dealing
 from tests.open_bugs.support import parametrize_trigger, require_condition
 from tests.protocol.absence_support import MEMBER_COUNT, create_retry_engine
 
+pytestmark = pytest.mark.dealing_only
+
 
 def submit_correction(session, submission):
     """The returned list gets an item once the correction is acknowledged."""

@@ -11,7 +11,6 @@ from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.sessions.announcement import sign_close
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
-from tests.faults.test_recovery import replace_disk
 from tests.faults.test_stale_inputs import change_input
 from tests.open_bugs.support import parametrize_trigger
 from tests.protocol.transfer_support import inject_frames
@@ -94,26 +93,6 @@ def test_withdrawn_input_is_not_counted_if_the_result_wins_over_the_cancellation
     assert session.list_counted(session.wait_for_result(MEMBERS)) == [
         item for item in MEMBERS if item != MEMBER
     ]
-
-
-@pytest.mark.parametrize("has_lost_input", [False, True])
-def test_old_disk_is_never_marked_as_closed_without_input(has_lost_input):
-    """The disk is from before the submission, and its check lacks the paused neighbors."""
-    simulation = Simulation(len(MEMBERS), seed=1)
-    session = FreightSession(simulation, dense=True, submitters=[item for item in MEMBERS if item != MEMBER])
-    simulation.run_for(5)
-    old_disk = dict(simulation.nodes[MEMBER].disk)
-    if has_lost_input:
-        simulation.submit(MEMBER, session.id, session.market.get_submission(MEMBER))
-    for member in ABSENT_MEMBERS:
-        simulation.pause(member)
-    session.close()
-    simulation.run_for(5)
-    replace_disk(simulation, MEMBER, old_disk if has_lost_input else dict(simulation.nodes[MEMBER].disk))
-    simulation.run_for(200)
-    record = simulation.nodes[MEMBER].engine.lifecycle.registry.unfinished[bytes.fromhex(session.id)]
-    assert not record.has_input
-    assert record.is_closed_without_input != has_lost_input
 
 
 @pytest.mark.parametrize("is_closed", [True, False])

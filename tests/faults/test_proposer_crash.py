@@ -1,8 +1,12 @@
 """A crash does not make an honest proposer sign two compositions for one view."""
 
+import pytest
+
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.open_bugs.support import get_status, set_commit_latency
+
+pytestmark = pytest.mark.dealing_only
 
 
 def test_proposer_that_crashes_before_its_commit_is_not_blamed():

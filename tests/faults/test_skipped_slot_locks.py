@@ -6,15 +6,16 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.protocol.core import frames
-from peermean.testing.fault_run import FaultRun, RunOptions
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
+from tests.protocol.chain_support import wait_for_manifest
 
 MEMBER_COUNT = 12
 MEMBER = 5
 OTHERS = [member for member in range(MEMBER_COUNT) if member != MEMBER]
 
 
+@pytest.mark.sharded_only
 def test_input_counts_although_a_skipped_slot_has_refused_a_session_of_its_period():
     simulation = Simulation(MEMBER_COUNT, seed=1)
     session = FreightSession(simulation, dense=True)
@@ -30,24 +31,16 @@ def test_input_counts_although_a_skipped_slot_has_refused_a_session_of_its_perio
     request = frames.encode(frames.OutcomeRequest(bytes.fromhex(duplicate_id)))
     stop_dropping = simulation.drop_frames(lambda source, destination, data: data == request)
     simulation.restart(MEMBER)
-    engine = simulation.nodes[MEMBER].engine
-    simulation.run_until(lambda: engine.owner.is_ready and engine.chain.head.number == 2)
+    engine, head_number = simulation.nodes[MEMBER].engine, organizer.engine.chain.head.number
+    simulation.run_until(lambda: engine.owner.is_ready and engine.chain.head.number == head_number)
 
     session.close()
-    simulation.run_until(engine.chain.list_instances, step_seconds=0.001)
+    wait_for_manifest(session)
     assert simulation.get_status(MEMBER, duplicate_id) != "refused"
     stop_dropping()
 
     assert session.list_counted(session.wait_for_result(range(MEMBER_COUNT))) == list(range(MEMBER_COUNT))
     assert engine.owner.get_status(session.id).observations == []
-
-
-@pytest.mark.parametrize(
-    ("seed", "options"),
-    [(42084, RunOptions()), (911551, RunOptions()), (920398, RunOptions(40, absent_share=0.25))],
-)
-def test_promises_hold_with_two_sessions_of_one_period(seed, options):
-    assert FaultRun(seed, options).run().violations == []
 
 
 def test_restored_lock_does_not_conflict_with_its_own_session():

@@ -3,7 +3,6 @@
 import pytest
 
 from peermean.errors import ConflictError
-from peermean.protocol.core.frames import WitnessAcknowledgement, decode_frame
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.faults.test_recovery import replace_disk
@@ -22,7 +21,7 @@ def get_owner(simulation):
 
 
 def change_input(session, submission):
-    """Submit `submission`, or withdraw if it is None. The returned list gets an item once witnessed."""
+    """Submit `submission`, or withdraw if it is None. The returned list gets an item once it holds."""
     node, acknowledgements = session.simulation.nodes[MEMBER], []
 
     def send_request():
@@ -30,7 +29,9 @@ def change_input(session, submission):
             node.engine.owner.withdraw_input(session.id)
         else:
             node.engine.owner.submit_input(session.id, submission, allow_repeat=False)
-        node.engine.owner.call_when_input_witnessed(session.id, lambda: acknowledgements.append(True))
+        node.engine.owner.call_when_input_confirmed(
+            session.id, lambda error: error or acknowledgements.append(True)
+        )
 
     node.execute(node.host, send_request)
     return acknowledgements
@@ -60,7 +61,8 @@ def back_up_and_replace_input(session, replacement):
 
 @pytest.mark.parametrize("is_withdrawn", [False, True])
 @pytest.mark.parametrize("is_resubmitted", [False, True])
-def test_restored_input_is_discarded_until_the_owner_submits_again(simulation, is_withdrawn, is_resubmitted):
+@pytest.mark.sharded_only
+def test_restored_input_is_discarded_and_the_latest_request_holds(simulation, is_withdrawn, is_resubmitted):
     session = FreightSession(simulation, dense=True)
     submission = session.market.get_submission(MEMBER)
     causes = restart_with_disk(
@@ -70,14 +72,14 @@ def test_restored_input_is_discarded_until_the_owner_submits_again(simulation, i
     later_causes = restart_with_disk(simulation, simulation.nodes[MEMBER].disk)
     simulation.run_for(1)
     assert (causes, later_causes) == (["old-disk"], [])
-    status = get_owner(simulation).get_status(session.id)
-    assert not status.has_input
-    assert "discarded its submission" in status.reason
-    assert get_owner(simulation).list_discarded_inputs() == [session.id]
+    assert get_owner(simulation).get_submission(session.id) is None
+    assert get_owner(simulation).get_status(session.id).input_state != (
+        "committed" if is_withdrawn else "none"
+    )
     if is_resubmitted:
         simulation.submit(MEMBER, session.id, submission)
         assert get_owner(simulation).get_status(session.id).reason is None
-    assert close_and_check_counted(session) == is_resubmitted
+    assert close_and_check_counted(session) == (is_resubmitted or not is_withdrawn)
 
 
 def test_restored_input_does_not_count_if_the_close_arrives_before_the_disk_check_ends(simulation):
@@ -147,25 +149,15 @@ def test_current_backup_keeps_its_input(simulation):
 
 
 @pytest.mark.parametrize("is_disk_empty", [False, True])
-def test_lost_first_submission_is_reported_although_no_neighbor_acknowledged_it(simulation, is_disk_empty):
+@pytest.mark.sharded_only
+def test_lost_first_submission_is_reported_and_counts(simulation, is_disk_empty):
     simulation.run_for(1)
-    backup, frames = {} if is_disk_empty else dict(simulation.nodes[MEMBER].disk), []
-    simulation.frame_listeners.append(lambda source, destination, data: frames.append(decode_frame(data)))
-    FreightSession(simulation, dense=True)
-    assert not any(isinstance(frame, WitnessAcknowledgement) for frame in frames)
+    backup = {} if is_disk_empty else dict(simulation.nodes[MEMBER].disk)
+    session = FreightSession(simulation, dense=True)
     causes = restart_with_disk(simulation, backup)
     simulation.run_for(1)
     assert causes == ["empty-disk" if is_disk_empty else "old-disk"]
-
-
-def test_withdrawal_is_acknowledged_only_by_five_witnesses(simulation):
-    session = FreightSession(simulation, dense=True)
-    simulation.partition([MEMBER], simulation.roster.neighbors[MEMBER][:4])
-    acknowledgements = change_input(session, None)
-    simulation.run_for(10)
-    assert not acknowledgements
-    simulation.heal()
-    simulation.run_until(acknowledgements.copy)
+    assert close_and_check_counted(session)
 
 
 def test_unverifiable_disk_keeps_only_the_inputs_submitted_since_the_start(simulation):
@@ -192,7 +184,8 @@ def test_unverifiable_disk_keeps_only_the_inputs_submitted_since_the_start(simul
     )
 
 
-def test_unchecked_input_is_not_counted_while_two_witnesses_stay_unreachable(simulation):
+@pytest.mark.sharded_only
+def test_acknowledged_input_is_counted_while_two_witnesses_stay_unreachable(simulation):
     stale_session, session = (FreightSession(simulation, number, dense=True) for number in range(2))
     wiped, *unreachable = simulation.roster.neighbors[MEMBER][-3:]
     simulation.crash(MEMBER)
@@ -201,7 +194,7 @@ def test_unchecked_input_is_not_counted_while_two_witnesses_stay_unreachable(sim
     causes = restart_with_disk(simulation, simulation.nodes[MEMBER].disk)
     simulation.submit(MEMBER, session.id, session.market.get_submission(MEMBER))
     simulation.run_for(150)
-    assert not close_and_check_counted(stale_session)
+    assert close_and_check_counted(stale_session)
     assert get_owner(simulation).get_submission(stale_session.id) == stale_session.market.get_submission(
         MEMBER
     )

@@ -4,7 +4,7 @@ from collections import defaultdict
 
 import pytest
 
-from peermean.protocol.engine.engine import Engine
+from peermean.protocol.sharded.engine import ShardedEngine
 from peermean.testing.engine_adapter import describe_frame
 from peermean.testing.fault_injector import FaultInjector, list_record_kinds
 from peermean.testing.fault_schedule import Fault, Incident
@@ -12,10 +12,12 @@ from peermean.testing.history import History
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
+pytestmark = pytest.mark.sharded_only
+
 MEMBERS = tuple(range(9))
 
 
-class RecordingEngine(Engine):
+class RecordingEngine(ShardedEngine):
     def start(self):
         self.received_frames, self.lost_peers = defaultdict(list), []
         super().start()
@@ -31,11 +33,11 @@ class RecordingEngine(Engine):
 
 @pytest.fixture
 def simulation():
-    return Simulation(len(MEMBERS), seed=1, cheaters=dict.fromkeys(MEMBERS, RecordingEngine))
+    return Simulation(len(MEMBERS), seed=1, engine_class=RecordingEngine)
 
 
-def is_dealing_from_1_to_2(source, destination, data):
-    return (source, destination, describe_frame(data).type_name) == (1, 2, "Dealing")
+def is_notice_from_1_to_2(source, destination, data):
+    return (source, destination, describe_frame(data).type_name) == (1, 2, "CertificateNotice")
 
 
 def list_received_types(simulation):
@@ -44,10 +46,10 @@ def list_received_types(simulation):
 
 def test_dropped_frames_are_reported_as_a_link_loss_when_the_fault_ends(simulation):
     session = FreightSession(simulation, dense=True)
-    stop_dropping = simulation.drop_frames(is_dealing_from_1_to_2)
+    stop_dropping = simulation.drop_frames(is_notice_from_1_to_2)
     session.close()
     session.wait_for_result(MEMBERS)
-    assert "Dealing" not in list_received_types(simulation)
+    assert "CertificateNotice" not in list_received_types(simulation)
     for node in simulation.nodes:
         node.engine.lost_peers.clear()
 
@@ -65,13 +67,13 @@ def test_delayed_frames_keep_the_order_of_their_link(simulation):
     simulation.reset_link(1, 2)
     received_frames = simulation.nodes[2].engine.received_frames[1] = []
     simulation.frame_listeners.append(lambda source, peer, data: sent_frames[source, peer].append(data))
-    simulation.delay_frames(is_dealing_from_1_to_2, 5.0)
+    simulation.delay_frames(is_notice_from_1_to_2, 5.0)
     session.close()
 
     simulation.run_for(4.99)
-    assert "Dealing" not in list_received_types(simulation)
+    assert "CertificateNotice" not in list_received_types(simulation)
     simulation.run_for(0.02)
-    assert "Dealing" in list_received_types(simulation)
+    assert "CertificateNotice" in list_received_types(simulation)
     assert received_frames == sent_frames[1, 2][: len(received_frames)]
 
 

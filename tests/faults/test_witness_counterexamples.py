@@ -2,7 +2,7 @@
 
 import pytest
 
-from peermean.protocol.core.frames import WitnessStore, decode_frame
+from peermean.protocol.core.frames import WitnessStore
 from peermean.protocol.liveness.rollback_detector import RESTORED_KEY
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
@@ -16,6 +16,7 @@ from tests.faults.test_stale_inputs import (
     get_owner,
     restart_with_disk,
 )
+from tests.protocol.frame_support import decode_frame
 
 
 @pytest.fixture

@@ -28,6 +28,8 @@ from tests.open_bugs.support import (
 from tests.privacy import test_beyond_fault_bound as attack
 from tests.privacy.recording import remove_ephemeral_layer
 
+pytestmark = pytest.mark.dealing_only
+
 MEMBER_COUNT = 64
 VICTIM = 5
 

@@ -2,13 +2,14 @@
 
 from unittest.mock import Mock
 
-from peermean.protocol.core.frames import WitnessConflict, decode_frame
+from peermean.protocol.core.frames import WitnessConflict
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.faults.test_guest_inputs import GUEST, NEIGHBORS
 from tests.faults.test_marked_backups import MARK, list_version2_disks, restore_all
 from tests.open_bugs.support import MEMBER, create_simulation, parametrize_trigger, require_condition
 from tests.protocol.absence_support import MEMBER_COUNT, create_retry_engine
+from tests.protocol.frame_support import decode_frame
 from tests.protocol.test_concurrent_copies import create_copy, request_vote
 
 

@@ -1,5 +1,7 @@
 """A submitter is counted if its absence around the close is at most `grace_seconds`."""
 
+import pytest
+
 from peermean.testing.scenario import FreightSession
 from tests.open_bugs.support import (
     MEMBER,
@@ -10,6 +12,8 @@ from tests.open_bugs.support import (
     wait_for_status,
 )
 from tests.protocol.test_overlapping_absences import close_during_pauses
+
+pytestmark = pytest.mark.dealing_only
 
 
 @parametrize_trigger("absent_count", 2, 3, "a member that restarts with 3 neighbors down is excluded")

@@ -1,9 +1,13 @@
 """A member whose neighbors are all up can free a period, although other members have left for good."""
 
+import pytest
+
 from peermean.testing.scenario import FreightSession
 from tests.faults.test_guest_inputs import GUEST, NEIGHBORS, withdraw_input
 from tests.open_bugs.support import create_simulation, parametrize_trigger
 from tests.protocol.absence_support import MEMBER_COUNT, ROSTER
+
+pytestmark = pytest.mark.dealing_only
 
 
 @parametrize_trigger("absent_count", 2, 3, "the guest check needs all but 2 holders at each parent")

@@ -1,11 +1,14 @@
 """Frame filters and cheating proposers for the tests of the chain."""
 
+from collections import defaultdict
+
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.quorum import get_leader
 from peermean.protocol.core.slots import compute_rotation_seed
 from peermean.protocol.phases.composition.messages import Composition, Participant
 from peermean.protocol.sessions.history import compute_summary_digest
 from peermean.protocol.sessions.outcome import verify_outcome
+from peermean.protocol.sharded.pipeline import Pipeline
 from peermean.statistics.versions import FORMAT_VERSION
 from peermean.testing.engine_adapter import describe_frame
 from peermean.testing.scenario import FreightSession
@@ -28,6 +31,31 @@ def create_sessions(simulation, count, **fields):
 
 def get_slot_leader(simulation, slot_number, role="composition", view=0):
     return get_leader(simulation.roster, compute_rotation_seed(simulation.roster, slot_number), role, view)
+
+
+def get_coordinator(simulation, member=0):
+    """Return the current coordinator of the undecided slot."""
+    return simulation.nodes[member].engine.chain.head.agreement.consensus.clock.leader
+
+
+def wait_for_manifest(session):
+    """Run until the first member has the decision that opens `session`, so that no sum is opened yet."""
+    simulation, session_id = session.simulation, bytes.fromhex(session.id)
+    chains = [simulation.nodes[member].engine.chain for member in simulation.list_live_members()]
+    simulation.run_until(lambda: any(chain.find_slot(session_id) for chain in chains), 10, 0.0005)
+
+
+def record_openings(monkeypatch):
+    """Return a mapping that gains, per session ID, the slots in which any member begins its summation."""
+    slot_numbers, start_summation = defaultdict(set), Pipeline.start_summation
+
+    def record_summation(pipeline, slot_number, manifests):
+        for session, *_ in filter(None, manifests):
+            slot_numbers[session.session_id.hex()].add(slot_number)
+        start_summation(pipeline, slot_number, manifests)
+
+    monkeypatch.setattr(Pipeline, "start_summation", record_summation)
+    return slot_numbers
 
 
 def get_slot_number(session, member=0):

@@ -4,26 +4,25 @@ import msgspec
 import numpy as np
 
 from peermean.crypto.multisignatures import aggregate_signatures
+from peermean.protocol.chain.checkpoint import Checkpoint
 from peermean.protocol.consensus.decision import Decision, compute_value_digest, compute_vote_statement
 from peermean.protocol.consensus.messages import Phase
 from peermean.protocol.core.frames import Direct, encode
 from peermean.protocol.core.quorum import QuorumCertificate, encode_bitmap, get_leader
 from peermean.protocol.core.slots import compute_consensus_id, compute_rotation_seed
-from peermean.protocol.manifest.model import ManifestColumns, Retry
-from peermean.protocol.phases.composition.messages import CompositionProposal
-from peermean.testing.cheaters import trials
-from peermean.testing.instance_recorder import InstanceRecorder
+from peermean.protocol.sharded.values import Agenda, SlotValue
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, create_members
 
 MEMBER_COUNT = 12
-IDENTITIES, ROSTER = create_members(MEMBER_COUNT, trials.DEGREE, 0)
-COORDINATOR = trials.get_first_leader(ROSTER, "manifest")
-RECEIVER = COORDINATOR
+IDENTITIES, ROSTER = create_members(MEMBER_COUNT, 8, 0)
+SLOT_NUMBER = 1
+"""That of the session's manifest. Slot 0 admits it."""
+ROTATION_SEED = compute_rotation_seed(ROSTER, SLOT_NUMBER)
+CONSENSUS_ID = compute_consensus_id(ROSTER, SLOT_NUMBER)
+RECEIVER = COORDINATOR = get_leader(ROSTER, ROTATION_SEED, "manifest", 0)
 NEIGHBOR = max(ROSTER.neighbors[RECEIVER])
 NON_NEIGHBOR = max(set(range(MEMBER_COUNT)) - {RECEIVER, *ROSTER.neighbors[RECEIVER]})
-ROTATION_SEED = compute_rotation_seed(ROSTER, 0)
-CONSENSUS_ID = compute_consensus_id(ROSTER, 0)
 STEP_SECONDS = 0.0005
 
 
@@ -31,8 +30,8 @@ def get_leader_of_view(role, view):
     return get_leader(ROSTER, ROTATION_SEED, role, view)
 
 
-def encode_retry(entry_count=0):
-    return encode(ManifestColumns(COORDINATOR, Retry(entry_count)))
+def encode_empty_value():
+    return encode(SlotValue(COORDINATOR, Agenda(), (), (), Checkpoint(), (), ()))
 
 
 def sign_quorum(digest, signers=range(MEMBER_COUNT)):
@@ -48,20 +47,11 @@ def sign_decision(consensus_id, role, value, view=0, phase=Phase.COMMIT, signers
 class Injector:
     """The session is open until `run_to_phase`. No virtual time passes during an injection."""
 
-    def __init__(self, receiver=RECEIVER, cheaters=None, **spec_fields):
-        self.simulation = Simulation(MEMBER_COUNT, seed=0, cheaters=cheaters)
+    def __init__(self, receiver=RECEIVER, **spec_fields):
+        self.simulation = Simulation(MEMBER_COUNT, seed=0)
         self.session = FreightSession(self.simulation, lane_count=4, dense=True, **spec_fields)
         self.session_id = bytes.fromhex(self.session.id)
         self.node = self.simulation.nodes[receiver]
-        self._recorder = InstanceRecorder(self.simulation, receiver)
-
-    @property
-    def instance(self):
-        return self._recorder.list_instances(self.session.id)[0]
-
-    @property
-    def instance_id(self):
-        return self.instance.context.instance_id
 
     def get_status(self):
         return self.node.engine.owner.get_status(self.session.id)
@@ -78,17 +68,15 @@ class Injector:
         self.node.execute(self.node.host, lambda: engine.receive_frames(sender, [encode(frame)]))
         return engine.counters["protocol_violations"] > violation_count
 
-    def inject_message(self, sender, message):
-        """Deliver `message`, and return the text of the receiver's new observations."""
-        observation_count = len(self.get_status().observations)
-        is_for_slot = getattr(message, "role", None) == "manifest" or isinstance(message, CompositionProposal)
-        self.inject_frame(
-            sender, Direct(CONSENSUS_ID if is_for_slot else self.instance_id, msgspec.Raw(encode(message)))
-        )
-        return "; ".join(item.description for item in self.get_status().observations[observation_count:])
+    def inject_message(self, sender, message, endpoint=None):
+        """Deliver `message`, by default to the undecided slot, and return the text of new observations."""
+        context = (endpoint or self.node.engine.chain.head).context
+        observation_count = len(context.observations)
+        self.inject_frame(sender, Direct(context.instance_id, msgspec.Raw(encode(message))))
+        return "; ".join(item.description for item in list(context.observations)[observation_count:])
 
     def assert_exact_result(self):
-        """Finish the session, and assert that it counts every live member and that all of them agree."""
+        """Finish the session, and assert that it counts every member and that the live ones agree."""
         self.session.close()
         members = self.simulation.list_live_members()
-        assert self.session.list_counted(self.session.wait_for_result(members)) == members
+        assert self.session.list_counted(self.session.wait_for_result(members)) == list(range(MEMBER_COUNT))

@@ -37,6 +37,8 @@ from tests.protocol.absence_support import (
     create_session,
 )
 
+pytestmark = pytest.mark.dealing_only
+
 GUEST = ISOLATED[0]
 
 

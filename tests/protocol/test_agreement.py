@@ -7,6 +7,8 @@ from peermean.protocol.phases.agreement.messages import CertificateSet
 from peermean.protocol.phases.contribution.messages import EntryCertified
 from tests.protocol.agreement_harness import Network, create_entry, get_dealing_digest
 
+pytestmark = pytest.mark.dealing_only
+
 
 def pick_followers(network, count):
     """Return members that lead none of the first views."""

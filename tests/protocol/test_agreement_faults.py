@@ -30,6 +30,8 @@ from peermean.protocol.phases.agreement.subject import SlotAgreement
 from peermean.protocol.phases.agreement.validation import COMMITTEE_COUNT
 from tests.protocol.agreement_harness import SESSION_ID, MemoryContext, Network, PermissiveRules, create_entry
 
+pytestmark = pytest.mark.dealing_only
+
 NO_EVIDENCE = msgspec.msgpack.encode(CertificateSet())
 
 

@@ -29,6 +29,8 @@ from tests.protocol.mixing_harness import (
     mix_exactly,
 )
 
+pytestmark = pytest.mark.dealing_only
+
 
 class Cluster:
     """The largest cluster. `dealer` is one of its members other than the head."""

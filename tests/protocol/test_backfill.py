@@ -11,7 +11,6 @@ from peermean.protocol.core.frames import (
     Inventory,
     PeriodReply,
     PeriodRequest,
-    decode_frame,
     encode,
 )
 from peermean.protocol.engine import lifecycle
@@ -22,6 +21,7 @@ from peermean.statistics.spec import encode_spec
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.protocol.chain_support import MEMBERS, deliver_frames
+from tests.protocol.frame_support import decode_frame
 
 MEMBER = 5
 OLD_SESSION_COUNT = 6

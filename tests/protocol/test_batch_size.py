@@ -13,6 +13,8 @@ from peermean.statistics.spec import decode_spec
 from peermean.statistics.submission import create_extreme_submission
 from peermean.testing.simulator import Simulation
 
+pytestmark = pytest.mark.dealing_only
+
 MEMBER_COUNT = 9
 CURVE_FIELDS = {"mode": "exact", "objective": {"type": "curve", "max_slope": 50, "grid_size": 16}}
 

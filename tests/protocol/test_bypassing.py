@@ -2,11 +2,14 @@
 
 import pytest
 
-from peermean.protocol.core.frames import Relayed, decode_frame
+from peermean.protocol.core.frames import Relayed
+from peermean.protocol.sharded.agreement import AgendaAgreement
 from peermean.testing.engine_adapter import describe_frame
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
-from tests.protocol.chain_support import assert_all_counted, get_slot_leader
+from tests.open_bugs.support import pause_member
+from tests.protocol.chain_support import assert_all_counted, get_coordinator
+from tests.protocol.frame_support import decode_frame
 
 
 def record_type_names(simulation):
@@ -15,33 +18,35 @@ def record_type_names(simulation):
     return type_names
 
 
-@pytest.mark.parametrize(("role", "trigger"), [("composition", "Close"), ("manifest", "Report")])
-def test_paused_leader_is_skipped_before_anyone_marks_it_down(role, trigger):
+@pytest.mark.parametrize("trigger", ["Close", "CertificateNotice"])
+@pytest.mark.sharded_only
+def test_paused_coordinator_is_skipped_before_anyone_marks_it_down(trigger):
     simulation = Simulation(24, seed=1)
-    leader, session = get_slot_leader(simulation, 0, role), FreightSession(simulation)
-    type_names = record_type_names(simulation)
+    session, type_names = FreightSession(simulation), record_type_names(simulation)
+    coordinator = get_coordinator(simulation)
     session.close()
     simulation.run_until(lambda: trigger in type_names, step_seconds=0.0005)
-    simulation.pause(leader)
+    simulation.pause(coordinator)
     simulation.run_until(lambda: "SkipNotice" in type_names)
     assert not any(node.engine.counters["peers_marked_down"] for node in simulation.nodes)
-    assert set(simulation.list_live_members()) <= {
-        *session.list_counted(session.wait_for_result(simulation.list_live_members()))
-    }
+    assert len(session.wait_for_result(simulation.list_live_members()).counted) == 24
 
 
-def test_coordinators_whose_planning_is_one_long_job_get_enough_time_eventually():
+@pytest.mark.sharded_only
+def test_coordinators_whose_proposal_is_one_long_job_get_enough_time_eventually(monkeypatch):
     simulation = Simulation(24, seed=1)
     session, stalled_members = FreightSession(simulation), set()
+    build_proposal = AgendaAgreement.build_proposal
 
-    def stall_coordinator(_, destination, data):
-        coordinator = getattr(decode_frame(data), "destination", destination)
-        if describe_frame(data).type_name == "Report" and coordinator not in stalled_members:
-            stalled_members.add(coordinator)
-            simulation.pause(coordinator)
-            simulation.call_later(1.2, lambda: simulation.resume(coordinator))
+    def build_slowly(agreement, view, propose):
+        def propose_late(value):
+            stalled_members.add(agreement.context.own_index)
+            pause_member(simulation, agreement.context.own_index, 1.2)
+            agreement.context.call_later(0, lambda: propose(value))
 
-    simulation.frame_listeners.append(stall_coordinator)
+        build_proposal(agreement, view, propose_late)
+
+    monkeypatch.setattr(AgendaAgreement, "build_proposal", build_slowly)
     session.close()
     assert_all_counted([session], range(24))
     assert 1 < len(stalled_members) <= 5

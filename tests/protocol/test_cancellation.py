@@ -5,31 +5,22 @@ from msgspec.structs import replace
 
 from peermean.errors import ConflictError, ForbiddenError
 from peermean.protocol.chain.refusals import CANCELLATION_REASON
-from peermean.protocol.chain.slot import Slot
-from peermean.protocol.core.frames import Close, decode_frame
-from peermean.protocol.engine.engine import Engine
-from peermean.protocol.phases.opening.phase import Opening
+from peermean.protocol.core.frames import Close
 from peermean.protocol.sessions.announcement import sign_close
 from peermean.protocol.sessions.outcome import verify_outcome
-from peermean.testing.cheaters.trials import get_first_leader, get_roster
+from peermean.protocol.sharded.values import Agenda
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
-from tests.protocol.chain_support import deliver_frames
+from tests.protocol.chain_support import deliver_frames, get_coordinator, record_openings
+
+pytestmark = pytest.mark.sharded_only
 
 MEMBERS = range(12)
 
 
 @pytest.fixture
 def openings(monkeypatch):
-    """The members that have started to release shares."""
-    members, start = [], Opening.start
-
-    def record_start(self, manifest, graph):
-        members.append(self.context.own_index)
-        start(self, manifest, graph)
-
-    monkeypatch.setattr(Opening, "start", record_start)
-    return members
+    return record_openings(monkeypatch)
 
 
 def cancel_session(simulation, session):
@@ -107,24 +98,13 @@ def test_cancellation_that_races_a_close_gives_one_answer(openings):
 
 @pytest.mark.parametrize("forgery", [None, "signer", "close", "flag", "repetition", "session"])
 def test_coordinator_can_add_only_the_organizers_cancellation(forgery):
-    cancellations = []
-
-    class ForgingSlot(Slot):
-        def __init__(self, *arguments):
-            super().__init__(*arguments)
-            self.rules.complete_manifest = lambda manifest, *_: self.rules._add_chain_record(
-                manifest, cancellations, ()
-            )
-
-    coordinator = get_first_leader(get_roster(len(MEMBERS)), "manifest")
-    cheaters = {coordinator: type("ForgingEngine", (Engine,), {"slot_class": ForgingSlot})}
-    simulation = Simulation(len(MEMBERS), seed=1, cheaters=cheaters)
+    simulation = Simulation(len(MEMBERS), seed=1)
     session, other_session = (FreightSession(simulation, number) for number in range(2))
     valid, close = (
         sign_cancellation(simulation, session),
         sign_close(simulation.identities[0], Close(bytes.fromhex(session.id))),
     )
-    cancellations += {
+    cancellations = {
         None: [valid],
         "signer": [sign_cancellation(simulation, session, signer=3)],
         "close": [close],
@@ -132,6 +112,9 @@ def test_coordinator_can_add_only_the_organizers_cancellation(forgery):
         "repetition": [valid, valid],
         "session": [replace(sign_cancellation(simulation, other_session), session_id=valid.session_id)],
     }[forgery]
+    agreement = simulation.nodes[get_coordinator(simulation)].engine.chain.head.agreement
+    value = agreement.rules.derive_value(agreement.context.own_index, Agenda(cancellations=(valid,)))
+    agreement.build_value = lambda: replace(value, agenda=Agenda(cancellations=tuple(cancellations)))
     session.close()
     assert wait_for_refusal(simulation, session) == (None if forgery else CANCELLATION_REASON)
 
@@ -150,25 +133,5 @@ def test_members_that_were_down_learn_the_cancellation_from_their_neighbors(open
     simulation.run_for(60.0)
     for member in MEMBERS[1:]:
         simulation.restart(member)
-    assert wait_for_refusal(simulation, session) == CANCELLATION_REASON
-    assert not openings
-
-
-def test_coordinator_that_ignores_the_cancellation_gets_no_votes(openings, monkeypatch):
-    simulation = Simulation(len(MEMBERS), seed=1)
-    session = FreightSession(simulation)
-    session.close()
-    slot = simulation.nodes[0].engine.chain.head
-    simulation.run_until(lambda: slot.instance, timeout_seconds=10, step_seconds=0.0002)
-    coordinator = slot.agreement.consensus.clock.leader
-    assert coordinator != 0
-    transmit = simulation.transmit
-
-    def hide_cancellation(source, destination, frame):
-        if destination != coordinator or not getattr(decode_frame(frame), "is_cancellation", False):
-            transmit(source, destination, frame)
-
-    monkeypatch.setattr(simulation, "transmit", hide_cancellation)
-    cancel_session(simulation, session)
     assert wait_for_refusal(simulation, session) == CANCELLATION_REASON
     assert not openings

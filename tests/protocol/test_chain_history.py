@@ -1,4 +1,4 @@
-"""A session gets its topic's newest history, whatever its organizer and its proposer claim."""
+"""A session gets its topic's newest history, whatever its organizer and its coordinator claim."""
 
 import pytest
 from msgspec.structs import replace
@@ -10,21 +10,20 @@ from peermean.protocol.core.frames import (
     HistoryRecordRequest,
     HistoryReply,
     HistoryRequest,
-    decode_frame,
 )
-from peermean.protocol.core.timeouts import MAX_LAG_SECONDS
+from peermean.protocol.phases.composition.messages import Participant
+from peermean.protocol.sessions.history import compute_summary_digest
+from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.names import normalize_name
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.protocol.chain_support import (
     MEMBERS,
-    create_composition,
     create_simulation,
     deliver_frames,
-    get_slot_leader,
-    get_slot_number,
-    send_composition,
+    get_coordinator,
 )
+from tests.protocol.frame_support import decode_frame
 
 
 @pytest.fixture
@@ -39,54 +38,64 @@ def run_period(simulation, number, **fields):
     return session
 
 
+@pytest.mark.sharded_only
 def test_next_period_uses_the_history_and_a_member_without_it_fetches_it(simulation):
-    first, second = run_period(simulation, 0), FreightSession(simulation, 1)
-    simulation.nodes[(get_slot_leader(simulation, 1) + 1) % len(MEMBERS)].host.delete_prefix("lock/history/")
+    first = run_period(simulation, 0)
+    simulation.run_for(5)
+    simulation.nodes[(get_coordinator(simulation) + 1) % len(MEMBERS)].host.delete_prefix("lock/history/")
+    second = FreightSession(simulation, 1)
     second.close()
     result = second.wait_for_result(MEMBERS)
     assert (len(result.counted), result.history_session) == (len(MEMBERS), first.id)
 
 
+def forge_admission(simulation, history=None):
+    """Make the next coordinator name the result of the session `history`, or none. Return its agreement."""
+    agreement = simulation.nodes[get_coordinator(simulation)].engine.chain.head.agreement
+    history_id, digests = b"", ()
+    if history:  # Reading the member's record instead would end its deferral.
+        roster, owner = simulation.roster, simulation.nodes[0].engine.owner
+        summary = verify_outcome(roster, owner.get_outcome(history.id)).compute_summary(roster)
+        history_id, digests = bytes.fromhex(history.id), (compute_summary_digest(summary),)
+    build_value = agreement.build_value
+
+    def forge_value():
+        if value := build_value():
+            participant = Participant(value.agenda.participants[0].session_id, history_id, (), digests)
+            admission = replace(value.admissions[-1], participant=participant)
+            agenda = replace(value.agenda, participants=(participant,))
+            return replace(value, agenda=agenda, admissions=(*value.admissions[:-1], admission))
+        return None
+
+    agreement.build_value = forge_value
+    return agreement
+
+
 @pytest.mark.parametrize("has_old_history", [False, True])
-@pytest.mark.parametrize("is_announced_early", [False, True])
-def test_proposer_cannot_choose_an_old_or_empty_history(simulation, has_old_history, is_announced_early):
-    early_session = FreightSession(simulation, 2) if is_announced_early else None
+@pytest.mark.sharded_only
+def test_coordinator_cannot_choose_an_old_or_empty_history(simulation, has_old_history):
     first, second = run_period(simulation, 0), run_period(simulation, 1)
-    simulation.run_for(MAX_LAG_SECONDS * is_announced_early)
-    third = early_session or FreightSession(simulation, 2)
-    send_composition(
-        simulation, create_composition(third, history=first if has_old_history else None), MEMBERS
-    )
-    third.close()
-    assert third.wait_for_result(MEMBERS).history_session == second.id
-    assert get_slot_number(third) == 3
+    agreement = forge_admission(simulation, first if has_old_history else None)
+    assert run_period(simulation, 2).wait_for_result(MEMBERS).history_session == second.id
+    assert agreement.proposed_views == {0, 1}
 
 
-def test_proposer_that_lacks_a_recent_result_causes_no_retry(simulation):
-    second = FreightSession(simulation, 1)
-    run_period(simulation, 0)
-    send_composition(simulation, create_composition(second), MEMBERS)
-    second.close()
-    assert second.wait_for_result(MEMBERS).history_session is None
-    assert get_slot_number(second) == 1
-
-
-def test_proposer_cannot_name_a_deferred_history_of_another_topic(simulation):
-    """No member could load it after a restart, so the consumed session might never end."""
-    second = FreightSession(simulation, 1)
+@pytest.mark.sharded_only
+def test_coordinator_cannot_name_a_deferred_history_of_another_topic(simulation):
+    """No member could load it after a restart, so the admitted session might never end."""
     other = FreightSession(simulation, 0, submitters=())
     other.id = simulation.announce(replace(other.spec, topic="other"))
-    for member in MEMBERS:
-        simulation.submit(member, other.id, other.market.get_submission(member))
+    simulation.submit_all(other.id, {member: other.market.get_submission(member) for member in MEMBERS})
     other.close()
     simulation.wait_until_final(other.id, MEMBERS)
-    send_composition(simulation, create_composition(second, history=other), MEMBERS)
-    second.close()
-    chains = [node.engine.chain for node in simulation.nodes]
-    simulation.run_until(lambda: any(chain.head.number > 1 for chain in chains), step_seconds=0.001)
+    agreement = forge_admission(simulation, other)
+    session = FreightSession(simulation, 1)
     for member in MEMBERS:
         simulation.restart(member)
-    assert len(second.wait_for_result(MEMBERS).counted) == len(MEMBERS)
+    session.close()
+    result = session.wait_for_result(MEMBERS)
+    assert (len(result.counted), result.history_session) == (len(MEMBERS), None)
+    assert agreement.proposed_views == {0, 1}
 
 
 def test_result_of_few_members_is_no_history():

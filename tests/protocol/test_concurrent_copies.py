@@ -12,10 +12,8 @@ from peermean.protocol.core.frames import (
     WitnessConflict,
     WitnessQuery,
     WitnessStore,
-    decode_frame,
     encode,
 )
-from peermean.protocol.engine.engine import Engine
 from peermean.protocol.liveness.witness import list_witness_groups
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.history import History
@@ -23,6 +21,7 @@ from peermean.testing.history_checks import find_violations
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import SimulatedNode
 from peermean.testing.simulator import Simulation, create_members
+from tests.protocol.frame_support import decode_frame
 
 MEMBER_COUNT = 48
 ROSTER = create_members(MEMBER_COUNT, 8, 0)[1]
@@ -32,7 +31,7 @@ GROUPS = list_witness_groups(ROSTER, MEMBER)
 
 def create_copy(simulation, member):
     """Return an unstarted node with the disk of `member`. Both receive every frame for that member."""
-    copy = SimulatedNode(simulation, member, Engine, None)
+    copy = SimulatedNode(simulation, member, simulation.engine_class, None)
     copy.disk = dict(simulation.nodes[member].disk)
 
     def mirror_frame(source, destination, data):

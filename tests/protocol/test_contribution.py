@@ -41,6 +41,8 @@ from tests.protocol.contribution_harness import (
 )
 from tests.protocol.harness_context import HEDGE_TICKS
 
+pytestmark = pytest.mark.dealing_only
+
 ROSTER = create_members(16)[1]
 CHEATER = min(get_lane_mask_candidates(ROSTER, ROTATION_SEED))
 

@@ -17,6 +17,8 @@ from peermean.protocol.phases.contribution import messages
 from peermean.protocol.phases.contribution.encryption import KEYS_PURPOSE, SEEDS_PURPOSE, encrypt_payload
 from tests.protocol.contribution_harness import ROTATION_SEED, SESSION_ID, Network, create_members
 
+pytestmark = pytest.mark.dealing_only
+
 ROSTER = create_members(16)[1]
 DEALER = min(get_lane_mask_candidates(ROSTER, ROTATION_SEED))
 HOLDER = ROSTER.neighbors[DEALER][0]

@@ -19,6 +19,8 @@ from peermean.testing.simulator import Simulation
 from tests.privacy.recording import call_on_first_message
 from tests.protocol.contribution_harness import Network
 
+pytestmark = pytest.mark.dealing_only
+
 MEMBER = 5
 MESSAGE_TYPES = (MaskOffer, MaskChallenge, Dealing, DealingCertified, EntryRequest, EntryCertified)
 SECRET_MESSAGE_TYPES = (MaskOffer, MaskChallenge, Dealing, EntryRequest, BindingRequest)

@@ -8,10 +8,10 @@ from peermean.protocol.core.frames import (
     WitnessConflict,
     WitnessQuery,
     WitnessStore,
-    decode_frame,
     encode,
 )
 from peermean.testing.simulator import Simulation
+from tests.protocol.frame_support import decode_frame
 from tests.protocol.test_concurrent_copies import create_copy, request_vote
 
 MEMBER = 5

@@ -1,4 +1,4 @@
-"""Offline verification rejects an outcome with one forged part, and members reject a malformed manifest."""
+"""Offline verification rejects an outcome with one forged part."""
 
 import random
 
@@ -9,11 +9,8 @@ from msgspec.structs import replace
 
 from peermean.cli.results import VerificationError, verify_result
 from peermean.membership.roster import save_roster
-from peermean.protocol.core.certificates import Receipt
 from peermean.protocol.core.frames import Finished, OutcomeReply, encode
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.manifest.encoding import decode_manifest
-from peermean.protocol.manifest.model import Accusation
 from peermean.protocol.phases.certification.messages import compute_result_statement
 from peermean.protocol.sessions.announcement import sign_announcement
 from peermean.protocol.sessions.outcome import decode_outcome, render_result, verify_outcome
@@ -26,19 +23,19 @@ from tests.protocol.injection_harness import (
     NEIGHBOR,
     ROSTER,
     Injector,
-    encode_retry,
     sign_quorum,
 )
 
+pytestmark = pytest.mark.sharded_only
+
 ABSENT = next(member for member in range(1, MEMBER_COUNT) if member != NEIGHBOR)
-FORGED_COMPLAINTS = tuple(Receipt(signer, bytes(64)) for signer in ROSTER.neighbors[ABSENT][:3])
 
 
 @pytest.fixture(scope="module")
 def injector():
-    injector = Injector(receiver=0, **PRICE_FIELDS)
-    injector.simulation.crash(ABSENT)
-    injector.assert_exact_result()
+    injector = Injector(receiver=0, submitters=set(range(MEMBER_COUNT)) - {ABSENT}, **PRICE_FIELDS)
+    injector.session.close()
+    injector.session.wait_for_result(range(MEMBER_COUNT))
     return injector
 
 
@@ -68,11 +65,6 @@ def sign_progress(outcome, progress, signers=range(MEMBER_COUNT)):
 def assert_rejected(outcome, violation, **changes):
     with pytest.raises(ProtocolViolationError, match=violation):
         verify_outcome(ROSTER, encode(replace(outcome, **changes)))
-
-
-def assert_manifest_rejected(value, violation):
-    with pytest.raises(ProtocolViolationError, match=violation):
-        decode_manifest(ROSTER, value)
 
 
 def test_other_valid_certificate_is_accepted(injector, outcome):
@@ -149,7 +141,7 @@ def test_verify_command_rejects_a_changed_sum(outcome, tmp_path):
 
 
 def test_member_that_catches_up_does_not_store_altered_prices(outcome):
-    injector = Injector(receiver=0, **PRICE_FIELDS)
+    injector = Injector(receiver=0, submitters=set(range(MEMBER_COUNT)) - {ABSENT}, **PRICE_FIELDS)
     for progress, status in ((raise_prices(outcome), "open"), (outcome.progress, "done")):
         injector.inject_frame(NEIGHBOR, Finished(injector.session_id))
         injector.inject_frame(
@@ -157,25 +149,3 @@ def test_member_that_catches_up_does_not_store_altered_prices(outcome):
         )
         injector.simulation.run_for(0.01)
         assert injector.get_status().status == status
-
-
-@pytest.mark.parametrize(
-    ("accusations", "violation"),
-    [
-        ((Accusation(ABSENT, FORGED_COMPLAINTS),) * 2, "accusations is unsorted"),
-        ((Accusation(MEMBER_COUNT, ()),), "an accused is not a member"),
-        ((Accusation(ABSENT, (Receipt(ABSENT, b""),)),), "not from a neighbor"),
-    ],
-)
-def test_invalid_accusation_is_rejected(injector, accusations, violation):
-    columns = injector.instance.manifest.columns
-    assert_manifest_rejected(encode(replace(columns, accusations=accusations)), violation)
-
-
-def test_refusal_with_impossible_counts_is_rejected():
-    assert_manifest_rejected(encode_retry(entry_count=MEMBER_COUNT + 1), "impossible")
-
-
-def test_second_encoding_of_a_manifest_is_rejected(injector):
-    value = encode([*msgspec.msgpack.decode(encode(injector.instance.manifest.columns)), "ignored field"])
-    assert_manifest_rejected(value, "not canonical")

@@ -2,12 +2,13 @@
 
 import pytest
 
-from peermean.protocol.core.frames import Close, ForkRequest, decode_frame
+from peermean.protocol.core.frames import Close, ForkRequest
 from peermean.protocol.sessions.announcement import decode_announcement, sign_close
 from peermean.protocol.sessions.registry import MAX_FORKED_SESSIONS, MAX_UNFINISHED_SESSIONS
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.open_bugs.support import parametrize_trigger
+from tests.protocol.frame_support import decode_frame
 from tests.protocol.transfer_support import create_announcement_reply, create_spec, inject_frames
 
 CHEATERS = (1, 2)

@@ -17,6 +17,8 @@ from tests.open_bugs.support import (
 )
 from tests.protocol import test_grace_period
 
+pytestmark = pytest.mark.dealing_only
+
 TCP_RETRANSMISSION_SECONDS = (0.2, 0.6, 1.4, 3.0, 6.2)
 """When Linux resends a lost segment on a fast link, counted from the first loss."""
 MAX_REDIAL_SECONDS = 4

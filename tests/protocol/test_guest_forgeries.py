@@ -28,6 +28,8 @@ from tests.protocol.absence_support import LIVE, ROSTER, create_retry_engine, cr
 from tests.protocol.contribution_harness import Network
 from tests.protocol.test_absence import GUEST, get_guest_id, get_instance
 
+pytestmark = pytest.mark.dealing_only
+
 
 def test_neighbor_takes_no_role_from_a_guest():
     session = create_session()

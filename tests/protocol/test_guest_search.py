@@ -26,6 +26,8 @@ from peermean.testing.simulator import Simulation, create_members
 from tests.privacy.recording import Recording, call_on_first_message, decode_session_message
 from tests.protocol.absence_support import create_retry_engine
 
+pytestmark = pytest.mark.dealing_only
+
 MEMBER_COUNT = 128
 MEMBER = 9
 ROSTER = create_members(MEMBER_COUNT, 8, 0)[1]

@@ -14,15 +14,20 @@ from peermean.protocol.sessions.registry import MAX_FORKED_SESSIONS
 from peermean.statistics.spec import encode_spec
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
+from tests.protocol.frame_support import decode_frame
 from tests.protocol.injection_harness import (
+    CONSENSUS_ID,
     IDENTITIES,
     NEIGHBOR,
     NON_NEIGHBOR,
     RECEIVER,
     ROSTER,
+    SLOT_NUMBER,
     STEP_SECONDS,
     Injector,
 )
+
+pytestmark = pytest.mark.sharded_only
 
 UNKNOWN_ID = bytes(32)
 INVENTORY = frames.Inventory(
@@ -53,9 +58,9 @@ def test_history_is_served_to_neighbors_only():
 
 
 def test_gossip_offer_needs_a_digest_of_the_right_size():
-    injector = Injector().run_to_phase("contribution")
-    assert not injector.inject_frame(NEIGHBOR, frames.GossipOffer(injector.instance_id, 0, bytes(32)))
-    assert injector.inject_frame(NEIGHBOR, frames.GossipOffer(injector.instance_id, 0, bytes(33)))
+    injector = Injector().run_to_phase("agreement")
+    assert not injector.inject_frame(NEIGHBOR, frames.GossipOffer(CONSENSUS_ID, 0, bytes(32)))
+    assert injector.inject_frame(NEIGHBOR, frames.GossipOffer(CONSENSUS_ID, 0, bytes(33)))
     injector.assert_exact_result()
 
 
@@ -65,7 +70,7 @@ def test_replayed_decision_makes_no_honest_member_exceed_the_quota_of_its_neighb
     session.close()
     session.wait_for_result(simulation.list_live_members())
     head_id = engine.chain.head.context.consensus_id
-    decision = engine.chain.read_decision(compute_consensus_id(simulation.roster, 0))
+    decision = engine.chain.read_decision(compute_consensus_id(simulation.roster, SLOT_NUMBER))
     replay = frames.Finished(head_id), frames.OutcomeReply(head_id, decision), frames.Close(UNKNOWN_ID)
     for _ in range(4 * MAX_REQUESTS_PER_ROUND):
         engine.receive_frames(NON_NEIGHBOR, map(frames.encode, replay))
@@ -122,7 +127,7 @@ def test_forged_progress_record_does_not_make_a_restarted_member_abstain(record)
     simulation = injector.simulation
 
     def record_epoch(source, destination, data):
-        frame = frames.decode_frame(data)
+        frame = decode_frame(data)
         if source == RECEIVER and isinstance(frame, frames.WitnessQuery):
             epochs.append(frame.epoch)
 

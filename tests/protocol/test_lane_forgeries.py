@@ -15,6 +15,8 @@ from peermean.protocol.phases.lane_opening.block_shares import MaskAssembler, cr
 from peermean.protocol.phases.lane_opening.messages import BlockOffer, BlockQuery, BlockRequest, TableRequest
 from tests.protocol.mixing_harness import create_network, deliver_message, get_holding, get_lane_seeds
 
+pytestmark = pytest.mark.dealing_only
+
 
 class Committee:
     """The first issuer and its holders, in a stage that opens every group but the first."""

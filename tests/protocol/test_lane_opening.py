@@ -31,6 +31,8 @@ from tests.protocol.mixing_harness import (
     mix_exactly,
 )
 
+pytestmark = pytest.mark.dealing_only
+
 
 def list_recoveries(network):
     return sorted({(query.stage, query.issuer) for _, _, query in network.get_sent_messages(BlockQuery)})

@@ -10,6 +10,8 @@ from peermean.protocol.dealing.structures import EntryRequest
 from peermean.protocol.phases.contribution.messages import BindingReceipt, BindingRequest, MaskChallenge
 from tests.protocol.contribution_harness import Network, create_members
 
+pytestmark = pytest.mark.dealing_only
+
 LATE_MEMBER = 5
 ISSUER = create_members(16)[1].neighbors[LATE_MEMBER][0]
 

@@ -4,11 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.errors import ConflictError, UnavailableError
-from peermean.protocol.core.frames import AnnouncementRequest, Inventory, decode_frame, encode
+from peermean.protocol.core.frames import AnnouncementRequest, Inventory, encode
 from peermean.protocol.engine import lifecycle
 from peermean.protocol.sessions import registry
 from peermean.statistics.spec import UNENCODED_GRACE_SECONDS
 from peermean.testing.scenario import FreightSession
+from tests.protocol.frame_support import decode_frame
 from tests.protocol.transfer_support import (
     MEMBERS,
     assert_status_spreads,

@@ -17,6 +17,8 @@ from peermean.protocol.manifest.privacy_rule import prune_entries, satisfies_pri
 from peermean.testing.placement import place_cheaters
 from tests.protocol.agreement_harness import create_entry, create_members, get_dealing_digest
 
+pytestmark = pytest.mark.dealing_only
+
 MEMBER_COUNT = 40
 ABSENT, DEALER_ONLY = 0, 1
 

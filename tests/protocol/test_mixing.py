@@ -38,6 +38,8 @@ from tests.protocol.mixing_harness import (
     mix_exactly,
 )
 
+pytestmark = pytest.mark.dealing_only
+
 MEMBER_COUNT = 64
 STATE_TYPES = StateDigest | MixingState
 

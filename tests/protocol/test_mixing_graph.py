@@ -19,6 +19,8 @@ from peermean.protocol.manifest.mixing_graph import (
 from peermean.protocol.phases.mixing.phase import Mixing
 from peermean.testing.simulator import create_members
 
+pytestmark = pytest.mark.dealing_only
+
 
 @pytest.mark.parametrize(
     ("member_count", "expected"),

@@ -23,6 +23,8 @@ from tests.cli.support import run_command
 from tests.protocol.absence_support import ISOLATED, LIVE, ROSTER, create_retry_engine, create_session
 from tests.protocol.agreement_harness import Network, create_entry, get_dealing_digest
 
+pytestmark = pytest.mark.dealing_only
+
 MEMBER_COUNT = 64
 
 

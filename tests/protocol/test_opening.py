@@ -40,6 +40,8 @@ from tests.protocol.mixing_harness import (
     mix_exactly,
 )
 
+pytestmark = pytest.mark.dealing_only
+
 
 def create_finalized_network(omitted=(), **options):
     network = Network(**options)

@@ -17,6 +17,8 @@ from peermean.testing.simulator import create_members
 from tests.open_bugs.support import create_simulation, wait_for_exclusions
 from tests.protocol.chain_support import filter_frames
 
+pytestmark = pytest.mark.dealing_only
+
 RESOURCES = Resources(outbound_only_share=0.25)
 
 

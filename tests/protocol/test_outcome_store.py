@@ -3,12 +3,13 @@
 import pytest
 
 from peermean.errors import UnavailableError
-from peermean.protocol.core.frames import HistoryReply, decode_frame
+from peermean.protocol.core.frames import HistoryReply
 from peermean.protocol.core.timeouts import PROPAGATION_SECONDS
 from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import DAMAGED_VALUE
 from peermean.testing.simulator import Simulation
+from tests.protocol.frame_support import decode_frame
 from tests.protocol.test_repair import MEMBER, MEMBERS, finish_session, restart_with_damage
 
 

@@ -14,6 +14,8 @@ from peermean.testing.scenario import FreightSession
 from tests.open_bugs.support import create_simulation, get_status, pause_member, wait_for_exclusions
 from tests.protocol.chain_support import filter_frames
 
+pytestmark = pytest.mark.dealing_only
+
 MEMBER_COUNT = 16
 GRACE_SECONDS = 10
 

@@ -1,6 +1,7 @@
 """Later proposals carry the lock, so a lock that nearly fills a frame would stop the chain permanently."""
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from peermean.node.runtime.batches import MAX_ENGINE_FRAME_SIZE
@@ -12,6 +13,8 @@ from peermean.testing.cheaters._leadership import create_agreement_class, create
 from peermean.testing.cheaters.trials import get_first_leader
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, create_members
+
+pytestmark = pytest.mark.dealing_only
 
 MEMBER_COUNT = 10
 

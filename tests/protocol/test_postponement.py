@@ -12,6 +12,8 @@ from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.protocol.chain_support import MEMBERS, create_simulation, get_slot_number
 
+pytestmark = pytest.mark.dealing_only
+
 *LIVE_MEMBERS, ABSENT_MEMBER = MEMBERS
 
 

@@ -14,7 +14,7 @@ from peermean.errors import LimitExceededError, PeermeanError, UnavailableError
 from peermean.node.workers import solver_worker
 from peermean.node.workers.uploads import run_worker
 from peermean.protocol.consensus.messages import Proposal
-from peermean.protocol.core.frames import Gossip, decode_frame
+from peermean.protocol.core.frames import Gossip
 from peermean.protocol.instance.endpoint import decode_message
 from peermean.protocol.phases.prices.phase import FIRST_WITHHOLDING_VIEW, PRICES_ROLE, WITHHELD_PRICES
 from peermean.statistics.pricing import solver
@@ -24,6 +24,7 @@ from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import SimulatedHost
 from peermean.testing.simulator import Simulation
 from tests.open_bugs.test_statistics import BUDGET, RANGE
+from tests.protocol.frame_support import decode_frame
 from tests.statistics.support import create_spec
 
 MEMBER_COUNT = 12
@@ -69,22 +70,24 @@ def test_slow_solver_gives_prices_and_delays_no_other_session(monkeypatch, solve
     assert max(run_counts.values()) == 1
 
 
+@pytest.mark.sharded_only
 def test_members_with_a_solution_do_not_vote_to_withhold_the_prices(monkeypatch):
     """Only the solvers of the coordinators up to the first withholding view fail."""
     simulation, failed_members, withholding_views = Simulation(24, seed=1), set(), set()
 
     def choose_solver(member, solve):
-        (instance,) = simulation.nodes[member].engine.chain.list_instances()
-        clock = instance.price_agreement.consensus.clock
+        (run,) = simulation.nodes[member].engine.chain.find_slot(bytes.fromhex(session.id)).runs
+        clock = run.price_agreement.consensus.clock
         failed_members.update(map(clock.get_leader, range(FIRST_WITHHOLDING_VIEW + 1)))
         return bytes if member in failed_members else solve
 
     def record_proposal(source, destination, data):
         if isinstance(frame := decode_frame(data), Gossip):
             message = decode_message(frame.body)
-            if isinstance(message, Proposal) and (message.role, message.value) == (
-                PRICES_ROLE,
-                WITHHELD_PRICES,
+            if (
+                isinstance(message, Proposal)
+                and message.role.startswith(PRICES_ROLE)
+                and message.value == WITHHELD_PRICES
             ):
                 withholding_views.add(message.view)
         return False

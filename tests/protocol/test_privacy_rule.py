@@ -19,6 +19,8 @@ from peermean.testing.placement import place_cheaters
 from tests.protocol.agreement_harness import create_entry, create_members, get_dealing_digest
 from tests.protocol.test_manifest import run_to_completion
 
+pytestmark = pytest.mark.dealing_only
+
 MEMBER_COUNT = 200
 MEMBERS = range(MEMBER_COUNT)
 ROSTER = create_members(MEMBER_COUNT)[1]

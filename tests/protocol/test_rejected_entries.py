@@ -10,6 +10,8 @@ from peermean.testing.scenario import FreightSession
 from tests.open_bugs.support import create_simulation, wait_for_exclusions
 from tests.protocol.chain_support import filter_frames
 
+pytestmark = pytest.mark.dealing_only
+
 MEMBER_COUNT = 28
 
 

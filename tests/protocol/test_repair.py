@@ -3,13 +3,15 @@
 import pytest
 
 from peermean.errors import ConflictError, UnavailableError
-from peermean.protocol.core.frames import OutcomeReply, decode_frame, encode
+from peermean.protocol.core.frames import OutcomeReply, encode
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.history import History
 from peermean.testing.history_checks import find_violations
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import DAMAGED_VALUE
 from peermean.testing.simulator import Simulation
+from tests.protocol.chain_support import wait_for_manifest
+from tests.protocol.frame_support import decode_frame
 
 MEMBER_COUNT = 12
 MEMBER = 5
@@ -61,23 +63,23 @@ def test_damaged_outcome_is_fetched_again_and_another_sessions_outcome_is_reject
 
 
 @pytest.mark.parametrize("is_resubmitted", [False, True])
-def test_damaged_submission_is_reported_until_it_is_replaced_and_keeps_its_lock(simulation, is_resubmitted):
+@pytest.mark.sharded_only
+def test_damaged_submission_still_counts_and_keeps_its_lock(simulation, is_resubmitted):
     session, intact_session = (FreightSession(simulation, number, dense=True) for number in range(2))
     same_period = FreightSession(simulation, 0, lane_count=7, submitters=())
     restart_with_damage(simulation, f"submission/{session.id}")
     for _ in range(2):
-        assert not get_status(session).has_input
-        assert "damaged" in get_status(session).reason
-        assert (get_status(intact_session).has_input, get_status(intact_session).reason) == (True, None)
         simulation.run_for(1)
+        assert get_status(session).input_state != "none"
+        assert (get_status(intact_session).has_input, get_status(intact_session).reason) == (True, None)
         simulation.restart(MEMBER)
     with pytest.raises(ConflictError, match="already have a submission"):
         simulation.submit(MEMBER, same_period.id, same_period.market.get_submission(MEMBER))
     if is_resubmitted:
         simulation.submit(MEMBER, session.id, session.market.get_submission(MEMBER))
         assert (get_status(session).has_input, get_status(session).reason) == (True, None)
-    assert (MEMBER in session.list_counted(finish_session(session))) == is_resubmitted
-    assert MEMBER in intact_session.list_counted(finish_session(intact_session))
+    for item in (session, intact_session):
+        assert MEMBER in item.list_counted(finish_session(item))
 
 
 def test_damaged_lock_refuses_submissions_that_it_might_have_refused(simulation):
@@ -90,17 +92,16 @@ def test_damaged_lock_refuses_submissions_that_it_might_have_refused(simulation)
 
 
 @pytest.mark.parametrize("prefix", ["scratch/", "witness/own", "announcement/"])
-def test_damage_during_a_session_causes_abstention_and_no_second_dealing(simulation, prefix):
+@pytest.mark.sharded_only
+def test_damage_during_a_session_causes_no_second_vote_and_loses_no_input(simulation, prefix):
     history = History(simulation.roster, {})
     simulation.frame_listeners.append(FrameRecorder(history).handle_frame)
     open_session, session = (FreightSession(simulation, number, dense=True) for number in range(2))
     session.close()
-    simulation.run_until(lambda: get_status(session).phase == "agreement", step_seconds=0.001)
+    wait_for_manifest(session)
     lock_keys = simulation.nodes[MEMBER].host.list_keys("lock/")
     restart_with_damage(simulation, prefix)
     assert simulation.nodes[MEMBER].host.list_keys("lock/") == lock_keys
-    if prefix == "scratch/":
-        simulation.run_until(lambda: "abstains" in (get_status(session).reason or ""), step_seconds=0.001)
     session.wait_for_result(MEMBERS)
-    assert (MEMBER in open_session.list_counted(finish_session(open_session))) == (prefix == "scratch/")
+    assert MEMBER in open_session.list_counted(finish_session(open_session))
     assert find_violations(history) == []

@@ -7,6 +7,8 @@ import pytest
 from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.phases.agreement.deadline import ReportDeadline
 
+pytestmark = pytest.mark.dealing_only
+
 SLOW_TAIL = {3.81: 327, 4.11: 95, 4.33: 35, 4.46: 23, 4.5: 13, 4.59: 7, 4.8: 3}
 FAST_TAIL = {2.54: 310, 2.67: 125, 2.79: 33, 2.92: 11, 3.05: 4, 3.21: 2}
 

@@ -7,6 +7,8 @@ import pytest
 
 from peermean.protocol.manifest.planning import should_retry_attempt
 
+pytestmark = pytest.mark.dealing_only
+
 
 @pytest.mark.parametrize(
     ("member_count", "entry_count", "pruned_count", "expected"),

@@ -11,6 +11,8 @@ from peermean.protocol.phases.contribution.messages import Dealing, DealingCerti
 from tests.protocol.contribution_harness import ROTATION_SEED, Network, create_members
 from tests.protocol.harness_context import HEDGE_TICKS
 
+pytestmark = pytest.mark.dealing_only
+
 ROSTER = create_members(24)[1]
 DEALER = min(set(range(24)) - get_lane_mask_candidates(ROSTER, ROTATION_SEED))
 

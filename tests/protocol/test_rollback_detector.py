@@ -1,15 +1,13 @@
-"""A member neither deals nor votes twice, whichever of its disks it restarts with."""
+"""A member never votes twice, whichever of its disks it restarts with."""
 
 import pytest
+from msgspec import Raw
+from msgspec.structs import replace
 
-from peermean.protocol.consensus.messages import Proposal
 from peermean.protocol.consensus.voter import Voter
-from peermean.protocol.core.frames import Direct, Gossip, GossipOffer, decode_frame
-from peermean.protocol.core.quorum import Vote
+from peermean.protocol.core.frames import Direct, Gossip, GossipOffer, encode
 from peermean.protocol.instance.endpoint import decode_message
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
-from peermean.testing.cheaters import get_engine_class
-from peermean.testing.cheaters.trials import get_first_leader, get_roster
 from peermean.testing.engine_adapter import describe_frame
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.history import History
@@ -17,6 +15,9 @@ from peermean.testing.history_checks import find_violations
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import DAMAGED_VALUE
 from peermean.testing.simulator import Simulation
+from tests.protocol.chain_support import get_coordinator
+from tests.protocol.frame_support import decode_frame
+from tests.protocol.transfer_support import create_spec, inject_frames
 
 MEMBER_COUNT = 12
 MEMBER = 5
@@ -38,7 +39,8 @@ def restore_disk(simulation, disk):
 
 
 @pytest.mark.parametrize("start_count", [1, 2])
-def test_old_disk_with_unwitnessed_starts_causes_no_second_dealing(start_count):
+@pytest.mark.sharded_only
+def test_old_disk_with_unwitnessed_starts_causes_no_second_vote(start_count):
     simulation = Simulation(MEMBER_COUNT, seed=1)
     history = History(simulation.roster, {})
     simulation.frame_listeners.append(FrameRecorder(history).handle_frame)
@@ -51,10 +53,8 @@ def test_old_disk_with_unwitnessed_starts_causes_no_second_dealing(start_count):
     restore_disk(simulation, backup)
     simulation.run_for(1)
     session.close()
-    simulation.run_until(
-        lambda: node.engine.owner.get_status(session.id).phase == "agreement", step_seconds=0.001
-    )
-    simulation.pause(get_first_leader(simulation.roster, "manifest"))
+    simulation.run_until(lambda: node.engine.chain.head.agreement.proposed_views, step_seconds=0.0005)
+    simulation.pause(get_coordinator(simulation))
     restore_disk(simulation, abandoned_disk)
     simulation.wait_until_final(session.id, simulation.list_live_members())
     assert find_violations(history) == []
@@ -86,34 +86,38 @@ def remove_restart_checks(monkeypatch):
 
 @pytest.mark.parametrize("has_bug", [False, True])
 @pytest.mark.parametrize("disk_name", ["current", "old", "empty", "damaged"])
+@pytest.mark.sharded_only
 def test_crash_right_after_a_prepare_vote_causes_no_second_vote(monkeypatch, disk_name, has_bug):
+    """The coordinator proposes the admission of one session, and then that of another."""
     if has_bug:
         remove_restart_checks(monkeypatch)
-    leader = get_first_leader(get_roster(MEMBER_COUNT), "manifest")
-    cheaters = {leader: get_engine_class("equivocating-coordinator")}
-    simulation = Simulation(MEMBER_COUNT, seed=1, cheaters=cheaters)
-    # One proposal omits member 0, whose neighbors would not vote for it in any case.
-    voter = max(set(simulation.roster.neighbors[leader]) - {0, *simulation.roster.neighbors[0]})
-    node, transmit = simulation.nodes[voter], simulation.transmit
-    proposal_frames, vote_digests = set(), set()
-
-    def withhold_proposals(source, destination, data):
-        frame = decode_frame(data)
-        message = decode_message(frame.body) if isinstance(frame, Direct) else None
-        if isinstance(message, Vote) and source == node.index:
-            vote_digests.add(message.digest)
-        if isinstance(message, Proposal):
-            proposal_frames.add(data)
-        elif not isinstance(frame, Gossip | GossipOffer) or describe_frame(data)[0] == "CompositionProposal":
-            transmit(source, destination, data)
-
-    simulation.transmit = withhold_proposals
-    session = FreightSession(simulation, dense=True)
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    leader = get_coordinator(simulation)
+    agreement = simulation.nodes[leader].engine.chain.head.agreement
+    agreement.build_value = lambda: None
+    node, vote_digests = simulation.nodes[max(simulation.roster.neighbors[leader])], set()
+    simulation.run_for(1)
     disks = {"current": node.disk, "old": dict(node.disk), "empty": {}}
-    session.close()
-    simulation.run_until(lambda: proposal_frames)
-    first_proposal, second_proposal = sorted(proposal_frames)
-    transmit(leader, node.index, first_proposal)
+
+    def withhold_votes(source, destination, data):
+        if (name := describe_frame(data).type_name) == "Vote" and source == node.index:
+            vote_digests.add(decode_message(decode_frame(data).body).digest)
+        return name == "Vote" or isinstance(decode_frame(data), Gossip | GossipOffer)
+
+    simulation.drop_frames(withhold_votes)
+    session_ids = [
+        bytes.fromhex(simulation.announce(replace(create_spec(0), topic=topic)))
+        for topic in ("van", "reefer")
+    ]
+    simulation.run_for(0.1)
+
+    def send_proposal(session_id):
+        value = agreement.rules.derive_value(leader, agreement.rules.build_agenda([session_id]))
+        proposal = agreement.consensus.proposer.sign_proposal(0, encode(value), None)
+        frame = Direct(agreement.context.consensus_id, Raw(encode(proposal)))
+        inject_frames(simulation, leader, node.index, frame)
+
+    send_proposal(session_ids[0])
     simulation.run_until(lambda: vote_digests, step_seconds=0.00001)
     simulation.crash(node.index)
     disks["damaged"] = {
@@ -121,7 +125,7 @@ def test_crash_right_after_a_prepare_vote_causes_no_second_vote(monkeypatch, dis
     }
     node.disk = disks[disk_name]
     simulation.restart(node.index)
-    simulation.run_until(lambda: node.engine.running_instance_count, step_seconds=0.001)
-    transmit(leader, node.index, second_proposal)
+    simulation.run_until(lambda: node.engine.chain.is_head_active, step_seconds=0.001)
+    send_proposal(session_ids[1])
     simulation.run_for(0.5)
     assert len(vote_digests) == 1 + has_bug

@@ -8,6 +8,8 @@ from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.open_bugs.support import pause_member, wait_for_status
 
+pytestmark = pytest.mark.dealing_only
+
 LATE_ABSENCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="voters count from the close")
 
 

@@ -3,28 +3,26 @@
 import pytest
 from msgspec.structs import replace
 
-from peermean.protocol.chain import parts, replica
 from peermean.protocol.core.frames import (
     AnnouncementReply,
     encode,
 )
-from peermean.protocol.phases.certification.phase import Certification
 from peermean.protocol.sessions.announcement import sign_announcement
 from peermean.statistics.spec import encode_spec
 from peermean.testing.scenario import FreightSession
 from tests.protocol.chain_support import (
     MEMBERS,
     assert_all_counted,
-    create_composition,
     create_sessions,
     create_simulation,
     deliver_frames,
     filter_frames,
-    get_slot_leader,
-    get_slot_number,
     list_statuses,
-    send_composition,
+    record_openings,
+    wait_for_manifest,
 )
+
+pytestmark = pytest.mark.sharded_only
 
 
 @pytest.fixture
@@ -34,17 +32,7 @@ def simulation():
 
 @pytest.fixture
 def openings(monkeypatch):
-    """Per session ID, the slots in which any member has applied a decision that opens it."""
-    slot_numbers, apply_decision = {}, replica.Slot.apply_decision
-
-    def record_decision(slot, *arguments):
-        decided = apply_decision(slot, *arguments)
-        for index, session_id in enumerate(decided.opened_ids):
-            slot_numbers.setdefault(session_id.hex(), set()).add((slot.number, index))
-        return decided
-
-    monkeypatch.setattr(replica.Slot, "apply_decision", record_decision)
-    return slot_numbers
+    return record_openings(monkeypatch)
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
@@ -73,91 +61,14 @@ def test_restart_after_fetching_one_outcome_of_a_slot_opens_no_other_again(seed,
     assert len(openings[hidden.id]) == 1
 
 
-@pytest.mark.parametrize("forgery", ["consumed", "repeated", "unknown", "retry", "oversized"])
-def test_invalid_composition_opens_nothing(simulation, monkeypatch, openings, forgery):
-    """The coordinator colludes with the proposer, and nobody has the outcome of the consumed session."""
-    consumed, session, other_session = create_sessions(simulation, 3)
-    start_certification = Certification.start
-    monkeypatch.setattr(
-        Certification,
-        "start",
-        lambda step, *arguments: step.context.slot_number and start_certification(step, *arguments),
-    )
-    consumed.close()
-    simulation.run_for(0.3)
-    if forgery == "oversized":
-        monkeypatch.setattr(parts, "MAX_SLOT_ELEMENTS", 1)
-        other_session.close()
-    other_session.id = "00" * 32 if forgery == "unknown" else other_session.id
-    second = {"consumed": [consumed], "repeated": [session], "retry": []}.get(forgery, [other_session])
-    rules = simulation.nodes[get_slot_leader(simulation, 1, "manifest")].engine.chain.head.rules
-    monkeypatch.setattr(rules, "_is_composition_allowed", lambda: True)
-    send_composition(simulation, create_composition(session, *second, is_retry=forgery == "retry"), MEMBERS)
-    session.close()
-    assert_all_counted([session])
-    assert get_slot_number(session) > 1
-    assert all(len(slots) == 1 for slots in openings.values())
-
-
-def test_open_session_in_a_composition_stays_open(simulation, monkeypatch, openings):
-    session = FreightSession(simulation, dense=True)
-    rules = simulation.nodes[get_slot_leader(simulation, 0, "manifest")].engine.chain.head.rules
-    monkeypatch.setattr(rules, "_is_composition_allowed", lambda: True)
-    send_composition(simulation, create_composition(session), MEMBERS)
-    simulation.run_for(2 * simulation.max_delay_seconds)
-    owner = simulation.nodes[5].engine.owner
-    owner.withdraw_input(session.id)
-    simulation.run_for(10)
-    assert (list_statuses(simulation, session), openings) == ({"open"}, {})
-    assert simulation.nodes[5].engine.chain.head.number == 1
-    session.close()
-    assert session.list_counted(session.wait_for_result(MEMBERS)) == [
-        member for member in MEMBERS if member != 5
-    ]
-
-
-@pytest.mark.parametrize("victim_count", [1, 3, 6])
-def test_proposer_cannot_exclude_members_with_a_second_composition(simulation, victim_count):
-    sessions = create_sessions(simulation, 2)
-    send_composition(simulation, create_composition(sessions[0]), MEMBERS[:victim_count])
-    send_composition(simulation, create_composition(*sessions), MEMBERS[victim_count:])
-    for session in sessions:
-        session.close()
-    assert_all_counted(sessions)
-    assert set(map(get_slot_number, sessions)) == {1}
-
-
-def test_members_with_another_composition_adopt_the_decided_one(simulation, monkeypatch):
-    """After the decision, the quorum needs the members that dealt on the other composition."""
-    sessions = create_sessions(simulation, 2)
-    leaders = {get_slot_leader(simulation, 0, role) for role in ("composition", "manifest")}
-    followers = [member for member in MEMBERS[3:] if member not in leaders]
-    victims, leaving_members = followers[:2], followers[2:5]
-    filter_frames(
-        simulation,
-        monkeypatch,
-        lambda source, _, name, __: name == "CompositionProposal" and source in victims,
-    )
-    send_composition(simulation, create_composition(sessions[0]), victims)
-    simulation.run_for(simulation.max_delay_seconds)
-    send_composition(simulation, create_composition(*sessions), MEMBERS)
-    for session in sessions:
-        session.close()
-    simulation.run_until(lambda: simulation.nodes[0].engine.chain.head.number, step_seconds=0.001)
-    for member in leaving_members:
-        simulation.crash(member)
-    result = sessions[0].wait_for_result(simulation.list_live_members())
-    assert (get_slot_number(sessions[0]), len(result.excluded)) == (0, len(victims))
-
-
 def test_member_that_skips_a_slot_joins_it_later(simulation, monkeypatch):
-    """Slot 0 cannot finish while slots 1 and 2 do. Then its quorum needs the members that were away."""
+    """One slot cannot finish while two later ones do. Then its quorum needs the members that were away."""
     first, *later_sessions = create_sessions(simulation, 3)
     away_members, consensus_id = [4, 5], simulation.nodes[0].engine.chain.head.context.consensus_id
     for member in away_members:
         simulation.crash(member)
     first.close()
-    simulation.run_until(lambda: simulation.nodes[0].engine.chain.head.number, step_seconds=0.001)
+    wait_for_manifest(first)
     with monkeypatch.context() as patch:
         filter_frames(simulation, patch, lambda _, __, *description: description == ("Vote", consensus_id))
         for session in later_sessions:
@@ -200,7 +111,7 @@ def test_two_announcements_with_one_sequence_number_are_each_opened_once(simulat
     for session_id in (fork_id, first.id):
         simulation.close(session_id)
         simulation.wait_until_final(session_id, MEMBERS)
-    assert openings == {fork_id: {(0, 0)}, first.id: {(1, 0)}}
+    assert [len(openings[session_id]) for session_id in (fork_id, first.id)] == [1, 1]
     engine = simulation.nodes[5].engine
     assert all(map(engine.chain.eligibility.may_be_consumed, engine.lifecycle.registry.list_records()))
 

@@ -2,6 +2,8 @@
 
 from unittest.mock import Mock
 
+import pytest
+
 from peermean.protocol.chain import parts
 from peermean.protocol.core.timeouts import BATCH_IDLE_SECONDS
 from peermean.testing.engine_adapter import describe_frame
@@ -14,6 +16,8 @@ from tests.protocol.chain_support import (
     get_slot_leader,
     get_slot_number,
 )
+
+pytestmark = pytest.mark.dealing_only
 
 
 def wait_for_dealing(simulation, members):

@@ -4,6 +4,8 @@ import pytest
 from peermean.membership.graph import generate_graph
 from peermean.protocol.manifest.spectrum import compute_spectrum
 
+pytestmark = pytest.mark.dealing_only
+
 
 @pytest.mark.parametrize(
     ("vertex_count", "absent_share"), [(9, 0), (12, 0.2), (40, 0.1), (400, 0), (400, 0.5)]

@@ -16,6 +16,8 @@ from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, create_members
 from tests.privacy.recording import call_on_first_message
 
+pytestmark = pytest.mark.dealing_only
+
 MEMBER_COUNT = 100
 
 

@@ -18,7 +18,6 @@ from peermean.protocol.core.frames import (
     OutcomeRequest,
     Probe,
     ReplyChunk,
-    decode_frame,
     encode,
 )
 from peermean.protocol.delivery import downloader, uploader
@@ -29,6 +28,7 @@ from peermean.testing.resources import Resources
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import DAMAGED_VALUE
 from tests.protocol.chain_support import assert_all_counted
+from tests.protocol.frame_support import decode_frame
 from tests.protocol.transfer_support import (
     MEMBERS,
     OFFICE_UPLINK,

@@ -53,6 +53,7 @@ def test_cancellation_awaits_the_verdict_of_a_skipped_slot(method_name):
             call_owner(session, ORGANIZER, "cancel_session")
 
 
+@pytest.mark.sharded_only
 def test_open_session_is_not_reported_as_closed_while_its_fork_runs():
     simulation = create_simulation()
     session = FreightSession(simulation, dense=True)
@@ -61,7 +62,7 @@ def test_open_session_is_not_reported_as_closed_while_its_fork_runs():
     node = simulation.nodes[MEMBER]
     (fork_id,) = {status.id for status in node.engine.owner.list_sessions()} - {session.id}
     session.close()
-    simulation.run_until(lambda: node.engine.lifecycle.chain.head.number > 0, 30, 0.001)
+    simulation.run_until(lambda: node.engine.chain.find_slot(bytes.fromhex(session.id)), 30, 0.001)
     assert simulation.get_status(MEMBER, session.id) == "running"
     assert simulation.get_status(MEMBER, fork_id) == "open"
     node.execute(node.host, partial(node.engine.owner.withdraw_input, fork_id))

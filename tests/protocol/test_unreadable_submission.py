@@ -1,4 +1,4 @@
-"""A stored submission that a member cannot decode excludes only that member from that session."""
+"""A stored submission that a member cannot decode stops no session, and its acknowledged input counts."""
 
 import pytest
 
@@ -10,6 +10,7 @@ MEMBER_COUNT = 12
 
 
 @pytest.mark.parametrize("unreadable_count", [1, 6])
+@pytest.mark.sharded_only
 def test_unreadable_submissions_do_not_stop_the_chain(unreadable_count):
     simulation = Simulation(MEMBER_COUNT, seed=1)
     session_id = simulation.announce(create_spec([(400, 6000)]))
@@ -25,5 +26,5 @@ def test_unreadable_submissions_do_not_stop_the_chain(unreadable_count):
     simulation.close(session_id)
     simulation.wait_until_final(session_id, range(MEMBER_COUNT))
     result = simulation.get_result(0, session_id)
-    assert result.counted == [member.name for member in simulation.roster.members[unreadable_count:]]
+    assert result.counted == [member.name for member in simulation.roster.members]
     assert result.lanes[0].mean == 1900
