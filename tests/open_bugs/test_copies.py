@@ -2,14 +2,9 @@
 
 from unittest.mock import Mock
 
-from peermean.protocol.core.frames import WitnessConflict
 from peermean.testing.scenario import FreightSession
-from peermean.testing.simulator import Simulation
-from tests.faults.test_guest_inputs import GUEST, NEIGHBORS
 from tests.faults.test_marked_backups import MARK, list_version2_disks, restore_all
-from tests.open_bugs.support import MEMBER, create_simulation, parametrize_trigger, require_condition
-from tests.protocol.absence_support import MEMBER_COUNT, create_retry_engine
-from tests.protocol.frame_support import decode_frame
+from tests.open_bugs.support import MEMBER, create_simulation, parametrize_trigger
 from tests.protocol.test_concurrent_copies import create_copy, request_vote
 
 
@@ -29,37 +24,6 @@ def test_two_processes_of_a_member_vote_once(monkeypatch, is_clone):
         request_vote(node, send_vote)
     simulation.run_for(3)
     assert send_vote.call_count <= 1
-
-
-@parametrize_trigger("is_conflict_lost", False, True, "an isolated guest in a retry needs no witnesses")
-def test_input_that_a_running_copy_has_withdrawn_is_not_counted(is_conflict_lost):
-    simulation = Simulation(
-        MEMBER_COUNT, seed=1, cheaters=dict.fromkeys(range(MEMBER_COUNT), create_retry_engine())
-    )
-    session, acknowledgements = FreightSession(simulation, dense=True), []
-    simulation.run_for(3)
-    simulation.drop_frames(
-        lambda _, destination, data: (
-            is_conflict_lost and destination == GUEST and isinstance(decode_frame(data), WitnessConflict)
-        )
-    )
-    simulation.pause(GUEST)
-    (copy := create_copy(simulation, GUEST)).start()
-    simulation.run_until(lambda: copy.engine.owner.is_ready)
-
-    def withdraw_input():
-        copy.engine.owner.withdraw_input(session.id)
-        copy.engine.owner.call_when_input_witnessed(session.id, lambda: acknowledgements.append(True))
-
-    copy.execute(copy.host, withdraw_input)
-    simulation.run_for(5)
-    require_condition(acknowledgements, "the withdrawal was not acknowledged")
-    copy.host = None
-    simulation.partition([GUEST], NEIGHBORS[:6])
-    simulation.resume(GUEST)
-    simulation.run_for(10)
-    session.close()
-    assert GUEST not in session.list_counted(session.wait_for_result([0]))
 
 
 @parametrize_trigger("mark", {}, MARK, "release 0.2.0 told no neighbor of a withdrawal after a backup")

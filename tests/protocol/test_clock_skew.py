@@ -194,3 +194,16 @@ def test_scheduled_session_without_a_quorum_is_delayed_and_names_the_absent_neig
     for member in range(4, 9):
         simulation.restart(member)
     assert wait_for_exclusions(session) == {}
+
+
+@pytest.mark.sharded_only
+def test_two_cheaters_and_two_fast_clocks_close_no_session():
+    """Both cheaters report the deadline as past, and the coordinator freezes without a majority."""
+    simulation = create_simulation(9)
+    coordinator = get_slot_leader(simulation.roster, 1, "manifest")
+    correct_member, *other_members = [member for member in range(9) if member != coordinator]
+    session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + 90)
+    simulation.nodes[coordinator].engine.lifecycle._deadlines.is_due = lambda _: True
+    set_clock_skews(simulation, [coordinator, *other_members[:3]], 3600)
+    simulation.run_for(10)
+    assert get_status(session, correct_member).status == "open"

@@ -16,7 +16,7 @@ from peermean.protocol.core.quorum import (
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS
 from peermean.protocol.delivery.collector import MAX_EARLY_VOTES, VoteCollector
-from tests.protocol.agreement_harness import MemoryContext, Network, create_members
+from tests.protocol.consensus_harness import MemoryContext, Network, create_members
 
 DIGEST = bytes(32)
 
