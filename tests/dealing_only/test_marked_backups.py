@@ -7,7 +7,7 @@ from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.faults.test_guest_inputs import GUEST, NEIGHBORS
 from tests.faults.test_recovery import replace_disk
-from tests.faults.test_stale_inputs import MEMBER, MEMBERS, get_owner
+from tests.faults.test_stale_inputs import MEMBER, MEMBERS, change_input, get_owner
 from tests.protocol.absence_support import MEMBER_COUNT, create_retry_engine
 
 pytestmark = pytest.mark.dealing_only
@@ -15,9 +15,42 @@ pytestmark = pytest.mark.dealing_only
 MARK = {RESTORED_KEY: b"1"}
 
 
+def restore_all(simulation, disks):
+    for member in MEMBERS:
+        simulation.crash(member)
+    for member in MEMBERS:
+        replace_disk(simulation, member, disks[member])
+
+
 def create_mark_cases(reason):
     unmarked = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
     return [pytest.param(MARK, id="marked"), pytest.param({}, id="unmarked", marks=unmarked)]
+
+
+@pytest.mark.parametrize("mark", create_mark_cases("a joint restore of plain copies revives the input"))
+def test_joint_restore_revives_no_withdrawn_input(mark):
+    simulation = Simulation(len(MEMBERS), seed=1)
+    session = FreightSession(simulation, dense=True)
+    simulation.run_for(1)
+    disks = [node.disk | mark for node in simulation.nodes]
+    simulation.run_until(change_input(session, None).copy)
+    restore_all(simulation, disks)
+    for member in set(MEMBERS) - {MEMBER}:
+        simulation.submit(member, session.id, session.market.get_submission(member))
+    simulation.run_for(1)
+    session.close()
+    assert session.list_counted(session.wait_for_result(MEMBERS)) == sorted(set(MEMBERS) - {MEMBER})
+
+
+def test_joint_restore_during_a_slot_does_not_stop_the_chain():
+    simulation = Simulation(len(MEMBERS), seed=1)
+    session = FreightSession(simulation, dense=True)
+    session.close()
+    simulation.run_until(
+        lambda: get_owner(simulation).get_status(session.id).phase == "agreement", step_seconds=0.001
+    )
+    restore_all(simulation, [node.disk | MARK for node in simulation.nodes])
+    simulation.wait_until_final(session.id, MEMBERS)
 
 
 def test_first_submissions_need_no_witness_once_a_restored_member_has_been_counted():

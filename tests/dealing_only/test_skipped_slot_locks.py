@@ -6,7 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.protocol.core import frames
-from peermean.testing.fault_run import FaultRun, RunOptions
+from peermean.testing.dealing_fault_run import DealingFaultRun as FaultRun
+from peermean.testing.fault_run import RunOptions
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 

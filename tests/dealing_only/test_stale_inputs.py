@@ -103,6 +103,30 @@ def test_withdrawal_is_acknowledged_only_by_five_witnesses(simulation):
     simulation.run_until(acknowledgements.copy)
 
 
+def test_unverifiable_disk_keeps_only_the_inputs_submitted_since_the_start(simulation):
+    stale_session, session = (FreightSession(simulation, number, dense=True) for number in range(2))
+    wiped, *unreachable = simulation.roster.neighbors[MEMBER][-3:]
+    simulation.crash(MEMBER)
+    for neighbor in (wiped, *unreachable):
+        replace_disk(simulation, neighbor, {})
+    simulation.partition([MEMBER], unreachable)
+    causes = restart_with_disk(simulation, simulation.nodes[MEMBER].disk)
+    simulation.submit(MEMBER, session.id, session.market.get_submission(0))
+    assert causes == []
+    simulation.heal()
+    simulation.run_until(causes.copy, timeout_seconds=150)
+    assert causes == ["unverified-disk"]
+    assert get_owner(simulation).list_discarded_inputs() == [stale_session.id]
+    assert get_owner(simulation).get_submission(stale_session.id) == stale_session.market.get_submission(
+        MEMBER
+    )
+    lifecycle = simulation.nodes[MEMBER].engine.lifecycle
+    assert (
+        lifecycle.submissions.read_submission(lifecycle.registry.get_record(bytes.fromhex(stale_session.id)))
+        is None
+    )
+
+
 def test_unchecked_input_is_not_counted_while_two_witnesses_stay_unreachable(simulation):
     stale_session, session = (FreightSession(simulation, number, dense=True) for number in range(2))
     wiped, *unreachable = simulation.roster.neighbors[MEMBER][-3:]

@@ -17,7 +17,7 @@ def session():
     return FreightSession(Simulation(len(MEMBERS), seed=1), dense=True)
 
 
-@expect_failure("the member cannot tell its disk from an old one, and discards the input")
+@pytest.mark.sharded_only
 def test_stopped_member_keeps_its_input_if_three_neighbors_lose_their_disks_at_once(session):
     simulation = session.simulation
     simulation.crash(MEMBER)
@@ -43,7 +43,7 @@ def test_session_and_correction_complete_after_a_joint_start_with_a_quarter_abse
     assert (acknowledgements, simulation.get_status(0, session.id)) == ([True], "done")
 
 
-@expect_failure("the members that abstain leave no quorum in the slot")
+@pytest.mark.sharded_only
 def test_session_ends_after_five_of_twelve_members_lose_their_disks_in_its_slot(session):
     simulation = session.simulation
     for member in range(7, 12):
@@ -108,4 +108,21 @@ def test_session_ends_after_a_joint_start_with_one_lost_disk_and_two_of_nine_abs
     simulation.run_for(10)
     session.close()
     simulation.run_for(300)
+    assert simulation.get_status(0, session.id) in ("done", "refused")
+
+
+@pytest.mark.sharded_only
+@pytest.mark.parametrize(
+    "is_cancelled", [True, pytest.param(False, marks=expect_failure("too few holders report"))]
+)
+def test_session_ends_after_most_members_lose_their_disks_in_turn(session, is_cancelled):
+    simulation, node = session.simulation, session.simulation.nodes[0]
+    for member in range(4, 12):
+        replace_disk(simulation, member, {})
+        simulation.run_for(5)
+    session.close()
+    simulation.run_for(10)
+    if is_cancelled:
+        node.execute(node.host, lambda: node.engine.owner.cancel_session(session.id))
+    simulation.run_for(10)
     assert simulation.get_status(0, session.id) in ("done", "refused")

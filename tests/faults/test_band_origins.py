@@ -10,8 +10,6 @@ from peermean.protocol.sessions import outcome
 from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
-from peermean.testing.dealing_fault_run import DealingFaultRun
-from peermean.testing.fault_run import RunOptions
 from peermean.testing.history_checks import _iterate_merged_ancestors, _list_possible_sources
 from peermean.testing.protection_checks import check_band_origin, check_band_sources
 from peermean.testing.simulator import Simulation
@@ -69,9 +67,3 @@ def test_ancestors_are_ordered_by_age_and_then_by_parent_index(own_parent_ids, e
     }
     ancestors = _iterate_merged_ancestors(SimpleNamespace(sessions=sessions), results["own"])
     assert [item["id"] for item in ancestors] == expected
-
-
-@pytest.mark.dealing_only
-@pytest.mark.parametrize("seed", [4300413, 4300779])
-def test_concurrent_result_supplies_the_band_after_a_low_turnout(seed):
-    assert DealingFaultRun(seed, RunOptions(40, absent_share=0.25)).run().violations == []

@@ -2,7 +2,7 @@
 
 import pytest
 
-from peermean.testing.fault_run import FaultRun
+from peermean.testing.dealing_fault_run import DealingFaultRun as FaultRun
 
 pytestmark = pytest.mark.dealing_only
 

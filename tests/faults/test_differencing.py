@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from peermean.crypto.hashing import compute_digest
-from peermean.errors import ConflictError, InvalidInputError
+from peermean.errors import ConflictError, InvalidInputError, UnavailableError
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.statistics.catalog import LaneSpec
@@ -167,3 +167,14 @@ def test_data_submitted_after_a_withdrawal_is_locked(simulation):
     store.save_submission(records[0], spec, market.get_submission(2), False)
     with pytest.raises(ConflictError, match="mostly repeats the submission to session 00"):
         store.save_submission(records[2], spec, market.get_submission(2), False)
+
+
+@pytest.mark.sharded_only
+def test_period_of_an_open_session_stays_locked_after_a_lost_disk(simulation):
+    session = FreightSession(simulation, 0, dense=True)
+    simulation.crash(MEMBER)
+    simulation.nodes[MEMBER].disk = {}
+    simulation.restart(MEMBER)
+    simulation.run_for(10)
+    with pytest.raises((ConflictError, UnavailableError), match=session.id):
+        submit_new_data(simulation, 0)

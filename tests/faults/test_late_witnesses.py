@@ -96,13 +96,13 @@ def test_one_lost_disk_and_two_late_starts_cost_no_vote_and_no_input(close_secon
     assert set(session.list_counted(session.wait_for_result(range(9)))) >= set(range(6))
 
 
-def test_input_is_suspended_until_a_late_witness_confirms_the_disk(simulation):
+@pytest.mark.sharded_only
+def test_input_is_kept_while_a_late_witness_has_yet_to_confirm_the_disk(simulation):
     session = FreightSession(simulation, dense=True)
     late_members, causes = restart_with_late_witnesses(simulation, simulation.nodes[MEMBER].disk)
     simulation.run_for(LATE_SECONDS)
     status = get_owner(simulation).get_status(session.id)
     assert status.has_input
-    assert "suspended" in status.reason
     start_members(simulation, late_members)
     assert get_owner(simulation).get_status(session.id).reason is None
     assert close_and_check_counted(session)

@@ -14,7 +14,7 @@ from peermean.storage.migrations import open_database
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.faults.test_recovery import replace_disk
-from tests.faults.test_stale_inputs import MEMBER, MEMBERS, change_input, get_owner
+from tests.faults.test_stale_inputs import MEMBER, MEMBERS
 
 MARK = {RESTORED_KEY: b"1"}
 
@@ -43,27 +43,32 @@ def create_mark_cases(reason):
 
 
 @pytest.mark.parametrize("mark", create_mark_cases("a joint restore of plain copies revives the input"))
+@pytest.mark.sharded_only
 def test_joint_restore_revives_no_withdrawn_input(mark):
+    """No holder can tell what it has lost, so the organizer must announce the session again."""
     simulation = Simulation(len(MEMBERS), seed=1)
-    session = FreightSession(simulation, dense=True)
+    session, organizer = FreightSession(simulation, dense=True), simulation.nodes[0]
     simulation.run_for(1)
     disks = [node.disk | mark for node in simulation.nodes]
-    simulation.run_until(change_input(session, None).copy)
+    simulation.withdraw(MEMBER, session.id)
     restore_all(simulation, disks)
-    for member in set(MEMBERS) - {MEMBER}:
-        simulation.submit(member, session.id, session.market.get_submission(member))
-    simulation.run_for(1)
     session.close()
-    assert session.list_counted(session.wait_for_result(MEMBERS)) == sorted(set(MEMBERS) - {MEMBER})
+    simulation.run_for(20)
+    assert simulation.get_status(0, session.id) == "delayed"
+    organizer.execute(organizer.host, lambda: organizer.engine.owner.cancel_session(session.id))
+    simulation.wait_until_final(session.id, MEMBERS)
+    session = FreightSession(simulation, dense=True)
+    session.close()
+    assert session.list_counted(session.wait_for_result(MEMBERS)) == list(MEMBERS)
 
 
+@pytest.mark.sharded_only
 def test_joint_restore_during_a_slot_does_not_stop_the_chain():
     simulation = Simulation(len(MEMBERS), seed=1)
     session = FreightSession(simulation, dense=True)
     session.close()
-    simulation.run_until(
-        lambda: get_owner(simulation).get_status(session.id).phase == "agreement", step_seconds=0.001
-    )
+    agreement = simulation.nodes[MEMBER].engine.chain.head.agreement
+    simulation.run_until(lambda: agreement.proposed_views, step_seconds=0.001)
     restore_all(simulation, [node.disk | MARK for node in simulation.nodes])
     simulation.wait_until_final(session.id, MEMBERS)
 

@@ -2,8 +2,9 @@
 
 import pytest
 
+from peermean.testing.dealing_fault_run import DealingFaultRun as FaultRun
 from peermean.testing.engine_adapter import describe_frame
-from peermean.testing.fault_run import FaultRun, RunOptions
+from peermean.testing.fault_run import RunOptions
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.faults.test_guest_inputs import GUEST, NEIGHBORS, lose_guest_dealing

@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from peermean.errors import ConflictError
+from peermean.errors import ConflictError, UnavailableError
 from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.sessions.announcement import sign_close
 from peermean.testing.scenario import FreightSession
@@ -25,14 +25,13 @@ def call_owner(session, member, method_name):
     node.execute(node.host, partial(getattr(node.engine.owner, method_name), session.id))
 
 
-def cancel_without_quorum(is_closed, has_witnesses=False):
+def cancel_without_quorum(is_closed):
     """Return the cancelled session, and a function that submits to a second one of its period."""
     simulation = Simulation(len(MEMBERS), seed=1)
     session = FreightSession(simulation, dense=True)
     second_id = simulation.announce(replace(session.spec, grace_seconds=1))
     simulation.run_for(5)
-    others = sorted(set(MEMBERS) - {0, MEMBER}, key=lambda item: item in simulation.roster.neighbors[MEMBER])
-    for member in others[: len(ABSENT_MEMBERS)] if has_witnesses else ABSENT_MEMBERS:
+    for member in ABSENT_MEMBERS:
         simulation.pause(member)
     if is_closed:
         session.close()
@@ -43,22 +42,21 @@ def cancel_without_quorum(is_closed, has_witnesses=False):
     return session, partial(simulation.submit, MEMBER, second_id, session.market.get_submission(MEMBER))
 
 
-@parametrize_trigger("is_closed", False, True, "the absent members may have counted the dealing")
-def test_withdrawal_frees_the_period_of_a_pending_cancellation(is_closed):
-    session, submit_to_second = cancel_without_quorum(is_closed, has_witnesses=True)
+@pytest.mark.sharded_only
+def test_withdrawal_without_a_write_quorum_keeps_the_period_until_the_cancellation_is_decided():
+    session, submit_to_second = cancel_without_quorum(is_closed=False)
+    simulation = session.simulation
+    with pytest.raises(UnavailableError):
+        simulation.withdraw(MEMBER, session.id)
     with pytest.raises(ConflictError, match="already have a submission"):
         submit_to_second()
-    errors = []
-    try:
-        acknowledgements = change_input(session, None)
-        session.simulation.run_until(lambda: acknowledgements, 1, step_seconds=0.001)
-        submit_to_second()
-    except ConflictError as error:
-        errors.append(error)
-    assert errors == []
+    for member in ABSENT_MEMBERS:
+        simulation.resume(member)
+    simulation.wait_until_final(session.id, MEMBERS)
+    submit_to_second()
 
 
-@parametrize_trigger("absent_count", 3, 4, "an old disk could still have the input counted")
+@parametrize_trigger("absent_count", 3, 4, "the withdrawal has no write quorum")
 def test_withdrawal_frees_the_period_without_its_neighbors(absent_count):
     simulation = Simulation(len(MEMBERS), seed=1)
     session = FreightSession(simulation, dense=True)
@@ -88,7 +86,7 @@ def test_withdrawn_input_is_not_counted_if_the_result_wins_over_the_cancellation
     cancellation = sign_close(simulation.identities[0], Close(bytes.fromhex(session.id), True))
     simulation.drop_frames(lambda _, __, data: data == encode(cancellation))
     inject_frames(simulation, 0, MEMBER, cancellation)
-    call_owner(session, MEMBER, "withdraw_input")
+    simulation.withdraw(MEMBER, session.id)
     session.close()
     assert session.list_counted(session.wait_for_result(MEMBERS)) == [
         item for item in MEMBERS if item != MEMBER

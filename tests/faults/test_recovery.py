@@ -7,8 +7,10 @@ from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.sessions import registry
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
+from tests.protocol.chain_support import wait_for_manifest
 
 MEMBERS = range(12)
+SESSION_PREFIXES = ("scratch/", "register/", "admission/", "entry/", "snapshot/")
 
 
 def get_status(simulation, member, session):
@@ -25,10 +27,6 @@ def run_session(simulation, number):
     session = FreightSession(simulation, number, dense=True)
     session.close()
     return session, session.wait_for_result(MEMBERS)
-
-
-def list_scratch_keys(simulation, member):
-    return [key for key in simulation.nodes[member].disk if key.startswith("scratch/")]
 
 
 def test_acknowledged_submissions_survive_a_crash_of_every_member():
@@ -116,13 +114,16 @@ def test_member_with_a_lost_disk_accepts_no_correction_of_a_counted_input():
         simulation.run_for(0.001)
 
 
+@pytest.mark.sharded_only
 def test_organizer_that_lost_a_partly_spread_announcement_does_not_split_the_members():
     simulation = Simulation(len(MEMBERS), seed=6)
     simulation.run_for(1)
     holder = simulation.roster.neighbors[0][0]
     others = [member for member in MEMBERS if member not in (0, holder)]
     simulation.partition([0, holder], others)
-    lost_session = FreightSession(simulation, 0, submitters=[holder], dense=True)
+    lost_session = FreightSession(simulation, 0, submitters=[], dense=True)
+    simulation.run_until(lambda: simulation.get_status(holder, lost_session.id))
+    simulation.run_for(0.1)
     simulation.crash(holder)
     replace_disk(simulation, 0, {})
     simulation.heal()
@@ -132,7 +133,7 @@ def test_organizer_that_lost_a_partly_spread_announcement_does_not_split_the_mem
 
     simulation.restart(holder)
     assert session.wait_for_result(MEMBERS) == result
-    for member in (0, *others):
+    for member in MEMBERS:
         simulation.submit(member, lost_session.id, lost_session.market.get_submission(member))
     lost_session.close()
     assert lost_session.list_counted(lost_session.wait_for_result(MEMBERS)) == list(MEMBERS)
@@ -156,6 +157,7 @@ def test_member_with_an_intact_disk_waits_for_unreachable_witnesses_instead_of_a
     assert member in session.list_counted(session.wait_for_result(MEMBERS))
 
 
+@pytest.mark.sharded_only
 def test_member_that_restarts_with_three_neighbors_off_accepts_a_submission():
     simulation = Simulation(len(MEMBERS), seed=10)
     simulation.run_for(1)
@@ -164,9 +166,14 @@ def test_member_that_restarts_with_three_neighbors_off_accepts_a_submission():
     for neighbor in stopped:
         simulation.crash(neighbor)
     simulation.restart(member)
-    session = FreightSession(simulation, dense=True)
+    session = FreightSession(simulation, dense=True, submitters=[])
+    calls = [
+        simulation.start_submission(item, session.id, session.market.get_submission(item))
+        for item in simulation.list_live_members()
+    ]
     assert not simulation.nodes[member].engine.owner.is_ready
     simulation.restart(stopped[0])
+    simulation.wait_for_acknowledgement(*calls)
     session.close()
     assert member in session.list_counted(session.wait_for_result(simulation.list_live_members()))
 
@@ -203,21 +210,25 @@ def test_member_that_cannot_check_its_disk_is_counted_in_later_sessions(wiped_co
     assert member in session.list_counted(session.wait_for_result(simulation.list_live_members()))
 
 
+@pytest.mark.sharded_only
 def test_shares_are_erased_after_the_end_even_if_a_member_crashes_first():
     simulation = Simulation(len(MEMBERS), seed=7)
     session = FreightSession(simulation, dense=True)
+
+    def list_session_keys(member):
+        return [key for key in simulation.nodes[member].disk if key.startswith(SESSION_PREFIXES)]
+
     session.close()
-    simulation.run_until(lambda: list_scratch_keys(simulation, 3), step_seconds=0.002)
-    simulation.run_for(0.02)
+    wait_for_manifest(session)
     simulation.crash(3)
     session.wait_for_result([member for member in MEMBERS if member != 3])
     simulation.crash(4)
-    assert list_scratch_keys(simulation, 3)
-    assert list_scratch_keys(simulation, 4)
+    assert list_session_keys(3)
+    assert list_session_keys(4)
     simulation.restart(3)
     simulation.restart(4)
     simulation.run_for(10)
-    assert [list_scratch_keys(simulation, member) for member in MEMBERS] == [[]] * len(MEMBERS)
+    assert list(map(list_session_keys, MEMBERS)) == [[]] * len(MEMBERS)
 
 
 def test_session_closes_on_time_despite_skew():

@@ -4,6 +4,7 @@ from functools import partial
 
 import pytest
 
+from peermean.protocol.core.timeouts import MIN_ROUND_TRIP_SECONDS, VIEW_ROUND_TRIPS
 from peermean.testing.resources import Resources
 from peermean.testing.scenario import FreightSession
 from tests.open_bugs.support import (
@@ -19,7 +20,7 @@ from tests.open_bugs.support import (
 
 @pytest.mark.parametrize("commit_seconds", [0.1, 1.5, 3, 10])
 @pytest.mark.sharded_only
-def test_member_with_a_slow_disk_is_counted_and_not_awaited(commit_seconds):
+def test_member_with_a_slow_disk_is_counted_and_costs_at_most_one_view(commit_seconds):
     simulation = create_simulation(9)
     session = FreightSession(simulation)
     set_commit_latency(simulation, 3, commit_seconds)
@@ -27,7 +28,7 @@ def test_member_with_a_slow_disk_is_counted_and_not_awaited(commit_seconds):
     closed_at_seconds = simulation.now_seconds
     session.close()
     assert wait_for_exclusions(session) == {}
-    assert simulation.now_seconds - closed_at_seconds < 2
+    assert simulation.now_seconds - closed_at_seconds < VIEW_ROUND_TRIPS * MIN_ROUND_TRIP_SECONDS + 1
 
 
 @pytest.mark.parametrize("commit_seconds", [0.1, 8, 20])

@@ -160,6 +160,7 @@ def test_lost_first_submission_is_reported_and_counts(simulation, is_disk_empty)
     assert close_and_check_counted(session)
 
 
+@pytest.mark.sharded_only
 def test_unverifiable_disk_keeps_only_the_inputs_submitted_since_the_start(simulation):
     stale_session, session = (FreightSession(simulation, number, dense=True) for number in range(2))
     wiped, *unreachable = simulation.roster.neighbors[MEMBER][-3:]
@@ -168,7 +169,7 @@ def test_unverifiable_disk_keeps_only_the_inputs_submitted_since_the_start(simul
         replace_disk(simulation, neighbor, {})
     simulation.partition([MEMBER], unreachable)
     causes = restart_with_disk(simulation, simulation.nodes[MEMBER].disk)
-    simulation.submit(MEMBER, session.id, session.market.get_submission(0))
+    simulation.start_submission(MEMBER, session.id, session.market.get_submission(0))
     assert causes == []
     simulation.heal()
     simulation.run_until(causes.copy, timeout_seconds=150)
@@ -192,7 +193,7 @@ def test_acknowledged_input_is_counted_while_two_witnesses_stay_unreachable(simu
     replace_disk(simulation, wiped, {})
     simulation.partition([MEMBER], unreachable)
     causes = restart_with_disk(simulation, simulation.nodes[MEMBER].disk)
-    simulation.submit(MEMBER, session.id, session.market.get_submission(MEMBER))
+    simulation.start_submission(MEMBER, session.id, session.market.get_submission(MEMBER))
     simulation.run_for(150)
     assert close_and_check_counted(stale_session)
     assert get_owner(simulation).get_submission(stale_session.id) == stale_session.market.get_submission(

@@ -36,20 +36,20 @@ def simulation():
     return Simulation(len(MEMBERS), seed=1, engine_class=RecordingEngine)
 
 
-def is_notice_from_1_to_2(source, destination, data):
-    return (source, destination, describe_frame(data).type_name) == (1, 2, "CertificateNotice")
+def is_close_from_0_to_2(source, destination, data):
+    return (source, destination, describe_frame(data).type_name) == (0, 2, "Close")
 
 
 def list_received_types(simulation):
-    return [describe_frame(data).type_name for data in simulation.nodes[2].engine.received_frames[1]]
+    return [describe_frame(data).type_name for data in simulation.nodes[2].engine.received_frames[0]]
 
 
 def test_dropped_frames_are_reported_as_a_link_loss_when_the_fault_ends(simulation):
     session = FreightSession(simulation, dense=True)
-    stop_dropping = simulation.drop_frames(is_notice_from_1_to_2)
+    stop_dropping = simulation.drop_frames(is_close_from_0_to_2)
     session.close()
     session.wait_for_result(MEMBERS)
-    assert "CertificateNotice" not in list_received_types(simulation)
+    assert "Close" not in list_received_types(simulation)
     for node in simulation.nodes:
         node.engine.lost_peers.clear()
 
@@ -57,24 +57,24 @@ def test_dropped_frames_are_reported_as_a_link_loss_when_the_fault_ends(simulati
     simulation.run_for(0.001)
 
     assert [(node.index, peer) for node in simulation.nodes for peer in node.engine.lost_peers] == [
-        (1, 2),
-        (2, 1),
+        (0, 2),
+        (2, 0),
     ]
 
 
 def test_delayed_frames_keep_the_order_of_their_link(simulation):
     session, sent_frames = FreightSession(simulation, dense=True), defaultdict(list)
-    simulation.reset_link(1, 2)
-    received_frames = simulation.nodes[2].engine.received_frames[1] = []
+    simulation.reset_link(0, 2)
+    received_frames = simulation.nodes[2].engine.received_frames[0] = []
     simulation.frame_listeners.append(lambda source, peer, data: sent_frames[source, peer].append(data))
-    simulation.delay_frames(is_notice_from_1_to_2, 5.0)
+    simulation.delay_frames(is_close_from_0_to_2, 5.0)
     session.close()
 
     simulation.run_for(4.99)
-    assert "CertificateNotice" not in list_received_types(simulation)
+    assert "Close" not in list_received_types(simulation)
     simulation.run_for(0.02)
-    assert "CertificateNotice" in list_received_types(simulation)
-    assert received_frames == sent_frames[1, 2][: len(received_frames)]
+    assert "Close" in list_received_types(simulation)
+    assert received_frames == sent_frames[0, 2][: len(received_frames)]
 
 
 def test_incident_restarts_its_members_with_the_record_that_started_it(simulation):

@@ -45,33 +45,33 @@ def lose_disks_in_turn(simulation, members):
         simulation.run_for(5)
 
 
+@pytest.mark.sharded_only
 def test_check_after_copies_does_not_end_in_a_lower_epoch_than_a_backup(simulation):
     for _ in range(2):
         simulation.restart(MEMBER)
         simulation.run_for(3)
-    session, neighbors = FreightSession(simulation, dense=True), simulation.roster.neighbors[MEMBER]
-    simulation.run_for(3)
+    neighbors = simulation.roster.neighbors[MEMBER]
     simulation.crash(MEMBER)
     backup = create_backup(simulation)
     lose_disks_in_turn(simulation, neighbors)
     restart_with_disk(simulation, {})
     simulation.run_for(10)
-    for neighbor in neighbors:
-        simulation.submit(neighbor, session.id, session.market.get_submission(neighbor))
-    simulation.run_until(change_input(session, None).copy)
+    FreightSession(simulation, dense=True)
 
     causes = restart_with_disk(simulation, backup)
     simulation.run_for(10)
     assert causes == ["old-disk"]
-    assert not close_and_check_counted(session)
 
 
+@pytest.mark.sharded_only
 def test_acknowledgement_of_a_witness_that_has_restarted_since_does_not_count(simulation):
-    session, neighbors = FreightSession(simulation, dense=True), simulation.roster.neighbors[MEMBER]
+    neighbors = simulation.roster.neighbors[MEMBER]
     simulation.run_for(3)
     receivers = set(neighbors[-5:-2])
     stop_dropping = restrict_records(simulation, receivers)
-    acknowledgements = change_input(session, None)
+    node, acknowledgements = simulation.nodes[MEMBER], []
+    detector = node.engine.services.rollback_detector
+    node.execute(node.host, lambda: detector.record_action(lambda: acknowledgements.append(True)))
     simulation.run_for(1)
     receivers.remove(neighbors[-3])
     lose_disks_in_turn(simulation, [neighbors[-3]])

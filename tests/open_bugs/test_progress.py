@@ -1,6 +1,5 @@
 """A session ends while a quorum is live, and no other organizer delays it."""
 
-from peermean.testing.scenario import FreightSession
 from tests.faults.test_recovery import replace_disk
 from tests.open_bugs.support import (
     MEMBER,

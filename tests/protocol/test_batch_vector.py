@@ -5,12 +5,14 @@ import numpy as np
 import pytest
 
 from peermean.crypto.field import encode_vector
+from peermean.protocol.core.frames import Close
+from peermean.protocol.sessions.announcement import sign_close
 from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.testing.contribution_checks import check_figures
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
-from tests.protocol.chain_support import get_slot_number, record_openings
+from tests.protocol.chain_support import deliver_frames, get_slot_number, record_openings
 
 MEMBERS = range(12)
 
@@ -21,8 +23,11 @@ def simulation():
 
 
 def close_sessions(*sessions):
-    for session in sessions:
-        session.close()
+    """Deliver all closes to each member in one batch of frames, so that the sessions share a slot."""
+    simulation = sessions[0].simulation
+    closes = [sign_close(simulation.identities[0], Close(bytes.fromhex(item.id))) for item in sessions]
+    for member in MEMBERS:
+        deliver_frames(simulation, member, *closes)
 
 
 def read_outcome(simulation, session):

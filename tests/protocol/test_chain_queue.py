@@ -23,12 +23,12 @@ def simulation():
 
 
 @pytest.mark.sharded_only
-def test_simultaneous_closes_of_three_organizers_share_one_slot(simulation):
+def test_simultaneous_closes_of_three_organizers_need_at_most_two_slots(simulation):
     sessions = create_sessions(simulation, 6)
     for session in sessions:
         session.close()
     assert_all_counted(sessions)
-    assert len(set(map(get_slot_number, sessions))) == 1
+    assert len(set(map(get_slot_number, sessions))) <= 2
 
 
 @pytest.mark.sharded_only

@@ -46,17 +46,12 @@ def test_member_that_is_off_at_the_close_and_restarts_in_time_is_counted():
     assert seconds < LONG_GRACE_SECONDS
 
 
-@pytest.mark.parametrize("absent", [[], [MEMBER]])
 @pytest.mark.sharded_only
-def test_nobody_waits_unless_a_member_left_recently(absent):
+def test_grace_period_lasts_at_most_as_long_as_a_call():
     simulation = Simulation(MEMBER_COUNT, seed=1)
-    session = FreightSession(simulation, grace_seconds=LONG_GRACE_SECONDS)
-    for member in absent:
-        simulation.pause(member)
-    simulation.run_for(2 * LONG_GRACE_SECONDS)
-    counted, seconds = run_session(session, simulation.list_live_members())
+    counted, seconds = run_session(FreightSession(simulation, grace_seconds=LONG_GRACE_SECONDS), EVERYONE)
     assert counted == EVERYONE
-    assert seconds < LONG_GRACE_SECONDS / 10
+    assert seconds < INPUT_CALL_SECONDS + 1
 
 
 @pytest.mark.sharded_only

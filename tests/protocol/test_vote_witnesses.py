@@ -4,10 +4,11 @@ from unittest.mock import Mock
 
 import pytest
 
-from peermean.protocol.core.frames import WitnessAcknowledgement, WitnessStore, decode_frame, encode
+from peermean.protocol.core.frames import WitnessAcknowledgement, WitnessStore, encode
 from peermean.protocol.liveness.witness import list_witness_groups
 from peermean.testing.simulated_node import DAMAGED_VALUE
 from peermean.testing.simulator import Simulation, create_members
+from tests.protocol.frame_support import decode_frame
 
 MEMBER_COUNT = 100
 ROSTER = create_members(MEMBER_COUNT, 8, 0)[1]

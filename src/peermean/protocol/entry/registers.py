@@ -23,6 +23,7 @@ from peermean.protocol.register.holder import Holder
 from peermean.protocol.register.records import Writes
 from peermean.protocol.register.replies import Reply, Verdict
 from peermean.protocol.register.versions import Entry, SignedVersion
+from peermean.protocol.register.session_registers import TableState
 
 VERSION_COST = 1
 """All versions of a session have one size, so the budget counts versions."""
@@ -46,6 +47,9 @@ class Registers:
         self._witnessed: dict[bytes, bool] = {}
         """Per joined session: whether the witnesses know that this member may have answered in it."""
         self._has_unwitnessed_writes = False
+        self._unchecked_ids: set[bytes] = set()
+        """The sessions that were open and not frozen before the first disk check."""
+        services.rollback_detector.check_listeners.append(self._abstain_if_unverified)
         lost_keys = [
             key for holder in self.holders.values() for key in host.list_lost_keys(holder.key_prefix)
         ]
@@ -56,10 +60,14 @@ class Registers:
     def open_session(self, session: AdmittedSession) -> None:
         for holder in self.holders.values():
             apply_writes(self._services.host, holder.open_session(session.session_id, VERSION_COST))
+            is_open = holder.get_registers(session.session_id).state is TableState.OPEN
+            if is_open and not self._services.rollback_detector.is_ready:
+                self._unchecked_ids.add(session.session_id)
         self._join_session(session)
 
     def finish_session(self, session_id: bytes) -> None:
         self._witnessed.pop(session_id, None)
+        self._unchecked_ids.discard(session_id)
         for holder in self.holders.values():
             apply_writes(self._services.host, holder.finish_session(session_id))
 
@@ -124,6 +132,13 @@ class Registers:
         elif session_id not in self._witnessed:
             self._witnessed[session_id] = False
             witnesses.call_when_witnessed(session.slot_number, partial(self._mark_witnessed, session_id))
+
+    def _abstain_if_unverified(self) -> None:
+        """Witnesses that were restored together with this disk let it vote, but may hide lost answers."""
+        detector = self._services.rollback_detector
+        if detector.loss_cause == "unverified-disk" and not detector.is_start_confirmed:
+            for holder in self.holders.values():
+                apply_writes(self._services.host, holder.abstain_from_sessions(sorted(self._unchecked_ids)))
 
     def _mark_witnessed(self, session_id: bytes) -> None:
         if session_id in self._witnessed:
