@@ -22,8 +22,8 @@ from peermean.protocol.entry.store import apply_writes
 from peermean.protocol.register.holder import Holder
 from peermean.protocol.register.records import Writes
 from peermean.protocol.register.replies import Reply, Verdict
-from peermean.protocol.register.versions import Entry, SignedVersion
 from peermean.protocol.register.session_registers import TableState
+from peermean.protocol.register.versions import Entry, SignedVersion
 
 VERSION_COST = 1
 """All versions of a session have one size, so the budget counts versions."""
