@@ -23,14 +23,14 @@ It is imported at the start and not at the first old outcome, because its kernel
 | `sessions`, `results`, `histories`, `contributions` | Derive results, history summaries and contribution reports from encoded outcomes |
 | `version1` | Format 1, whose outcomes contain their whole audit |
 | `statistics` | The formulas of 0.4.0 with its flags for format 3; `statistics.version2` has the passes of format 2 |
-| `interrupted` | The layout and the solver for a slot that 0.3.0 or 0.4.0 had locked, and the cancellations of 0.2.0. No reader imports it |
+| `interrupted` | Decodes the slot values of 0.3.0 and 0.4.0, and the cancellations of 0.2.0. No reader imports it |
 
 - The package has its own specification, submission and result types, so a new live field cannot enter an old result. `render_result` encodes the
   frozen type. `compute_result` converts it to the live one, which must therefore keep every released field.
 - Verification no longer validates the specification of a released outcome. Its quorum vouches for it, and a stricter limit must not reject it later.
 - The live `History` reads the summaries of formats 3 and 4. `create_plan` first converts one of format 2.
-- Nobody deals on a composition of a released format. A locked slot opens with the frozen layout and ends with its release's result, and an unlocked
-  one runs again in format 5. So the package encodes no input. Deleting the witnesses and the input validation removed about 600 lines.
+- Nobody deals in a released format. A locked slot [is never opened again](upgrade.md#interrupted-slots), and the sessions of an unlocked
+  one run in format 5. So the package encodes no input. Deleting the witnesses and the input validation removed about 600 lines.
 - 0.4.0 wrote its refusals in format 3. They now have the current format, because the frozen verifier should see no new specification.
 - The package still imports `crypto`, whose circuit builder determines the positions of the exact layout, and the roster's graph. Only the fixtures guard those.
 
@@ -41,7 +41,8 @@ Each was written by the release itself; `tests/upgrade/generate_*.py` has the co
 | Fixture | Content |
 |---|---|
 | `version4` | 110 certified results of every statistic, mode and objective, with histories and reports; a refusal; omission proofs |
-| `version4-slots` | All disks at 9 stages of 3 slots: linked curves with merged histories, a batch that opens in stages, and a refusal |
+| `version4-slots` | All disks at 10 stages of 3 slots: linked curves with merged histories, a batch that opens in stages, and a refusal |
+| `version4-sessions` | All disks of 12 members, one of them behind, with 4 unfinished sessions, a withdrawal, a correction and a repeat; earlier copies of those disks |
 | `version4-cluster` | 12 stopped nodes with 8 results, archived on every second node, and 4 open sessions; a backup; exports |
 | `version{2,3,4}-derivations` | 472, 231 and 310 unsigned sessions with random parameters, and digests of what the release derived |
 

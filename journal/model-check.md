@@ -101,8 +101,9 @@ Quorums count share indexes. † marks a rule that rests on an argument alone. T
 
 38. The votes and locks of 0.4.0 stay binding: the new engine continues the same slots.
 39. The decision that admits a successor needs the old session unconsumed, and consumes it. It does so in the chain of that session's own roster version, since 0.4.0 has one chain per version.
+    † The engine's successor is [the ordinary admission](upgrade.md#the-upgrade-to-shards). It consumes the session for 0.4.0, which can neither decode that decision nor pass its slot.
 40. After the old disk check, a node writes its stored input, or its stored withdrawal, at the migrated rank. It finishes that before it begins a manual attempt in the session.
-41. A successor freezes only after the members have migrated, or after a timeout for absent ones, even if it is closed already.
+41. A successor freezes only after the members have migrated, or after a timeout for absent ones, even if it is closed already. † [A barrier among neighbors](upgrade.md#waiting-for-the-migration) detects that.
 
 ## Options for a holder's rollback
 

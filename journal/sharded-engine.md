@@ -93,7 +93,6 @@ In the simulator, with the history checker:
 ## Not built
 
 - **Roster amendments as chain entries** (rules 29 and 32 to 37). Each roster version still has its own engine and chain, and the counted members are indexes of that version. Across versions only the member's own locks apply. Nobody is expelled.
-- **The upgrade** (rules 38 to 41). The engine cannot start on a store with a decision of the old one. `SlotValue` has a tag for telling them apart, and `Rank.MIGRATED` is unused.
 - **Light members.** `InputRequests` and the entry's submitter need no holder role.
 - **Fraud proofs in the chain.**
 - **Reading the own register** (rule 8). After a lost or old disk, `input_state` is `pending` until the next request or the outcome. If the witnesses miss a rollback, it can show the older request.

@@ -1,4 +1,6 @@
-# Outcomes of the first release
+# Upgrades
+
+## Outcomes of the first release
 
 Batches change the manifest, the dealing and the outcome. Old outcome files must still verify, and finished sessions must keep their
 results byte for byte.
@@ -75,3 +77,56 @@ honest member that upgrades last. So a first, unsigned round must reach everybod
 A second model-made review lost a denial with its disk, after which a cheating organizer gave that member the outcome and all others the refusal. A denial is now witnessed, and a disk that has ever
 failed its check counts as having denied. Such a member fetches each outcome of an earlier release from three neighbors, and lacks it while fewer have it.
 If every member that had announced the old result has lost its disk, nothing shows that result, and the session is refused.
+
+## The upgrade to shards
+
+Up to 0.4.0 an input stayed on its member's disk until the close. The [sharded engine](sharded-engine.md) counts only what the holders have registered, and cannot open the old dealings.
+[Rules 38 to 41](model-check.md#rules-for-the-engine) say what must hold.
+
+| Stored by a release | What happens |
+|---|---|
+| A decision or a lock of 0.3.0 or 0.4.0 | It becomes a value of the same chain, with its checkpoint and its refusals. The votes of the undecided slot stay |
+| A session that no slot has consumed | The chain admits it like a new one. The plan had a successor with its own ID, because an old announcement names no history. But the admission fixes the history, so the ID stays |
+| A submission or a withdrawal | It is written at the migrated rank, after the admission and the disk check. Other requests to that session wait for this, over HTTP for up to 10 s |
+| Dealings, shares and price votes | They are deleted at the first start, and the store's next checkpoint overwrites them |
+| Results | Those of 0.1.0 and 0.2.0 enter the index of periods, from which voters read who is counted |
+
+The store format is 4, with an unchanged layout. Otherwise 0.4.0 would start on a migrated store, and deal a second time in a slot whose first dealing is erased.
+
+Two rules of the releases needed care:
+
+- A member may have submitted to an exact session, and then with `allow_repeat` to a second one that finished first. No decision records that consent, so the first input is migrated with the flag.
+- A protected session from before 0.4.0 without bands keeps the lower minimum of inputs. Members can disagree on whether it is one, so the admission decides it. After two failed proposals a slot may admit it with the higher minimum.
+
+### Interrupted slots
+
+| Option for a session that an old manifest opens | Verdict |
+|---|---|
+| Finish it with the old phases and a frozen layout | It worked while those phases were the engine. Keeping the dealing, the opening, the mixing and the audit for this alone was rejected |
+| Run it again with the manifest's counted set | Not built. It needs every counted member, and a protected sum in format 5 is a second, different function of the same inputs |
+| Run it again if all members deny having had the decision | Not built. It would save a slot only between its lock and its decision, which are one round trip apart |
+| **Treat it as [half-opened](#ending-a-half-opened-session), like those of 0.1.0 and 0.2.0** | Chosen: one rule for all releases |
+
+So it gets the release's result if any member has that, and is refused once all have denied it. The old decision has consumed it, so the refusal needs a certificate but no further slot.
+The costs:
+
+- A session that is between its manifest and its result at the stop is lost, with its period. Members should let closed sessions finish first.
+- The rule for a member that has denied, or has ever failed its disk check, now covers formats 3 and 4: it fetches those outcomes from three neighbors.
+- Another session of the period waits while this one is half-opened. After a refusal, the chain treats every member as counted.
+
+### Waiting for the migration
+
+A session may be closed before its inputs are migrated, and a frozen holder takes no more.
+
+| Option | Verdict |
+|---|---|
+| A fixed delay after the admission | Too short for many large sessions on a busy host, and too long for everything else |
+| Each member tells the holders when it is done | The mask shard must wait too, and outbound-only pairs have no link |
+| Each member floods a signed notice | 1,000 verifications per member, and a holder cannot tell a slow member from an absent one |
+| **Each member tells its neighbors its distance to the nearest member that is migrating** | Chosen. One frame type, no signature, and the neighbors judge who is absent |
+
+An absent member is awaited for 30 s from the admission, or for `grace_seconds` if that is longer. A live one is awaited for 10 minutes, and at least for the absence timeout after the close. So can a cheater be, once per migrated session.
+A new session is never delayed, unless three neighbors report it.
+
+The first version ended the barrier as soon as all live members were done, also for an open session. A member that upgraded a minute later then lost its input if the session was closed as soon as its node was ready.
+Starting the count at the close would fix that, but costs 32 hops, and 30 s for a member that has just switched off. So the distances stop 1 below their limit until the close.

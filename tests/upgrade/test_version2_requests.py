@@ -68,6 +68,7 @@ def test_recent_submission_counts_for_min_period_hours_unless_it_was_withdrawn(m
     simulation.crash(node.index)
     node.disk = {key: value for key, value in node.disk.items() if not key.startswith("lock/recent/")}
     node.disk[f"lock/recent/{session_id}"] = encode(("van", UNIX_EPOCH_SECONDS, UNIX_EPOCH_SECONDS, ""))
+    node.disk["chain-started"] = b"1"
     simulation.restart(node.index)
     document = attacks.PROTECTED | {"period": "2027-02"}
     if is_withdrawn:

@@ -37,7 +37,7 @@ from peermean.protocol.sessions.backfill import MIN_SKIPPED_COUNT, Backfill
 from peermean.protocol.sessions.catch_up import CatchUp
 from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
-from peermean.protocol.sessions.migration import migrate_sessions
+from peermean.protocol.sessions.migration import migrate_store
 from peermean.protocol.sessions.outcome import (
     Outcome,
     StatisticsListener,
@@ -68,15 +68,13 @@ class SessionLifecycle(ABC):
         self.status_listeners: list[Callable[[str], None]] = []
         self.statistics_listener: StatisticsListener | None = None
         registry = self.registry = Registry(roster, host)
-        migrate_sessions(roster, services.identity, host, registry)
+        self.submissions = SubmissionStore(host, roster)
+        migrate_store(roster, services.identity, host, registry, self.submissions)
         self.unreported_ids = set(registry.unfinished)
         """Sessions whose outcome is not durable yet."""
         self._deadlines = Deadlines(services, registry)
         self._clock_readings: dict[bytes, bool] = {}
         """True for the inventory's `due_ids`, and False for its `set_back_ids`."""
-        self.submissions = SubmissionStore(host, roster)
-        self.submissions.migrate_locks(registry)
-        self.submissions.migrate_recent_submissions()
         uploader = self.uploader = Uploader(
             host, services.clock, neighbors, lambda: self.chain.is_head_active
         )

@@ -1,7 +1,7 @@
 """Converts the sessions in a store of an earlier release, once per roster version (journal/upgrade.md).
 
 `migrate_to_shards` marks the unfinished sessions for `sharded.input_migration` and its barrier, and erases
-the dealings. `migrate_sessions` first carries those of protocol versions 1 and 2 over to the chain:
+the dealings. `migrate_store` first carries those of protocol versions 1 and 2 over to the chain:
 
 A closed session stays closed, and its organizer signs the close again. A cancellation stays valid. A
 session on whose manifest or cancellation this member had locked may have an outcome, so it never opens it.
@@ -61,11 +61,21 @@ class _Version2Manifest(msgspec.Struct, array_like=True):
     refusal: _Version2Refusal | None
 
 
-def migrate_sessions(roster: Roster, identity: Identity, host: Host, registry: Registry) -> None:
+def migrate_store(
+    roster: Roster, identity: Identity, host: Host, registry: Registry, submissions: SubmissionStore
+) -> None:
+    """Bring the keys of `roster` to the state of release 0.4.0, unless `migrate_to_shards` has run."""
+    if (stage := host.read(_MIGRATED_KEY)) == _SHARDED:
+        return
     if not host.list_keys(RELEASED_SESSIONS_KEY) and not host.list_lost_keys(RELEASED_SESSIONS_KEY):
         host.write(RELEASED_SESSIONS_KEY, encode(list(registry.unfinished)))
-    if host.read(_MIGRATED_KEY) is not None:
-        return
+    if stage is None:
+        _migrate_to_chain(roster, identity, host, registry)
+    submissions.migrate_locks(registry)
+    submissions.migrate_recent_submissions()
+
+
+def _migrate_to_chain(roster: Roster, identity: Identity, host: Host, registry: Registry) -> None:
     locked_ids = _list_version2_locks(roster, host)
     for session_id, record in registry.unfinished.items():
         released = msgspec.msgpack.decode(
