@@ -9,7 +9,9 @@ from importlib.metadata import version
 
 from peermean.api.config import NodeConfig
 from peermean.api.documents import Health, NodeInfo, RosterInfo
+from peermean.errors import PeermeanError
 from peermean.membership.identity import Identity
+from peermean.membership.key_files import adopt_next_key
 from peermean.network.tls import VERSION_MISMATCH_MESSAGE
 from peermean.node.archive.archiver import Archiver
 from peermean.node.automation.export_store import ExportStore
@@ -34,6 +36,9 @@ from peermean.storage.store_format import CorruptionError
 
 MAINTENANCE_INTERVAL_SECONDS = 2.0
 SOFTWARE_VERSION = version("peermean")
+STALE_ROSTER_WARNING = (
+    "other members have a roster version that this node lacks; if it does not arrive, run `peermean doctor`"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -68,6 +73,9 @@ class Node:
         ]
         self._database = database
         self._roster_watcher = roster_watcher
+        self._roster_copies = RosterCopyStore(self.store)
+        self._roster_event = asyncio.Event()
+        self.engines.roster_listeners += [roster_watcher.add_roster, lambda _: self._roster_event.set()]
         self._automation = Automation(
             config, self.engines, self.sessions, self.schedules, ExportStore(self.store)
         )
@@ -80,14 +88,8 @@ class Node:
 
     async def run_maintenance(self) -> None:
         """Install roster versions and run the owner's automation, until cancelled."""
-        roster_copies = RosterCopyStore(self.store)
         while True:
-            self._roster_watcher.refresh()
-            roster_copies.synchronize_watcher(self._roster_watcher)
-            self.engines.set_installed_rosters(
-                self._roster_watcher.rosters, self._roster_watcher.install_times
-            )
-            await self.engines.install_rosters(self._roster_watcher.rosters)
+            await self._install_rosters()
             for roster_version in self.engines.versions:
                 self.engines.session_log.log_slow_sessions(roster_version.engine.owner)
             self._reclaim_instances()
@@ -95,6 +97,12 @@ class Node:
             if (status := self.get_health().status) in ("ready", "starting"):
                 await self._automation.run_due_actions(can_announce=status == "ready")
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+
+    async def run_roster_installer(self) -> None:
+        """Start each version that the chain or a peer delivers at once, until cancelled."""
+        while await self._roster_event.wait():
+            self._roster_event.clear()
+            await self._install_rosters()
 
     async def run_archiver(self) -> None:
         await self._archiver.run(lambda: [version.roster for version in self.engines.versions], self._is_busy)
@@ -113,7 +121,8 @@ class Node:
             return Health("not-a-member" if self.engines.latest_roster else "starting")
         if self.engines.is_superseded or self.engines.transport.key_conflicts.is_refused:
             return Health("duplicate-key")
-        return Health("ready" if current.engine.owner.accepts_submissions else "starting")
+        is_ready = current.engine.owner.accepts_submissions and not self.engines.roster_exchange.is_stale
+        return Health("ready" if is_ready else "starting")
 
     def get_neighbor_health(self) -> dict[str, str]:
         current = self.engines.current
@@ -131,6 +140,8 @@ class Node:
     def describe(self, shows_own_costs: bool = False) -> NodeInfo:
         current = self.engines.current
         rejections = [f"roster file {name}: {error}" for name, error in self._roster_watcher.errors.items()]
+        if self.engines.is_loaded and self.engines.roster_exchange.is_stale:
+            rejections.append(STALE_ROSTER_WARNING)
         damage = list_store_warnings(self.config.state_directory, self._database, self.store)
         if skipped_count := sum(item.engine.owner.skipped_session_count for item in self.engines.versions):
             damage.append(f"{skipped_count:,} earlier sessions are still being fetched from the neighbors")
@@ -163,6 +174,18 @@ class Node:
             silent_links=self.engines.transport.list_silent_members(),
             pending_inputs=self.sessions.list_pending_inputs(),
         )
+
+    async def _install_rosters(self) -> None:
+        watcher = self._roster_watcher
+        watcher.refresh()
+        self._roster_copies.synchronize_watcher(watcher)
+        if watcher.rosters[-1] is not self.engines.latest_roster:
+            try:
+                adopt_next_key(self.config.key_file, watcher.rosters[-1])
+            except (OSError, PeermeanError) as error:
+                logger.error("cannot switch to the rotated key", extra={"error": str(error)})
+        self.engines.set_installed_rosters(watcher.rosters, watcher.install_times)
+        await self.engines.install_rosters(watcher.rosters)
 
     def _is_busy(self) -> bool:
         return any(version.engine.running_instance_count for version in self.engines.versions)

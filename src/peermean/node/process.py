@@ -198,6 +198,7 @@ class _Supervisor:
         guard = node.engines.scheduler.guard
         functions: dict[str, Callable[[], Coroutine[Any, Any, None]]] = {
             "maintenance": node.run_maintenance,
+            "roster installer": node.run_roster_installer,
             "archiver": node.run_archiver,
             "earlier roster versions": node.sessions.periods.earlier_versions.run,
             "removal of fetched copies": partial(_remove_own_copies, node),

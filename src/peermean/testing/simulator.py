@@ -120,6 +120,9 @@ class Simulation:
                 machine = Machine(self.call_later, resources.cores_per_machine)
             member_class = (cheaters or {}).get(index) or self.engine_class
             self.nodes.append(SimulatedNode(self, index, member_class, machine))
+        self._start_nodes()
+
+    def _start_nodes(self) -> None:
         for node in self.nodes:
             node.start()
 

@@ -22,17 +22,18 @@ import msgspec
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.errors import ConflictError, PeermeanError, UnavailableError
-from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.membership.roster import FAULT_BOUND
 from peermean.node.archive.earlier_result_store import EarlierResultStore
 from peermean.node.archive.session_index import SessionIndex
 from peermean.node.lookups.earlier_versions import EarlierVersions
 from peermean.node.lookups.period_evidence import fetch_counted_names, has_successor
-from peermean.node.runtime.engines import STARTED_KEY, EngineGroup, RosterEngine
+from peermean.node.runtime.engines import EngineGroup, RosterEngine
 from peermean.node.runtime.host import get_key_prefix
 from peermean.node.runtime.peer_requests import PeriodSessionsRequest
 from peermean.node.runtime.state_loss import has_lost_state
 from peermean.protocol.core.frames import ForkRequest, encode
-from peermean.protocol.sessions.outcome import decode_outcome, describe_outcome, verify_outcome
+from peermean.protocol.engine.engine_set import STARTED_KEY
+from peermean.protocol.sessions.outcome import read_contributors
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.statistics.names import normalize_session_name
 from peermean.statistics.spec import SessionSpec
@@ -308,7 +309,7 @@ class PeriodLookup:
         if outcome is None:
             raise UnavailableError(f"the outcome of session {row.id.hex()} is damaged")
         self._engines.transport.charge_work(requester_name, 0, len(outcome))
-        is_counted = requester_index in _read_counted(roster, outcome)
+        is_counted = requester_index in read_contributors(roster, outcome)
         return PeriodSession(row.id, roster.version, "counted" if is_counted else "not-counted")
 
 
@@ -372,12 +373,6 @@ def list_attested_sessions(replies: list[list[PeriodSession]]) -> list[PeriodSes
             flag_count = sum(item.is_closable_only_by_requester for item in items)
             sessions.append(PeriodSession(*key, "open", flag_count > FAULT_BOUND))
     return sessions
-
-
-def _read_counted(roster: Roster, stored_outcome: bytes) -> frozenset[int]:
-    outcome = decode_outcome(stored_outcome)
-    verified = describe_outcome(roster, outcome) if outcome else verify_outcome(roster, stored_outcome)
-    return verified.contributors
 
 
 def _create_lagging_error(session: PeriodSession) -> UnavailableError:

@@ -1,4 +1,4 @@
-"""One engine for each roster version that lists this member, and the routing between them and the transport.
+"""The engines of a node, and the routing between them and the transport.
 
 The newest version takes announcements. An older one finishes its sessions within the limits of
 `roster_transition`, and serves its results to the owner and to the members that remain.
@@ -7,6 +7,7 @@ A frame for a version that has not started is dropped. Once a version starts, ea
 receives an empty batch, which it treats as a link loss, so it resends.
 """
 
+import asyncio
 import logging
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -26,15 +27,16 @@ from peermean.node.runtime.roster_transition import RosterTransition
 from peermean.node.runtime.scheduler import Scheduler
 from peermean.node.runtime.session_log import SessionLog
 from peermean.protocol.core.frames import encode
+from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
 from peermean.protocol.engine.base import BaseEngine
-from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS, RESTORED_KEY
+from peermean.protocol.engine.engine_set import STARTED_KEY as STARTED_KEY
+from peermean.protocol.engine.engine_set import EngineSet
+from peermean.protocol.lineage.roster_exchange import ROSTER_EXCHANGE_TAG
+from peermean.protocol.liveness.rollback_detector import RESTORED_KEY
 from peermean.protocol.sessions.outcome import StatisticsListener
 from peermean.protocol.status import LossCause, SessionStatus
 from peermean.statistics.submission import Submission
 from peermean.storage.store import NEW_MEMBER_KEY, Store
-
-STARTED_KEY = "node/started"
-"""Present in the namespace of each version that has run on this disk. Releases up to 0.3.0 left it empty."""
 
 UNCHECKED_MEMBERSHIP_KEY = "node/unchecked-membership"
 """Present on a new member's store until it knows whether an earlier version lists it with another key."""
@@ -90,7 +92,7 @@ class RosterEngine:
                 self.transition.check_input_allowed(session_id, is_standing)
 
 
-class EngineGroup:
+class EngineGroup(EngineSet):
     """The engines of one node, oldest first in `versions`, with their transport and scheduler."""
 
     def __init__(
@@ -100,7 +102,10 @@ class EngineGroup:
         store: Store,
         engine_class: type[BaseEngine],
     ) -> None:
+        super().__init__(identity, engine_class)
         self.own_name = identity.name
+        self.roster_listeners: list[Callable[[Roster], None]] = []
+        """Called with each version that arrives from the chain or a peer, to store it and start it."""
         self.versions: list[RosterEngine] = []
         self.statistics_listener: StatisticsListener | None = None
         self.status_listeners: list[Callable[[str], None]] = []
@@ -115,14 +120,11 @@ class EngineGroup:
         self.peer_requests = PeerRequests(self.transport, self._is_current_member)
         self.session_log = SessionLog()
         self.scheduler = Scheduler(self._flush_batches, store)
-        self._identity = identity
         self.store = store
-        self._engine_class = engine_class
         self._versions_by_tag: dict[bytes, RosterEngine] = {}
         self._batchers: dict[bytes, Batcher] = {}
         self.installed_rosters: list[Roster] = []
         """Oldest first. It includes the versions that omit this member, or have not started yet."""
-        self.latest_roster: Roster | None = None
         self._install_times: dict[int, float] = {}
         self._previously_installed_versions: set[int] = set()
         self._admission = Admission(identity, self.transport)
@@ -135,9 +137,7 @@ class EngineGroup:
     @property
     def current(self) -> RosterEngine | None:
         """The engine of the newest roster, unless that roster omits this member."""
-        if self.versions and self.versions[-1].roster is self.latest_roster:
-            return self.versions[-1]
-        return None
+        return self.versions[-1] if self.current_engine is not None else None
 
     @property
     def is_superseded(self) -> bool:
@@ -165,30 +165,23 @@ class EngineGroup:
                 if self._may_have_installed(rosters[:index], rosters[index:]):
                     self._previously_installed_versions.add(roster.version)
                 self._install_times[roster.version] = time.time() if is_new else file_times[roster.version]
+        self.lineage.set_rosters(rosters)
         self._update_members()
 
     async def install_rosters(self, rosters: Sequence[Roster]) -> None:
         """Start the versions in `rosters`, oldest first, that are newer than the installed ones."""
+        self.lineage.set_rosters(rosters)
         is_new_member = self.store.read(NEW_MEMBER_KEY) is not None
-        for roster in rosters:
-            if self.latest_roster is not None and roster.version <= self.latest_roster.version:
-                continue
-            if (identity := self._find_identity(roster)) is not None:
-                # A replaced disk may hide a use of `roster`, until it has taken part in the previous version.
-                is_current = any(
-                    not item.engine.services.rollback_detector.is_disk_replaced for item in self.versions[-1:]
-                )
-                is_unused = (is_new_member or is_current) and not self._has_started(roster)
-                self._start_version(roster, identity, needs_genesis=is_unused)
-            else:
-                self._supersede_versions(roster)
-                self._update_members()
+        self.start_engines(is_new_member)
+        self._update_members()
         if is_new_member and self.versions:
             self.store.delete_prefix(NEW_MEMBER_KEY)
             if self.versions[0].roster.version > 1:
                 self.store.write(UNCHECKED_MEMBERSHIP_KEY, b"")
                 self.is_membership_unchecked = True
-        self.is_loaded = True
+        if not self.is_loaded:
+            self.is_loaded = True
+            self._run_exchange_round()
 
     def list_running_sessions(self) -> list[SessionStatus]:
         return [status for item in self.versions for status in item.engine.owner.list_running_sessions()]
@@ -202,10 +195,24 @@ class EngineGroup:
     def _is_current_member(self, name: str) -> bool:
         return any(roster.find_index(name) is not None for roster in self.installed_rosters[-1:])
 
-    def _find_identity(self, roster: Roster) -> Identity | None:
-        """Return the current or retired keys with which `roster` lists this member."""
-        index = roster.find_index(self._identity.name)
-        return None if index is None else self._identity.find_identity(roster.members[index].signing_key)
+    def _store_roster(self, roster: Roster) -> None:
+        for listener in self.roster_listeners:
+            listener(roster)
+
+    def _send_roster_frame(self, name: str, frame: bytes) -> None:
+        if self.lineage.chains:  # Only a chain of the sharded engine can decide on a version.
+            self.transport.send_frames(name, [encode(Batch(ROSTER_EXCHANGE_TAG, [frame]))])
+
+    def _run_exchange_job(self, job: Callable[[], None]) -> None:
+        if self.is_loaded and self.lineage.rosters:
+            self.scheduler.wake()
+            self.scheduler.guard.run_job(job, ("roster exchange", ""), is_repeated=True)
+
+    def _run_exchange_round(self) -> None:
+        asyncio.get_running_loop().call_later(
+            IDLE_ROUND_SECONDS, self.scheduler.run_callback, self._run_exchange_round
+        )
+        self._run_exchange_job(self.roster_exchange.handle_round)
 
     def _create_host(self, roster: Roster) -> NodeHost:
         batcher = self._batchers.setdefault(
@@ -234,31 +241,19 @@ class EngineGroup:
             return False
         return self.store.read(get_key_prefix(previous) + RESTORED_KEY) is None
 
-    def _start_version(self, roster: Roster, identity: Identity, needs_genesis: bool) -> None:
-        host = self._create_host(roster)
-        host.write(STARTED_KEY, b"1")
-        if needs_genesis:
-            for key, value in GENESIS_RECORDS.items():
-                host.write(key, value)
-            for previous in self.versions[-1:]:  # Its check then exposes a disk from before this start.
-                previous.engine.services.rollback_detector.record_action(None)
-        engine = self._engine_class(roster, identity, host)
-        if self.versions:
-            engine.lifecycle.outcomes.previous_store = self.versions[-1].engine.lifecycle.outcomes
-        if needs_genesis and self.versions and self.versions[-1].roster.version == roster.version - 1:
-            self.versions[-1].engine.services.vote_witnesses.hand_over(engine.services.vote_witnesses)
+    def _run_engine(self, engine: BaseEngine, is_first_run: bool) -> None:
+        roster = engine.services.roster
         engine.owner.add_status_listener(
             lambda key: self.session_log.log_change(engine.owner.get_status(key))
         )
         engine.owner.set_statistics_listener(self.statistics_listener)
         for listener in self.status_listeners:
             engine.owner.add_status_listener(listener)
-        version = RosterEngine(roster, engine, is_first_run=needs_genesis)
+        version = RosterEngine(roster, engine, is_first_run=is_first_run)
         version.is_membership_unchecked = lambda: self.is_membership_unchecked
         engine.owner.add_status_listener(partial(self._handle_status_change, version))
         engine.owner.add_loss_listener(partial(self._handle_loss, version))
         engine.owner.input_listeners.append(partial(self._handle_input_change, version))
-        self._supersede_versions(roster)
         self.versions.append(version)
         self._versions_by_tag[get_roster_tag(roster)] = version
         self.scheduler.sources.append(engine)
@@ -268,11 +263,6 @@ class EngineGroup:
         for name in self._dropped_frame_senders:
             self.transport.send_frames(name, [encode(Batch(get_roster_tag(roster), []))])
         logger.info("roster version started", extra={"version": roster.version})
-
-    def _supersede_versions(self, roster: Roster) -> None:
-        self.latest_roster = roster
-        for version in self.versions:
-            version.engine.owner.accepts_announcements = False
 
     def _handle_status_change(self, version: RosterEngine, _session_id: str) -> None:
         """A late announcement needs the removed members before it closes."""
@@ -302,10 +292,10 @@ class EngineGroup:
             return
         latest_roster = self.installed_rosters[-1]
         for version in self.versions:
-            if version.roster is not latest_roster and (
+            successor = self.lineage.find_next_chain_version(version.roster.version)
+            if successor in self._install_times and (
                 version.transition is None or version.transition.latest_roster is not latest_roster
             ):
-                successor = version.roster.version + 1
                 version.transition = RosterTransition(
                     version.engine,
                     latest_roster,
@@ -318,6 +308,12 @@ class EngineGroup:
     def _receive_batch(self, name: str, data: bytes) -> None:
         try:
             batch = decode_batch(data)
+            if batch.roster_tag == ROSTER_EXCHANGE_TAG:
+                self.transport.charge_work(name, VIOLATION_FRAME_COUNT, 0)
+                self._run_exchange_job(
+                    partial(self.roster_exchange.receive_frame, name, b"".join(batch.frames))
+                )
+                return
             if batch.roster_tag == PEER_REQUEST_TAG:
                 self.transport.charge_work(name, PEER_REQUEST_FRAME_COUNT, 0)
                 job = partial(self.peer_requests.handle_frame, name, b"".join(batch.frames))
@@ -330,6 +326,7 @@ class EngineGroup:
         version = self._versions_by_tag.get(batch.roster_tag)
         if version is None:
             self._dropped_frame_senders.add(name)
+            self._run_exchange_job(partial(self.roster_exchange.handle_unknown_version, name))
         elif (peer := version.roster.find_index(name)) is not None:
             self._deliver_batch(version, peer, batch)
         self.transport.charge_work(name, len(batch.frames), 0)
@@ -357,6 +354,7 @@ class EngineGroup:
                 self.scheduler.run_callback(version.engine.receive_frames, peer, ())
 
     def _handle_link_loss(self, name: str) -> None:
+        self._run_exchange_job(partial(self.roster_exchange.handle_link_loss, name))
         for version in self.versions:
             if (peer := version.roster.find_index(name)) is not None:
                 self.scheduler.run_callback(version.engine.handle_link_loss, peer)

@@ -41,6 +41,7 @@ _MINIMUM_SETTINGS = (
     "minimum_inputs",
     "min_history_share",
     "min_period_hours",
+    "min_data_age_days",
     "persistent_noise",
 )
 

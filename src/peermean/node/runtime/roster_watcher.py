@@ -6,7 +6,7 @@ from pathlib import Path
 
 from peermean.errors import NotFoundError, PeermeanError
 from peermean.membership.roster import Roster, load_roster, verify_succession
-from peermean.membership.roster_directory import get_roster_path, list_roster_paths
+from peermean.membership.roster_directory import get_roster_path, list_roster_paths, write_roster_file
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +34,18 @@ class RosterWatcher:
         self._versions_without_file.add(roster.version)
         self._file_states = {}
         self.refresh()
+
+    def add_roster(self, roster: Roster) -> None:
+        """Store the verified successor of the newest version. The node runs it even if its file fails."""
+        self.refresh()
+        if self.rosters[-1].roster_id == roster.draft.previous_id:
+            try:
+                write_roster_file(self.path, roster)
+            except (OSError, PeermeanError) as error:
+                logger.error(
+                    "cannot write a roster file", extra={"version": roster.version, "error": str(error)}
+                )
+            self.extend_chain(roster)
 
     def replace_chain(self, roster: Roster) -> None:
         """Trust `roster` as the first version, and check every file against it again."""

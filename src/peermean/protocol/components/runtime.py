@@ -19,6 +19,7 @@ from peermean.protocol.delivery.fragments import Fragment, Reassembler
 from peermean.protocol.delivery.relay import Relay
 from peermean.protocol.delivery.tunnel import Tunnel, Tunneled
 from peermean.protocol.instance.context import Services
+from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.liveness.clock import Clock
 from peermean.protocol.liveness.epoch import Epoch
 from peermean.protocol.liveness.failure_detector import FailureDetector
@@ -35,7 +36,10 @@ OWN_FRAME_PRIORITY = -1
 class Runtime:
     """The host's entry point. An engine subclasses it, and adds its handlers and components."""
 
-    def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
+    def __init__(
+        self, roster: Roster, identity: Identity, host: Host, lineage: Lineage | None = None
+    ) -> None:
+        """Without `lineage`, the member knows no other version, and stores none."""
         self.counters: Counter[str] = Counter()
         self.components: list[Component] = []
         own_index = roster.get_index(identity.name)
@@ -72,6 +76,7 @@ class Runtime:
             vote_witnesses,
             self.counters,
             self._queue_own_frame,
+            lineage or Lineage(lambda _: None, [roster]),
         )
         self._request_counts: Counter[int] = Counter()
         self._request_types: set[type] = set()

@@ -66,6 +66,10 @@ MAX_IN_SLOT_GRACE_SECONDS = 2 * IDLE_ROUND_SECONDS
 """A session with a longer grace period is deferred to a later slot, so that it delays no other."""
 MAX_DEFERRAL_SECONDS = 30 * IDLE_ROUND_SECONDS
 """Between two attempts of a session that waits for absent members."""
+SEAL_TIMEOUT_SECONDS = 15 * IDLE_ROUND_SECONDS
+"""After the installation of a roster file, for the earlier chain to decide its seal. It allows two views."""
+LOST_SUMMARY_SECONDS = 2 * SEAL_TIMEOUT_SECONDS
+"""After an engine's start, for the summary of an earlier chain to reach F + 1 of its neighbors."""
 
 INPUT_CALL_SECONDS = 20 * IDLE_ROUND_SECONDS
 """For a manual submission or withdrawal to be committed. No shard waits longer for one after the close."""

@@ -10,14 +10,17 @@ from peermean.protocol.core.host import Host
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.engine.repair import reset_unrepairable_store
+from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.proposals.component import ProposalComponent
 
 
 class BaseEngine(Runtime, ABC):
-    def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
+    def __init__(
+        self, roster: Roster, identity: Identity, host: Host, lineage: Lineage | None = None
+    ) -> None:
         reset_unrepairable_store(host)
-        super().__init__(roster, identity, host)
+        super().__init__(roster, identity, host, lineage)
         lifecycle, self.owner = self._create_sessions()
         self.lifecycle, self.router, self.chain = lifecycle, lifecycle.router, lifecycle.chain
         self.proposals = ProposalComponent(self.services)

@@ -10,6 +10,7 @@ from peermean.protocol.engine.base import BaseEngine
 from peermean.protocol.engine.dealing_lifecycle import DealingLifecycle
 from peermean.protocol.engine.dealing_owner_api import DealingOwnerApi
 from peermean.protocol.instance.state_machine import Instance
+from peermean.protocol.lineage.lineage import Lineage
 
 
 class Engine(BaseEngine):
@@ -22,8 +23,10 @@ class Engine(BaseEngine):
     owner: DealingOwnerApi
     chain: Chain
 
-    def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
-        super().__init__(roster, identity, host)
+    def __init__(
+        self, roster: Roster, identity: Identity, host: Host, lineage: Lineage | None = None
+    ) -> None:
+        super().__init__(roster, identity, host, lineage)
         self.add_request_handlers({frames.HeadQuery: self.lifecycle.guest_check.handle_query})
         self.add_frame_handlers({frames.HeadAnswer: self.lifecycle.guest_check.handle_answer})
 

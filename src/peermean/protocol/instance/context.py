@@ -23,6 +23,7 @@ from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES, Relay
 from peermean.protocol.delivery.tunnel import Tunnel
 from peermean.protocol.instance.ephemeral_keys import EphemeralKeys, has_secrets
+from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.liveness.clock import Clock
 from peermean.protocol.liveness.failure_detector import FailureDetector, PeerState
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
@@ -51,6 +52,7 @@ class Services:
     vote_witnesses: VoteWitnesses
     counters: Counter[str]
     queue_own_frame: Callable[[BaseFrame], None]
+    lineage: Lineage
     uplink_estimator: UplinkEstimator = field(default_factory=UplinkEstimator)
 
     @cached_property

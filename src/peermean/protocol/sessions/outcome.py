@@ -199,6 +199,13 @@ def describe_outcome(roster: Roster, outcome: Outcome | Version2Outcome) -> Veri
     return VerifiedOutcome(progress.session_id, progress.refusal, contributors, encoded, outcome)
 
 
+def read_contributors(roster: Roster, stored_outcome: bytes) -> frozenset[int]:
+    """Return the members that an outcome of any format counts, which this member has verified before."""
+    outcome = decode_outcome(stored_outcome)
+    verified = describe_outcome(roster, outcome) if outcome else verify_outcome(roster, stored_outcome)
+    return verified.contributors
+
+
 def list_counted(roster: Roster, opening: _Opening) -> list[int]:
     counted: list[int] = decode_bitmap(opening.counted, roster.member_count).nonzero()[0].tolist()
     return counted

@@ -146,6 +146,9 @@ class Registry:
         records = [*self._read_records("finished/"), *self.unfinished.values()]
         return sorted(records, key=lambda record: record.announced_at)
 
+    def list_finished_ids(self) -> list[bytes]:
+        return [bytes.fromhex(key.removeprefix("finished/")) for key in self._host.list_keys("finished/")]
+
     def save_record(self, record: SessionRecord) -> None:
         state = "unfinished" if record.finished_at is None else "finished"
         self._host.write(f"{state}/{record.session_id.hex()}", encode(record))

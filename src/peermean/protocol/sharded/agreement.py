@@ -82,7 +82,7 @@ class AgendaAgreement(Subject[SlotValue]):
             del session_ids[max(len(session_ids) >> len(self.proposed_views), 1) :]
         if not session_ids:
             return None
-        agenda = self.rules.build_agenda(session_ids)
+        agenda = self.rules.build_agenda(session_ids, is_retry=bool(self.proposed_views))
         if len(self.proposed_views) < MAX_EXEMPTING_PROPOSALS:
             agenda = replace(agenda, exempt_ids=self.rules.list_exempt_sessions(agenda))
         return self.rules.derive_value(context.own_index, agenda)
@@ -104,7 +104,7 @@ class AgendaAgreement(Subject[SlotValue]):
 
     def _validate_agenda(self, value: SlotValue, leader: int, on_valid: Callback) -> None:
         self._pending_validation = None
-        expected = self.rules.derive_value(leader, value.agenda)
+        expected = self.rules.derive_value(leader, value.agenda, value.amendment)
         if expected is None:
             self._pending_validation = partial(self._validate_agenda, value, leader, on_valid)
         elif value != expected:

@@ -1,5 +1,6 @@
 """The chain whose slots admit, cancel and open sessions."""
 
+from collections.abc import Callable
 from functools import partial
 
 from peermean.protocol.chain.base import BaseChain
@@ -10,6 +11,7 @@ from peermean.protocol.entry.prekey_store import ChainPosition
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.session_part import SessionPart
+from peermean.protocol.lineage.succession import Succession
 from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.migration import migrate_to_shards
@@ -21,6 +23,7 @@ from peermean.protocol.sharded.counted_members import CountedMembers
 from peermean.protocol.sharded.input_migration import InputMigration
 from peermean.protocol.sharded.inputs import InputRequests
 from peermean.protocol.sharded.migration_barrier import MigrationBarrier
+from peermean.protocol.sharded.other_chains import OtherChains
 from peermean.protocol.sharded.pipeline import Pipeline
 from peermean.protocol.sharded.pool import CertificatePool
 from peermean.protocol.sharded.released_values import ReleasedValue, decode_any_slot_value
@@ -73,6 +76,11 @@ class ShardedChain(BaseChain[ShardedSlot]):
             self.pipeline.entry.get_input,
             self.queue_update,
         )
+        self.others = OtherChains(services, self.queue_update)
+        self.decision_listeners: list[Callable[[int, Decision, SlotValue], None]] = []
+        """Called with each decision that moves the head."""
+        self.update_listeners: list[Callable[[], None]] = []
+        self.finish_listeners: list[Callable[[bytes], None]] = []
         self._submissions = submissions
         self._counted_members = CountedMembers(
             services.roster, registry, outcomes, self._find_value, self._may_have_voted
@@ -81,6 +89,10 @@ class ShardedChain(BaseChain[ShardedSlot]):
         self._latest_value: SlotValue | None = None
         self._close_times: dict[bytes, float] = {}
         """Per session that is closed or cancelled, the monotonic time since which this process knows that."""
+
+    @property
+    def succession(self) -> Succession:
+        return self._latest_value.succession if self._latest_value else Succession()
 
     @property
     def is_head_active(self) -> bool:
@@ -125,7 +137,8 @@ class ShardedChain(BaseChain[ShardedSlot]):
 
     def list_missing_sessions(self) -> list[bytes]:
         consumed_ids = (session_id for slot in self.slots.values() for session_id in slot.session_ids)
-        session_ids = dict.fromkeys([*self.sessions.states, *consumed_ids])
+        reserved_ids = seal.reserved_ids if (seal := self.succession.seal) else ()
+        session_ids = dict.fromkeys([*self.sessions.states, *consumed_ids, *reserved_ids])
         return [
             key
             for key in session_ids
@@ -146,6 +159,8 @@ class ShardedChain(BaseChain[ShardedSlot]):
         self.pool.remove_session(session_id)
         self.sessions.parts.discard_part(session_id)
         self.sessions.schedule_deletion(session_id)
+        for listener in self.finish_listeners:
+            listener(session_id)
         self.queue_update()
 
     def _update_slots(self) -> None:
@@ -165,6 +180,8 @@ class ShardedChain(BaseChain[ShardedSlot]):
             elif not record.is_open:
                 self._close_times.setdefault(session_id, host.get_monotonic_seconds())
                 self._restore_lock_if_counted(record)
+        for listener in self.update_listeners:
+            listener()
         for slot in list(self.slots.values()):
             if self._is_slot_finished(slot):
                 self._end_slot_after_lingering(slot)
@@ -198,6 +215,7 @@ class ShardedChain(BaseChain[ShardedSlot]):
             self.sessions,
             self.pool,
             self._counted_members,
+            self.others,
             self.eligibility,
             self._latest_value,
         )
@@ -220,6 +238,8 @@ class ShardedChain(BaseChain[ShardedSlot]):
             self.eligibility = self._create_eligibility(number + 1, value.checkpoint)
             self._latest_value = value
             self._add_slot(number + 1)
+            for listener in self.decision_listeners:
+                listener(number, decision, value)
         self.sessions.add_admissions([*value.admissions, *(opening.admission for opening in value.openings)])
         for session_id in value.agenda.closed_ids:
             self._registry.mark_closed(session_id)
@@ -247,6 +267,8 @@ class ShardedChain(BaseChain[ShardedSlot]):
     def _handle_certificate(self, certificate: SnapshotCertificate) -> None:
         self.pipeline.snapshots.handle_certificate(certificate)
         self.queue_update()
+        if any(map(self.pool.is_complete, certificate.snapshots)):
+            self._services.lineage.update_chains()  # An earlier chain may have to defer a session.
 
     def _handle_totals(self, session_id: bytes, totals: PassTotals) -> None:
         if session_id in self._registry.unfinished and (slot := self.find_slot(session_id)):

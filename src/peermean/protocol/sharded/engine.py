@@ -5,8 +5,10 @@ from peermean.membership.roster import Roster
 from peermean.protocol.core.host import Host
 from peermean.protocol.engine.base import BaseEngine
 from peermean.protocol.engine.lifecycle import SessionLifecycle
+from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sharded.chain import ShardedChain
+from peermean.protocol.sharded.chain_link import ChainLink
 from peermean.protocol.sharded.counted_versions import CountedVersionQuery
 from peermean.protocol.sharded.owner_api import ShardedOwnerApi
 
@@ -37,8 +39,14 @@ class ShardedEngine(BaseEngine):
 
     chain: ShardedChain
 
-    def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
-        super().__init__(roster, identity, host)
+    def __init__(
+        self, roster: Roster, identity: Identity, host: Host, lineage: Lineage | None = None
+    ) -> None:
+        super().__init__(roster, identity, host, lineage)
+        self.link = ChainLink(self.chain, self.lifecycle, self.owner)
+        self.chain.others.list_amendments = self.proposals.list_amendments
+        self.proposals.amendment_listeners.append(self.chain.queue_update)
+        self.add_components(self.chain.others.exchange, self.link)
         self.add_components(*self.chain.pipeline.components, self.chain.pool, self.chain.inputs)
         self.add_components(counted_versions := self.chain.inputs.counted_versions)
         self.add_request_handlers({CountedVersionQuery: counted_versions.handle_query})

@@ -149,7 +149,10 @@ class ShardedOwnerApi(OwnerApi):
         elif slot is not None and runs:
             phase = "certification" if runs[0].results else "prices"
         elif stage is SessionStage.FROZEN:
-            phase, reason = "agreement", self._describe_missing_snapshots(session_id) or reason
+            phase, reason = (
+                "agreement",
+                self._describe_missing_snapshots(session_id) or chain.others.describe_wait(record) or reason,
+            )
         else:
             phase = "queued"
         return RunningState(

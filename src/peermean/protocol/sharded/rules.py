@@ -6,6 +6,7 @@
 | Cancellation   | Not consumed; the organizer's signature               | Consumed as refused             |
 | Closed session | Admitted earlier; a certified snapshot of every shard | Consumed, as opened or refused  |
 
+`amendment_rules` has the other items.
 A snapshot is final, so a session with too few inputs is refused at once. No item depends on another, except
 that the sessions of one period count each member only in the first that is opened.
 """
@@ -14,21 +15,28 @@ import math
 from collections.abc import Iterator, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from peermean.decoding import ProtocolViolationError
+from peermean.membership.amendments import Amendment
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.chain.refusals import describe_cancellation
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.quorum import MemberMask, encode_bitmap
+from peermean.protocol.lineage.succession import Succession
 from peermean.protocol.phases.composition.messages import Composition, Participant
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sharded.admitted_sessions import AdmittedSessions
+from peermean.protocol.sharded.amendment_rules import OVERTAKEN_REASON, AmendmentRules, decode_expelled
 from peermean.protocol.sharded.counted_members import CountedMembers
+from peermean.protocol.sharded.other_chains import OtherChains
 from peermean.protocol.sharded.pool import CertificatePool
 from peermean.protocol.sharded.values import Admission, Agenda, Opening, RepeatConsent, SlotValue
 from peermean.statistics.versions import FORMAT_VERSION
 
+ROSTER_CHANGE_ID = b"roster"
+"""Among the IDs of ready sessions, it stands for the next roster version."""
 MAX_CONSENT_COUNT = 8 * MAX_SESSION_COUNT
 """Bounds a slot's value. Beyond it, a repeat counts only if its session closes last."""
 
@@ -43,10 +51,13 @@ class SlotRules:
         sessions: AdmittedSessions,
         pool: CertificatePool,
         counted_members: CountedMembers,
+        others: OtherChains,
         eligibility: Eligibility,
         previous: SlotValue | None,
     ) -> None:
         self.admissions = {item.session_id: item for item in previous.admissions} if previous else {}
+        succession = previous.succession if previous else Succession()
+        self.amendments = AmendmentRules(others, registry, eligibility, self.admissions, succession)
         self._consents = previous.consents if previous else ()
         self._roster = roster
         self._registry = registry
@@ -60,30 +71,44 @@ class SlotRules:
 
     def list_ready_sessions(self) -> list[bytes]:
         """Return the sessions that this member would admit, cancel or open now. Admitted ones come first."""
-        return sorted(self._iterate_ready_sessions(), key=lambda key: key not in self.admissions)[
-            :MAX_SESSION_COUNT
-        ]
+        keys = sorted(
+            self._iterate_ready_sessions(),
+            key=lambda key: (key != ROSTER_CHANGE_ID, key not in self.admissions),
+        )
+        return keys[:MAX_SESSION_COUNT]
 
     def list_cancelled_sessions(self) -> list[bytes]:
         return [item.session_id for item in self._eligibility.list_cancellations(self.admissions)]
 
-    def build_agenda(self, ready_ids: Sequence[bytes]) -> Agenda:
-        participants, cancellations, closed_ids = [], [], []
-        for record in map(self._registry.read_required_record, ready_ids):
+    def build_agenda(self, ready_ids: Sequence[bytes], is_retry: bool = False) -> Agenda:
+        participants, cancellations, closed_ids, other_records = [], [], [], []
+        session_ids = [key for key in ready_ids if key != ROSTER_CHANGE_ID]
+        for record in map(self._registry.read_required_record, session_ids):
             if record.signed_cancellation is not None:
                 cancellations.append(record.signed_cancellation)
+            elif self.amendments.has_item(record) and not self._may_open(record):
+                other_records.append(record)
             elif record.session_id in self.admissions:
                 closed_ids.append(record.session_id)
             else:
                 participants.append(self._sessions.parts.create_participant(record))
         certificates = self._pool.list_certificates(closed_ids)
-        return Agenda(tuple(participants), tuple(cancellations), tuple(closed_ids), tuple(certificates))
+        agenda = Agenda(tuple(participants), tuple(cancellations), tuple(closed_ids), tuple(certificates))
+        items = self.amendments.build_items(agenda, other_records, ROSTER_CHANGE_ID in ready_ids, is_retry)
+        return replace(agenda, roster_items=items)
 
     def list_exempt_sessions(self, agenda: Agenda) -> tuple[bytes, ...]:
         return self._sessions.list_exempt_sessions(agenda.participants)
 
-    def derive_value(self, coordinator: int, agenda: Agenda) -> SlotValue | None:
-        """Return None while this member cannot confirm `agenda`. Raise ProtocolViolationError if none can."""
+    def derive_value(
+        self, coordinator: int, agenda: Agenda, amendment: Amendment | None = None
+    ) -> SlotValue | None:
+        """Return None while this member cannot confirm `agenda`. Raise ProtocolViolationError if none can.
+
+        `amendment` defaults to the one that this member would propose for the agenda's next roster.
+        """
+        items = agenda.roster_items
+        amendment = amendment or self.amendments.find_amendment(items.next_roster_id)
         self._check_structure(agenda)
         if not all(map(self._may_admit, agenda.participants)):
             return None
@@ -93,6 +118,10 @@ class SlotRules:
         if verdicts is None:
             return None
         openings, refusals, consents = verdicts
+        succession = self.amendments.derive_state(agenda, amendment, len(openings), consents)
+        if succession is None:
+            return None
+        refusals |= dict.fromkeys(items.overtaken_ids, OVERTAKEN_REASON)
         refusals |= {item.session_id: describe_cancellation(item) for item in agenda.cancellations}
         consumed_ids = [*(opening.admission.session_id for opening in openings), *refusals]
         checkpoint = self._eligibility.checkpoint.consume_sessions(
@@ -108,8 +137,18 @@ class SlotRules:
         retained_consents = self._select_consents([*self._consents, *consents], admissions)
         if retained_consents is None:
             return None
-        state = checkpoint, tuple(admissions), retained_consents
-        return SlotValue(coordinator, agenda, tuple(openings), tuple(refusals.items()), *state)
+        return SlotValue(
+            next_roster_id=items.next_roster_id,
+            amendment=amendment,
+            succession=succession,
+            coordinator=coordinator,
+            agenda=agenda,
+            openings=tuple(openings),
+            refusals=tuple(refusals.items()),
+            checkpoint=checkpoint,
+            admissions=tuple(admissions),
+            consents=retained_consents,
+        )
 
     def _select_consents(
         self, consents: Sequence[RepeatConsent], admissions: Sequence[Admission]
@@ -133,21 +172,30 @@ class SlotRules:
         consents = {
             item.session_id: item.members for item in self._consents if slot_number <= item.slot_number
         }
-        return self._counted_members.find_counted_mask(self._eligibility, record, consents)
+        own_mask = self._counted_members.find_counted_mask(self._eligibility, record, consents)
+        other_mask = self.amendments.find_counted_mask(record)
+        return None if own_mask is None or other_mask is None else own_mask | other_mask
 
     def _iterate_ready_sessions(self) -> Iterator[bytes]:
+        if self.amendments.find_ready_change():
+            yield ROSTER_CHANGE_ID
         yield from self.list_cancelled_sessions()
         for session_id, record in self._registry.unfinished.items():
-            is_ready = self._may_open if session_id in self.admissions else self._eligibility.may_propose
-            if record.signed_cancellation is None and is_ready(record):
+            is_ready = self._may_open if session_id in self.admissions else self._may_propose_admission
+            if record.signed_cancellation is None and (is_ready(record) or self.amendments.has_item(record)):
                 yield session_id
+
+    def _may_propose_admission(self, record: SessionRecord) -> bool:
+        return self._eligibility.may_propose(record) and self.amendments.may_admit(record)
 
     def _may_open(self, record: SessionRecord) -> bool:
         return self._pool.is_complete(record.session_id) and self._find_counted_mask(record) is not None
 
     def _check_structure(self, agenda: Agenda) -> None:
         session_ids, used_certificates = agenda.session_ids, set[int]()
-        if not 0 < len(session_ids) == len(set(session_ids)):
+        if len(session_ids) > len(set(session_ids)) or not (
+            session_ids or agenda.roster_items.next_roster_id
+        ):
             raise ProtocolViolationError("the agenda is empty or repeats a session")
         if any(len(item.summary_digests) != len(item.history_ids) for item in agenda.participants):
             raise ProtocolViolationError("an admission lacks the digest of a history")
@@ -168,7 +216,9 @@ class SlotRules:
 
     def _may_admit(self, participant: Participant) -> bool:
         record = self._eligibility.find_pending_record(participant.session_id)
-        if record is None or not self._registry.is_period_checked(record):
+        if record is None or not (
+            self._registry.is_period_checked(record) and self.amendments.may_admit(record)
+        ):
             return False
         return self._sessions.parts.has_sources(
             Composition((participant,))
@@ -179,6 +229,7 @@ class SlotRules:
     ) -> tuple[list[Opening], dict[bytes, str], list[RepeatConsent]] | None:
         openings, refusals, consents = [], {}, []
         period_masks: dict[bytes, MemberMask] = {}
+        is_expelled = decode_expelled(agenda.roster_items, self._roster.member_count)
         for session_id in agenda.closed_ids:
             record, terms = self._registry.unfinished.get(session_id), self._sessions.find_terms(session_id)
             if record is None or terms is None:
@@ -188,9 +239,10 @@ class SlotRules:
                 return None
             period_digest = record.compute_period_digest()
             was_counted = period_masks.setdefault(period_digest, earlier_mask)
+            was_counted |= earlier_mask  # Each session has its own deferrals.
             has_input, allows_repeat = self._merge_snapshots(agenda, session_id)
             allows_repeat &= terms.is_exact
-            dropped = has_input & was_counted & ~allows_repeat
+            dropped = has_input & ((was_counted & ~allows_repeat) | is_expelled)
             counted = has_input & ~dropped
             if (count := int(counted.sum())) < terms.min_input_count:
                 refusals[session_id] = _describe_shortfall(count, terms.min_input_count, int(dropped.sum()))
@@ -217,5 +269,7 @@ class SlotRules:
 def _describe_shortfall(input_count: int, min_input_count: int, dropped_count: int) -> str:
     reason = f"too few inputs: {input_count} of the required {min_input_count}"
     if dropped_count:
-        reason += f"; {dropped_count} more are of members that this topic and period have counted already"
+        reason += (
+            f"; {dropped_count} more are of members that are expelled, or counted for this period already"
+        )
     return reason

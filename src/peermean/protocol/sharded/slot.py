@@ -22,6 +22,7 @@ from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.sharded.admitted_sessions import AdmittedSessions
 from peermean.protocol.sharded.agreement import AgendaAgreement
+from peermean.protocol.sharded.amendment_rules import decode_expelled
 from peermean.protocol.sharded.result_run import PricedResultRun, ResultCallback, ResultRun
 from peermean.protocol.sharded.rules import SlotRules
 from peermean.protocol.sharded.values import Opening, SlotValue
@@ -30,6 +31,7 @@ from peermean.statistics.plan import PassTotals
 from peermean.statistics.versions import FORMAT_VERSION
 
 NO_INPUT_REASON = "no input"
+EXPELLED_REASON = "a later roster version has expelled it"
 REPEAT_REASON = "an earlier session with this topic and period has counted it"
 
 
@@ -106,7 +108,7 @@ class ShardedSlot(Endpoint):
         if self.decided is None or (opening := self.decided.find_opening(session_id)) is None:
             raise ValueError(f"slot {self.number} does not open session {session_id.hex()}")
         part, run = self._sessions.load_part(opening.admission), self._first_runs[session_id]
-        part.add_opening(self._build_opening(opening, part, totals))
+        part.add_opening(self._build_opening(self.decided, opening, part, totals))
         run.add_part(part)
         if len(run.session_ids) == 1:
             return
@@ -153,17 +155,20 @@ class ShardedSlot(Endpoint):
         self._shared.router.add_endpoint(run)
         return run
 
-    def _build_opening(self, opening: Opening, part: SessionPart, totals: PassTotals) -> SessionOpening:
+    def _build_opening(
+        self, value: SlotValue, opening: Opening, part: SessionPart, totals: PassTotals
+    ) -> SessionOpening:
         member_count = self.context.roster.member_count
         is_dropped = decode_bitmap(opening.dropped, member_count)
+        is_expelled = is_dropped & decode_expelled(value.agenda.roster_items, member_count)
+        reasons = np.select(
+            [is_expelled, is_dropped], [EXPELLED_REASON, REPEAT_REASON], NO_INPUT_REASON
+        ).tolist()
         excluded_members = np.flatnonzero(~decode_bitmap(opening.counted, member_count)).tolist()
         return SessionOpening(
             self.context.consensus_id,
             opening.counted,
-            tuple(
-                (member, REPEAT_REASON if is_dropped[member] else NO_INPUT_REASON)
-                for member in excluded_members
-            ),
+            tuple((member, reasons[member]) for member in excluded_members),
             totals.encode_total(part.layout.position_groups),
             encode_bitmap(totals.opened_groups),
             prices=b"",

@@ -7,9 +7,11 @@ import msgspec
 
 from peermean.crypto.hashing import compute_digest
 from peermean.decoding import decode_peer_data
+from peermean.membership.amendments import Amendment
 from peermean.protocol.chain.checkpoint import Checkpoint
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import Close
+from peermean.protocol.lineage.succession import MAX_RESERVED_COUNT, Deferral, Succession
 from peermean.protocol.phases.composition.messages import Participant
 from peermean.protocol.snapshot.certificates import SnapshotCertificate
 
@@ -33,6 +35,17 @@ class Admission(msgspec.Struct, array_like=True, frozen=True):
         return compute_digest("session terms", self)
 
 
+class RosterItems(msgspec.Struct, array_like=True, frozen=True):
+    """The coordinator's choices that `amendment_rules` describes."""
+
+    next_roster_id: bytes | None = None
+    reserved_ids: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=MAX_RESERVED_COUNT)] = ()
+    overtaken_ids: Annotated[tuple[bytes, ...], _AGENDA_LIMIT] = ()
+    deferrals: Annotated[tuple[Deferral, ...], _AGENDA_LIMIT] = ()
+    expelled: bytes = b""
+    """A bitmap over the members, or empty."""
+
+
 class Agenda(msgspec.Struct, array_like=True, frozen=True):
     """The coordinator's choices. A session is in at most one of the first three fields."""
 
@@ -44,11 +57,18 @@ class Agenda(msgspec.Struct, array_like=True, frozen=True):
     """A closed session's manifest is the first certificate of each shard that names it."""
     exempt_ids: Annotated[tuple[bytes, ...], _AGENDA_LIMIT] = ()
     """The `participants` from before release 0.4.0. Without bands, they need only `minimum_inputs`."""
+    roster_items: RosterItems = RosterItems()
 
     @property
     def session_ids(self) -> list[bytes]:
-        admitted_ids = [item.session_id for item in self.participants]
-        return [*admitted_ids, *(item.session_id for item in self.cancellations), *self.closed_ids]
+        admitted_ids, items = [item.session_id for item in self.participants], self.roster_items
+        other_ids = [*items.overtaken_ids, *(item.session_id for item in items.deferrals)]
+        return [
+            *admitted_ids,
+            *(item.session_id for item in self.cancellations),
+            *self.closed_ids,
+            *other_ids,
+        ]
 
     def select_certificates(self, session_id: bytes) -> tuple[SnapshotCertificate, ...]:
         """Return the session's manifest, ordered by shard."""
@@ -65,7 +85,7 @@ class Opening(msgspec.Struct, array_like=True, frozen=True):
     admission: Admission
     counted: bytes
     dropped: bytes
-    """The members with an input in a snapshot whom an earlier session has counted for the period."""
+    """The members with an input in a snapshot that are expelled, or counted for the period already."""
     needs_price_agreement: bool
 
 
@@ -82,9 +102,16 @@ class RepeatConsent(msgspec.Struct, array_like=True, frozen=True):
     members: bytes
 
 
-class SlotValue(msgspec.Struct, array_like=True, frozen=True, dict=True, tag="sharded"):
-    """With it, a member can join the next slot without any earlier decision."""
+class SlotValue(msgspec.Struct, array_like=True, frozen=True, dict=True, kw_only=True, tag="sharded"):
+    """With it, a member can join the next slot without any earlier decision.
 
+    The first three fields keep their positions, because a roster version's proof is read by them.
+    """
+
+    next_roster_id: bytes | None = None
+    amendment: Amendment | None = None
+    """None also if `next_roster_id` is that of a file."""
+    succession: Succession = Succession()
     coordinator: int
     agenda: Agenda
     openings: tuple[Opening, ...]

@@ -7,6 +7,7 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.host import Host
 from peermean.protocol.engine.engine import Engine
+from peermean.protocol.lineage.lineage import Lineage
 
 
 class _InterceptedHost:
@@ -19,9 +20,11 @@ class _InterceptedHost:
 
 
 class InterceptingEngine(Engine):
-    def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
+    def __init__(
+        self, roster: Roster, identity: Identity, host: Host, lineage: Lineage | None = None
+    ) -> None:
         self.real_host = host
-        super().__init__(roster, identity, cast(Host, _InterceptedHost(host, self.send_frame)))
+        super().__init__(roster, identity, cast(Host, _InterceptedHost(host, self.send_frame)), lineage)
 
     def send_frame(self, peer: int, frame: bytes) -> None:
         self.real_host.send_frame(peer, frame)

@@ -11,6 +11,7 @@ import msgspec
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.host import Host
+from peermean.protocol.lineage.lineage import Lineage
 from peermean.testing.cheaters._frames import InterceptingEngine
 
 CORRUPTED_SHARE = 0.2
@@ -18,8 +19,10 @@ EXTREME_INTEGERS = (-(2**63), -1, 0, 2**31, 2**64 - 1)
 
 
 class CheatingEngine(InterceptingEngine):
-    def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
-        super().__init__(roster, identity, host)
+    def __init__(
+        self, roster: Roster, identity: Identity, host: Host, lineage: Lineage | None = None
+    ) -> None:
+        super().__init__(roster, identity, host, lineage)
         self._random = random.Random(host.generate_random_bytes(16))
 
     def send_frame(self, peer: int, frame: bytes) -> None:

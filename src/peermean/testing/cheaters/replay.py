@@ -25,18 +25,21 @@ from peermean.protocol.core.slots import CONSENSUS_ID_SIZE
 from peermean.protocol.core.step import Message
 from peermean.protocol.instance.endpoint import decode_message
 from peermean.protocol.instance.ephemeral_keys import has_secrets
+from peermean.protocol.lineage.lineage import Lineage
 from peermean.testing.cheaters._frames import InterceptingEngine
 
 
 class CheatingEngine(InterceptingEngine):
-    def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
+    def __init__(
+        self, roster: Roster, identity: Identity, host: Host, lineage: Lineage | None = None
+    ) -> None:
         self._recorded_id = b""
         self._recorded_frames: list[tuple[int, Direct | Gossip]] = []
         self._recorded_secrets: list[tuple[int, Message]] = []
         """Without the ephemeral layer, which the replay renews."""
         self._recorded_close: Close | None = None
         self._started_ids: set[bytes] = set()
-        super().__init__(roster, identity, host)
+        super().__init__(roster, identity, host, lineage)
 
     def send_frame(self, peer: int, frame: bytes) -> None:
         decoded = decode_frame(frame)

@@ -1,0 +1,97 @@
+"""The engines of one member: one for each chain whose first roster version lists it."""
+
+from abc import ABC, abstractmethod
+
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Roster
+from peermean.protocol.core.host import Host
+from peermean.protocol.engine.base import BaseEngine
+from peermean.protocol.lineage.lineage import Lineage
+from peermean.protocol.lineage.roster_exchange import RosterExchange
+from peermean.protocol.lineage.succession import starts_chain
+from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
+
+STARTED_KEY = "node/started"
+"""Present in the namespace of each version that has run on this disk. Releases up to 0.3.0 left it empty."""
+
+
+class EngineSet(ABC):
+    """A node and the simulator each subclass it. They call `lineage.set_rosters`, then `start_engines`."""
+
+    def __init__(self, identity: Identity, engine_class: type[BaseEngine]) -> None:
+        self.lineage = Lineage(self._store_roster)
+        self.roster_exchange = RosterExchange(identity.name, self.lineage, self._send_roster_frame)
+        self.engines: list[BaseEngine] = []
+        """Oldest first."""
+        self.latest_roster: Roster | None = None
+        """The newest version that `start_engines` has seen."""
+        self._identity = identity
+        self._engine_class = engine_class
+
+    @abstractmethod
+    def _store_roster(self, roster: Roster) -> None:
+        """Make the certified `roster` durable, and call `start_engines` in a later job."""
+
+    @abstractmethod
+    def _send_roster_frame(self, name: str, frame: bytes) -> None: ...
+
+    @abstractmethod
+    def _create_host(self, roster: Roster) -> Host: ...
+
+    @abstractmethod
+    def _run_engine(self, engine: BaseEngine, is_first_run: bool) -> None:
+        """Route frames and jobs to `engine`, and start it. A first run has begun with genesis records."""
+
+    @property
+    def current_engine(self) -> BaseEngine | None:
+        """The engine of the newest chain, unless that omits this member."""
+        if not self.engines or self.latest_roster is None:
+            return None
+        next_version = self.lineage.find_next_chain_version(self.engines[-1].services.roster.version)
+        return self.engines[-1] if next_version is None or next_version > self.latest_roster.version else None
+
+    def _find_identity(self, roster: Roster) -> Identity | None:
+        """Return the current or retired keys with which this member runs the chain that `roster` starts."""
+        index = roster.find_index(self._identity.name)
+        if index is None or not starts_chain(roster):
+            return None
+        return self._identity.find_identity(roster.members[index].signing_key)
+
+    def start_engines(self, is_new_member: bool) -> None:
+        """Start the chains of the versions after `latest_roster`. A new member has used none of them."""
+        for roster in list(
+            self.lineage.iterate_later_rosters(self.latest_roster.version if self.latest_roster else 0)
+        ):
+            self.latest_roster = roster
+            for engine in self.engines[-1:]:
+                self._follow_newest_version(engine)
+            if (identity := self._find_identity(roster)) is not None:
+                self._start_engine(roster, identity, is_new_member)
+
+    def _follow_newest_version(self, engine: BaseEngine) -> None:
+        if self.lineage.find_next_chain_version(engine.services.roster.version) is not None:
+            engine.owner.accepts_announcements = False
+            engine.proposals.stop()
+        elif engine.proposals.roster.version < self.lineage.latest.version:
+            engine.proposals.set_roster(self.lineage.latest)
+
+    def _start_engine(self, roster: Roster, identity: Identity, is_new_member: bool) -> None:
+        host, previous = self._create_host(roster), self.engines[-1] if self.engines else None
+        # A replaced disk may hide a use of `roster`, until it has taken part in the previous version.
+        is_current = previous is not None and not previous.services.rollback_detector.is_disk_replaced
+        is_first_run = (is_new_member or is_current) and host.read(STARTED_KEY) is None
+        host.write(STARTED_KEY, b"1")
+        if is_first_run:
+            for key, value in GENESIS_RECORDS.items():
+                host.write(key, value)
+            if previous is not None:  # Its check then exposes a disk from before this start.
+                previous.services.rollback_detector.record_action(None)
+        engine = self._engine_class(roster, identity, host, self.lineage)
+        if previous is not None:
+            engine.lifecycle.outcomes.previous_store = previous.lifecycle.outcomes
+            next_version = self.lineage.find_next_chain_version(previous.services.roster.version)
+            if is_first_run and next_version == roster.version:
+                previous.services.vote_witnesses.hand_over(engine.services.vote_witnesses)
+        self.engines.append(engine)
+        self._follow_newest_version(engine)
+        self._run_engine(engine, is_first_run)

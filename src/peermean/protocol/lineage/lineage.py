@@ -1,0 +1,112 @@
+"""The certified roster versions that one member has, and its chains. All of its engines share one object."""
+
+from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple, Protocol
+
+from peermean.membership.roster import Roster
+from peermean.protocol.lineage.succession import starts_chain
+from peermean.protocol.lineage.summaries import SummaryStore
+from peermean.statistics.spec import SessionSpec
+
+MAX_CANDIDATE_COUNT = 4
+"""Each needs the approval of a quorum, which honest members give to one draft per version."""
+
+
+class ClosedSession(NamedTuple):
+    """A session that has a snapshot of every shard, and no manifest yet."""
+
+    session_id: bytes
+    period_digest: bytes
+    repeater_ids: frozenset[bytes]
+    """The members whose input allows a repeat."""
+
+
+class LinkedChain(Protocol):
+    """What a chain needs of the member's other chains."""
+
+    def queue_update(self) -> None: ...
+
+    def list_closed_sessions(self) -> list[ClosedSession]: ...
+
+    def has_period(self, period_digest: bytes) -> bool:
+        """Return whether this member knows a session of that topic and period in the chain."""
+
+    def find_counted_ids(self, session_id: bytes) -> frozenset[bytes] | None:
+        """Return the members that the session has counted, or None until this member knows its end."""
+
+    def repeat_announcement(self, spec: SessionSpec) -> bool:
+        """Announce an overtaken session in this chain, unless that is forbidden. Return False to retry."""
+
+
+class Lineage:
+    """`install_roster` stores a certified successor of `latest`."""
+
+    def __init__(self, install_roster: Callable[[Roster], None], rosters: Iterable[Roster] = ()) -> None:
+        self.rosters: dict[int, Roster] = {}
+        """By version, oldest first."""
+        self.chains: dict[int, LinkedChain] = {}
+        """By first version, oldest first."""
+        self.candidates: dict[bytes, Roster] = {}
+        """By ID, the approved files that succeed `latest`. Another member has installed each."""
+        self.sealed_ids: set[bytes] = set()
+        """The IDs of the versions that a seal names."""
+        self.summaries = SummaryStore()
+        self.listeners: list[Callable[[], None]] = []
+        """Called when `rosters`, `candidates` or `sealed_ids` has changed."""
+        self._install_roster = install_roster
+        self._chain_versions: list[int] = []
+        self.set_rosters(rosters)
+
+    @property
+    def latest(self) -> Roster:
+        return next(reversed(self.rosters.values()))
+
+    def set_rosters(self, rosters: Iterable[Roster]) -> None:
+        """Take the verified, consecutive `rosters`, oldest first."""
+        by_version = {roster.version: roster for roster in rosters}
+        if by_version != self.rosters:
+            self.rosters = by_version
+            self._chain_versions = [version for version, item in by_version.items() if starts_chain(item)]
+            self.candidates = {
+                key: item for key, item in self.candidates.items() if item.version > self.latest.version
+            }
+            self._notify_listeners()
+
+    def add_roster(self, roster: Roster) -> None:
+        """Install the verified `roster` if it succeeds `latest`."""
+        if roster.draft.previous_id == self.latest.roster_id:
+            self._install_roster(roster)
+            self.set_rosters([*self.rosters.values(), roster])
+
+    def add_candidate(self, roster: Roster) -> None:
+        """Keep the verified file `roster`, which succeeds `latest`, until a chain decides on it."""
+        if roster.roster_id in self.sealed_ids:
+            self.add_roster(roster)
+        elif roster.roster_id not in self.candidates and len(self.candidates) < MAX_CANDIDATE_COUNT:
+            self.candidates[roster.roster_id] = roster
+            self._notify_listeners()
+
+    def handle_seal(self, roster_id: bytes) -> None:
+        if roster_id not in self.sealed_ids:
+            self.sealed_ids.add(roster_id)
+            if candidate := self.candidates.get(roster_id):
+                self.add_roster(candidate)
+
+    def find_next_chain_version(self, version: int) -> int | None:
+        """Return the first installed version after `version` that starts a chain."""
+        return next((item for item in self._chain_versions if item > version), None)
+
+    def iterate_later_rosters(self, version: int) -> Iterator[Roster]:
+        return (roster for roster in self.rosters.values() if roster.version > version)
+
+    def iterate_later_chains(self, version: int) -> Iterator[tuple[int, LinkedChain]]:
+        return (item for item in self.chains.items() if item[0] > version)
+
+    def update_chains(self) -> None:
+        for chain in self.chains.values():
+            chain.queue_update()
+
+    def _notify_listeners(self) -> None:
+        self.update_chains()
+        for listener in self.listeners:
+            listener()

@@ -1,0 +1,73 @@
+"""The part of a slot's value that relates its chain to the later roster versions."""
+
+from functools import lru_cache
+from typing import Annotated
+
+import msgspec
+
+from peermean.membership.roster import Roster
+
+MAX_RESERVED_COUNT = 16_384
+MAX_DEFERRAL_COUNT = 1024
+"""Beyond it, a later chain's session waits for the earlier ones of its period."""
+
+
+class Deferral(msgspec.Struct, array_like=True, frozen=True, order=True):
+    """The manifest of `session_id` follows that of `later_session_id`, which a later chain decides."""
+
+    session_id: bytes
+    later_version: int
+    later_session_id: bytes
+    repeaters: bytes
+    """A bitmap over this chain's members: those whose input to the later session allows a repeat."""
+
+
+class Seal(msgspec.Struct, array_like=True, frozen=True):
+    roster_id: bytes
+    """That of the version which starts the next chain."""
+    reserved_ids: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=MAX_RESERVED_COUNT)]
+    """The sessions that were announced before the seal, and are neither admitted nor consumed yet."""
+    deferrals: Annotated[tuple[Deferral, ...], msgspec.Meta(max_length=MAX_DEFERRAL_COUNT)] = ()
+    repeaters: tuple[tuple[bytes, bytes], ...] = ()
+    """Per session that was opened after the seal, the bitmap of the members counted with `allow_repeat`."""
+
+
+class Succession(msgspec.Struct, array_like=True, frozen=True):
+    """The state after a slot."""
+
+    continued_count: int = 0
+    """The number of versions that have continued this chain."""
+    opened_count: int = 0
+    """The number of sessions that this engine has opened in the chain. It shows that none is hidden."""
+    seal: Seal | None = None
+
+
+class _ValuePrefix(msgspec.Struct, array_like=True, frozen=True):
+    tag: str
+    next_roster_id: bytes
+    amendment: msgspec.Raw
+    succession: Succession
+
+
+def can_continue_chain(previous: Roster, roster: Roster) -> bool:
+    """Return whether the engine of `previous` can run the sessions of `roster`."""
+    return _describe_voters(previous) == _describe_voters(roster)
+
+
+def starts_chain(roster: Roster) -> bool:
+    """Return whether the certified `roster` has a chain and an engine of its own."""
+    decision = roster.document.decision
+    return not decision or _is_sealed(decision.value)
+
+
+@lru_cache(maxsize=4096)
+def _is_sealed(value: bytes) -> bool:
+    return msgspec.msgpack.decode(value, type=_ValuePrefix).succession.seal is not None
+
+
+def _describe_voters(roster: Roster) -> object:
+    members = [
+        (item.name, item.signing_key, item.exchange_key, item.vote_key, item.address is None)
+        for item in roster.members
+    ]
+    return members, roster.neighbors, roster.policy, roster.shard_assignment

@@ -1,0 +1,272 @@
+"""The agenda items of one slot that concern roster versions. `lineage` has the safety argument.
+
+| Agenda item       | Requires                                           | Effect                          |
+|-------------------|----------------------------------------------------|---------------------------------|
+| Next roster       | No seal; a quorum has approved it for this version | Continues or seals the chain    |
+| Reserved session  | A sealing slot; announced, and not admitted        | The sealed chain may admit it   |
+| Overtaken session | A seal that has not reserved it                    | Consumed as refused             |
+| Deferral          | A seal; a later session of its period is closed    | Its manifest follows that one's |
+| Expelled members  | A seal; a later version has no record of them      | The slot's manifests drop them  |
+"""
+
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from peermean.decoding import ProtocolViolationError
+from peermean.errors import InvalidInputError
+from peermean.membership.amendments import Amendment, apply_amendment
+from peermean.membership.roster import Roster
+from peermean.protocol.chain.eligibility import Eligibility
+from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap
+from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, PROPAGATION_SECONDS
+from peermean.protocol.lineage.succession import (
+    MAX_DEFERRAL_COUNT,
+    MAX_RESERVED_COUNT,
+    Deferral,
+    Seal,
+    Succession,
+    can_continue_chain,
+)
+from peermean.protocol.sessions.registry import Registry, SessionRecord
+from peermean.protocol.sharded.other_chains import OtherChains
+from peermean.protocol.sharded.values import Agenda, RepeatConsent, RosterItems
+
+OVERTAKEN_REASON = (
+    "a roster amendment came between its announcement and its start; "
+    "its organizer's node announces it again under the new version"
+)
+
+
+class RosterChange(NamedTuple):
+    roster: Roster
+    amendment: Amendment | None
+    """None for a file, which is certified by its approvals."""
+
+
+class AmendmentRules:
+    """`eligibility`, `admitted_ids` and `state` are those before the slot."""
+
+    def __init__(
+        self,
+        others: OtherChains,
+        registry: Registry,
+        eligibility: Eligibility,
+        admitted_ids: Collection[bytes],
+        state: Succession,
+    ) -> None:
+        self.state = state
+        self._others = others
+        self._services = others.services
+        self._lineage = others.services.lineage
+        self._registry = registry
+        self._eligibility = eligibility
+        self._admitted_ids = admitted_ids
+        self._reserved_ids = frozenset(state.seal.reserved_ids if state.seal else ())
+        self._version = self._services.roster.version + state.continued_count
+
+    def find_ready_change(self) -> RosterChange | None:
+        """A seal waits for the announcements that their organizers have made before they knew of it."""
+        if (change := self._find_change()) is None or not self._is_sealing(change):
+            return change
+        return change if self._others.has_known(self._version, PROPAGATION_SECONDS) else None
+
+    def find_amendment(self, roster_id: bytes | None) -> Amendment | None:
+        change = self._find_change() if roster_id else None
+        return change.amendment if change and change.roster.roster_id == roster_id else None
+
+    def has_item(self, record: SessionRecord) -> bool:
+        """Return whether this member would propose to refuse the session as overtaken, or to defer it."""
+        if self.is_overtaken(record):
+            return self._eligibility.may_propose(record)
+        return any(self.iterate_deferrals(record))
+
+    def may_admit(self, record: SessionRecord) -> bool:
+        if self.state.seal is not None:
+            return record.session_id in self._reserved_ids
+        return not self._others.may_have_overlooked(record)
+
+    def is_overtaken(self, record: SessionRecord) -> bool:
+        return (
+            self.state.seal is not None
+            and record.session_id not in self._admitted_ids
+            and record.session_id not in self._reserved_ids
+            and self._eligibility.find_pending_record(record.session_id) is not None
+        )
+
+    def iterate_deferrals(self, record: SessionRecord) -> Iterator[Deferral]:
+        """Yield the new deferrals of `record` that this member can confirm."""
+        seal, session_id = self.state.seal, record.session_id
+        if seal is None or not (session_id in self._admitted_ids or session_id in self._reserved_ids):
+            return
+        known_ids = {item.later_session_id for item in seal.deferrals if item.session_id == session_id}
+        for version, later in self._others.iterate_waiting_sessions(record):
+            if later.session_id not in known_ids and len(seal.deferrals) < MAX_DEFERRAL_COUNT:
+                repeaters = encode_bitmap(self._others.convert_ids(later.repeater_ids))
+                yield Deferral(session_id, version, later.session_id, repeaters)
+
+    def find_counted_mask(self, record: SessionRecord) -> MemberMask | None:
+        """Return whom other chains have counted for the period, or None if the manifest must wait."""
+        if self.state.seal is None and self._others.find_expelled_mask().any():
+            return None  # The seal comes first, so that the manifest can drop them.
+        deferrals = self.state.seal.deferrals if self.state.seal else ()
+        own_deferrals = [item for item in deferrals if item.session_id == record.session_id]
+        return self._others.find_counted_mask(record, own_deferrals)
+
+    def build_items(
+        self,
+        agenda: Agenda,
+        other_records: Sequence[SessionRecord],
+        has_change: bool,
+        is_retry: bool,
+    ) -> RosterItems:
+        """`other_records` are the ready sessions that `agenda` lacks. A retry reserves no recent session."""
+        change = self.find_ready_change() if has_change else None
+        overtaken_ids = tuple(item.session_id for item in filter(self.is_overtaken, other_records))
+        deferrals = (next(self.iterate_deferrals(record), None) for record in other_records)
+        free_count = MAX_DEFERRAL_COUNT - len(self.state.seal.deferrals if self.state.seal else ())
+        expelled = self._others.find_expelled_mask() if self.state.seal and agenda.closed_ids else None
+        reserved_ids = []
+        if change is not None and self._is_sealing(change):
+            reserved_ids = self._list_reservable_ids(agenda, MAX_LAG_SECONDS / 2 if is_retry else None)
+        return RosterItems(
+            change.roster.roster_id if change else None,
+            tuple(reserved_ids[:MAX_RESERVED_COUNT]),
+            overtaken_ids,
+            tuple(filter(None, deferrals))[:free_count],
+            encode_bitmap(expelled) if expelled is not None and expelled.any() else b"",
+        )
+
+    def derive_state(
+        self,
+        agenda: Agenda,
+        amendment: Amendment | None,
+        opened_count: int,
+        consents: Iterable[RepeatConsent],
+    ) -> Succession | None:
+        """Return None while this member cannot confirm `agenda`. Raise ProtocolViolationError if none can."""
+        items, seal = agenda.roster_items, self.state.seal
+        state = replace(self.state, opened_count=self.state.opened_count + opened_count)
+        if items.next_roster_id is None and (amendment is not None or items.reserved_ids):
+            raise ProtocolViolationError("the agenda has an amendment or reservations, but no next_roster_id")
+        if seal is None:
+            if items.overtaken_ids or items.deferrals or items.expelled:
+                raise ProtocolViolationError("the agenda has items that need an earlier seal")
+            return self._apply_change(state, agenda, amendment)
+        if items.next_roster_id is not None:
+            raise ProtocolViolationError("the agenda amends a sealed chain")
+        if len(seal.deferrals) + len(items.deferrals) > MAX_DEFERRAL_COUNT:
+            raise ProtocolViolationError(f"the chain would have more than {MAX_DEFERRAL_COUNT} deferrals")
+        if not self._can_confirm_items(agenda):
+            return None
+        ended_ids = {*agenda.closed_ids, *(item.session_id for item in agenda.cancellations)}
+        started_ids = ended_ids.union(item.session_id for item in agenda.participants)
+        seal = Seal(
+            seal.roster_id,
+            tuple(key for key in seal.reserved_ids if key not in started_ids),
+            tuple(item for item in seal.deferrals + items.deferrals if item.session_id not in ended_ids),
+            seal.repeaters + tuple((item.session_id, item.members) for item in consents),
+        )
+        return replace(state, seal=seal)
+
+    def _can_confirm_items(self, agenda: Agenda) -> bool:
+        """A coordinator may lack an expulsion for `MAX_LAG_SECONDS`."""
+        items, unfinished = agenda.roster_items, self._registry.unfinished
+        expelled = decode_expelled(items, self._services.roster.member_count)
+        if (expelled & ~self._others.find_expelled_mask()).any():
+            return False
+        if agenda.closed_ids and (self._others.find_expelled_mask(MAX_LAG_SECONDS) & ~expelled).any():
+            return False
+        return all(
+            key in unfinished and self.is_overtaken(unfinished[key]) for key in items.overtaken_ids
+        ) and all(
+            item.session_id in unfinished and item in self.iterate_deferrals(unfinished[item.session_id])
+            for item in items.deferrals
+        )
+
+    def _apply_change(
+        self, state: Succession, agenda: Agenda, amendment: Amendment | None
+    ) -> Succession | None:
+        items = agenda.roster_items
+        if items.next_roster_id is None:
+            return state
+        if (change := self._verify_change(items.next_roster_id, amendment)) is None:
+            return None
+        if not self._is_sealing(change):
+            if items.reserved_ids:
+                raise ProtocolViolationError("a slot that continues the chain reserves sessions")
+            return replace(state, continued_count=state.continued_count + 1)
+        reserved_ids = set(items.reserved_ids)
+        if len(reserved_ids) < len(items.reserved_ids) or not reserved_ids.isdisjoint(
+            [*agenda.session_ids, *self._admitted_ids]
+        ):
+            raise ProtocolViolationError("the seal reserves a session twice, or one that has started")
+        records = list(map(self._registry.get_record, items.reserved_ids))
+        if not all(record is not None and self.may_admit(record) for record in records):
+            return None
+        # Otherwise a coordinator could void the sessions of its rivals.
+        required_ids = self._list_reservable_ids(agenda, MAX_LAG_SECONDS)
+        if len(reserved_ids) < MAX_RESERVED_COUNT and not reserved_ids.issuperset(required_ids):
+            return None
+        return replace(state, seal=Seal(items.next_roster_id, items.reserved_ids))
+
+    def _verify_change(self, roster_id: bytes, amendment: Amendment | None) -> RosterChange | None:
+        """A member that has installed a successor votes for no other."""
+        previous, installed = map(self._lineage.rosters.get, (self._version, self._version + 1))
+        if previous is None or (installed is not None and installed.roster_id != roster_id):
+            return None
+        if amendment is None:
+            return next(filter(partial(_has_id, roster_id), self._iterate_file_changes()), None)
+        try:
+            change = RosterChange(apply_amendment(previous, amendment), amendment)
+        except InvalidInputError as error:
+            raise ProtocolViolationError(f"the amendment is invalid: {error}") from error
+        if not _has_id(roster_id, change):
+            raise ProtocolViolationError("next_roster_id is not that of the amended roster")
+        return change
+
+    def _find_change(self) -> RosterChange | None:
+        if self.state.seal is not None:
+            return None
+        change = next(self._iterate_file_changes(), None)
+        if change is None and (latest := self._lineage.latest).version == self._version:
+            for amendment in self._others.list_amendments():
+                with suppress(InvalidInputError):  # The proposals move to a new version in a later job.
+                    return RosterChange(apply_amendment(latest, amendment), amendment)
+        return change
+
+    def _iterate_file_changes(self) -> Iterator[RosterChange]:
+        installed = self._lineage.rosters.get(self._version + 1)
+        for roster in [installed] if installed else self._lineage.candidates.values():
+            if roster.version == self._version + 1 and not roster.document.decision:
+                yield RosterChange(roster, None)
+
+    def _is_sealing(self, change: RosterChange) -> bool:
+        """A file always starts a chain, since members may run it before this one has decided."""
+        return change.amendment is None or not can_continue_chain(self._services.roster, change.roster)
+
+    def _list_reservable_ids(self, agenda: Agenda, min_age_seconds: float | None) -> list[bytes]:
+        """Members can disagree for good on the sessions of an organizer at its limit of forks."""
+        now_seconds, started_ids = self._services.host.get_unix_seconds(), set(agenda.session_ids)
+        return [
+            session_id
+            for session_id, record in self._registry.unfinished.items()
+            if session_id not in self._admitted_ids
+            and session_id not in started_ids
+            and (min_age_seconds is None or now_seconds - record.announced_at > min_age_seconds)
+            and self._registry.is_below_fork_limit(record.organizer)
+            and self._eligibility.find_pending_record(session_id) is not None
+            and self.may_admit(record)
+        ]
+
+
+def decode_expelled(items: RosterItems, member_count: int) -> MemberMask:
+    return decode_bitmap(items.expelled, member_count) if items.expelled else np.zeros(member_count, np.bool_)
+
+
+def _has_id(roster_id: bytes, change: RosterChange) -> bool:
+    return change.roster.roster_id == roster_id

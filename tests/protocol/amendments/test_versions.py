@@ -1,0 +1,157 @@
+"""The chain decides each roster version, and every member installs it."""
+
+import pytest
+
+from peermean.membership.identity import Identity
+from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, SEAL_TIMEOUT_SECONDS
+from peermean.protocol.sharded.amendment_rules import OVERTAKEN_REASON
+from peermean.protocol.sharded.slot import EXPELLED_REASON
+from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
+
+
+def get_seal(network, member=0, engine_index=0):
+    return network.get_member(member).engines[engine_index].chain.succession.seal
+
+
+def test_open_session_keeps_its_version_and_counts_inputs_from_before_and_after_the_amendment():
+    network = Network()
+    network.submit_inputs(old_id := network.announce_session("1"), MEMBERS[:6])
+    identity = network.create_member("new")
+    roster = network.amend_roster(added=[identity.describe_member("127.0.0.1:9")])
+    member = network.start_new_member(identity, [roster])
+    network.wait_for_version(2)
+    network.submit_inputs(old_id, MEMBERS[6:])
+    network.submit_inputs(new_id := network.announce_session("2"))
+    assert network.finish_session(new_id) == [*MEMBERS, member]
+    assert network.finish_session(old_id) == MEMBERS
+    assert network.find_status(member, old_id) is None
+    assert network.roster_violation_count == network.sum_counter("protocol_violations") == 0
+
+
+def test_member_that_was_off_through_several_versions_installs_them_all():
+    network = Network()
+    network.crash(5)
+    network.amend_roster(policy=NEW_POLICY)
+    network.amend_roster(added=[Identity.generate("light").describe_light_member()])
+    network.wait_for_version(3)
+    network.install_file(network.assemble_file(policy={"minimum_inputs": 4}), [0])
+    network.wait_for_version(4)
+    network.amend_roster(expelled=[network.get_name(11)])
+    network.restart(5)
+    network.wait_for_version(5)
+    assert [engine.services.roster.version for engine in network.get_member(5).engines] == [1, 2, 4, 5]
+    network.submit_inputs(session_id := network.announce_session("1"))
+    assert network.finish_session(session_id) == MEMBERS[:11]
+
+
+def test_light_members_join_and_leave_without_a_new_engine():
+    network = Network()
+    network.submit_inputs(session_id := network.announce_session("1"))
+    records = [Identity.generate(f"light-{index}").describe_light_member() for index in range(3)]
+    for record in records:
+        network.wait_for_version(network.amend_roster(added=[record]).version)
+    roster = network.amend_roster(expelled=[records[0].name])
+    assert (roster.version, len(roster.light_members)) == (5, 2)
+    assert all(len(network.get_member(member).engines) == 1 for member in MEMBERS)
+    assert network.finish_session(session_id) == MEMBERS
+
+
+def test_file_that_one_member_installs_enters_the_chain():
+    network = Network()
+    roster = network.assemble_file(policy=NEW_POLICY)
+    network.install_file(roster, [7])
+    started_at_seconds = network.now_seconds
+    network.wait_for_version(2)
+    assert network.now_seconds - started_at_seconds < MAX_LAG_SECONDS
+    assert get_seal(network).roster_id == roster.roster_id
+
+
+def test_file_that_loses_to_a_decided_amendment_is_not_installed():
+    network = Network()
+    roster = network.assemble_file(policy={"minimum_inputs": 4})
+    network.crash(5)
+    network.amend_roster(policy=NEW_POLICY)
+    network.restart(5)
+    network.run_on_member(5, lambda: network.get_member(5).lineage.add_candidate(roster))
+    assert network.get_roster(5).version == 1
+    network.wait_for_version(2)
+    assert {network.get_roster(member).policy.minimum_inputs for member in MEMBERS} == {3}
+
+
+def test_offline_amendment_replaces_a_chain_without_a_quorum():
+    network = Network(16)
+    network.submit_inputs(counted_id := network.announce_session("counted"), MEMBERS[:5])
+    network.finish_session(counted_id)
+    network.submit_inputs(stalled_id := network.announce_session("stalled"))
+    absent_members, members = range(10, 16), MEMBERS[:10]
+    for member in absent_members:
+        network.crash(member)
+    roster = network.assemble_file(suspended=list(map(network.get_name, absent_members)))
+    network.install_file(roster, members)
+    network.wait_for_version(2)
+    network.forget_locks(members)
+    network.submit_inputs(repeated_id := network.announce_session("counted", grace_seconds=1))
+    assert network.finish_session(repeated_id) == members[5:]
+    assert get_seal(network) is None
+
+    network.forget_locks(members)
+    network.submit_inputs(locked_id := network.announce_session("stalled", grace_seconds=1))
+    network.close_session(locked_id)
+    network.run_for(2 * SEAL_TIMEOUT_SECONDS)
+    assert stalled_id in network.find_status(0, locked_id).reason
+
+    for member in absent_members:
+        network.restart(member)
+    assert network.finish_session(stalled_id, range(16)) == list(range(16))
+    network.wait_until_ended(locked_id, members)
+    assert "10 more are of members" in network.find_status(0, locked_id).reason
+
+
+def test_announcement_that_the_seal_overtakes_is_announced_again():
+    network = Network()
+    network.partition([1], MEMBERS[:1] + MEMBERS[2:])
+    overtaken_id = network.announce_session("1", organizer=1)
+    network.propose_changes(policy=NEW_POLICY)
+    network.wait_for_version(2, [0])
+    network.heal()
+    network.wait_until_ended(overtaken_id, MEMBERS)
+    assert network.find_status(5, overtaken_id).reason == OVERTAKEN_REASON
+    network.run_until(lambda: network.get_member(1).engines[-1].owner.list_sessions())
+    (status,) = network.get_member(1).engines[-1].owner.list_sessions()
+    network.submit_inputs(status.id)
+    assert network.finish_session(status.id, organizer=1) == MEMBERS
+    assert network.sum_counter("repeated_announcements") == 1
+
+
+@pytest.mark.parametrize("is_file", [False, True])
+@pytest.mark.parametrize("earlier_version_count", [0, 2])
+def test_expelled_member_is_dropped_and_a_suspended_one_is_counted(is_file, earlier_version_count):
+    network = Network()
+    network.submit_inputs(session_id := network.announce_session("1"), MEMBERS[:11])
+    for index in range(earlier_version_count):
+        network.amend_roster(policy={"minimum_inputs": 3 + index})
+    changes = {"expelled": [network.get_name(11)], "suspended": [network.get_name(10)]}
+    if is_file:
+        network.install_file(network.assemble_file(**changes), MEMBERS)
+    else:
+        network.amend_roster(**changes)
+    network.submit_inputs(session_id, [11])
+    network.close_session(session_id)
+    assert network.wait_for_result(session_id, MEMBERS).excluded == {network.get_name(11): EXPELLED_REASON}
+
+
+def test_member_without_the_newest_version_is_stale():
+    network = Network()
+    fork, exchange = (
+        network.assemble_file(policy={"minimum_inputs": 4}),
+        network.get_member(5).roster_exchange,
+    )
+    assert not exchange.is_stale
+    network.crash(5)
+    network.amend_roster(policy=NEW_POLICY)
+    network.roster_directories[5].append(fork)
+    network.restart(5)
+    network.run_for(1)
+    assert [network.get_member(member).roster_exchange.is_stale for member in MEMBERS] == [
+        member == 5 for member in MEMBERS
+    ]
