@@ -16,6 +16,8 @@ from peermean.protocol.dealing.items import BLOCK_COUNT, PAD_ITEM, split_seeds
 from peermean.statistics.submission import Submission
 from tests.privacy.linear_algebra import reduce_rows
 
+pytestmark = pytest.mark.dealing_only
+
 
 def encode_submission(recording, present, costs):
     """Return the vector of a submission that the range proof would accept."""

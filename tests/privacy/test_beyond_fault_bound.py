@@ -22,6 +22,8 @@ from peermean.testing.cheaters.false_hash import FORGED_BLOCK
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, create_members
 
+pytestmark = pytest.mark.dealing_only
+
 MEMBER_COUNT = 24
 DEALER = 7
 SHIFT_CENTS = 10**8

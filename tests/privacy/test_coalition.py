@@ -18,6 +18,8 @@ from peermean.protocol.phases.lane_opening.messages import BlockShare
 from peermean.statistics.layout import PUBLIC_GROUP
 from tests.privacy.linear_algebra import reduce_rows
 
+pytestmark = pytest.mark.dealing_only
+
 
 def list_messages(recording, message_type):
     return [

@@ -29,6 +29,8 @@ from tests.open_bugs.test_progress import wait_until_decided
 from tests.privacy import recording
 from tests.privacy.recording import call_on_first_message, decode_session_message
 
+pytestmark = pytest.mark.dealing_only
+
 MEMBER_COUNT = 40
 MEMBER = 5
 SECRET_KINDS = {"MaskOffer", "Dealing", "RoleBackup", "BackupReply", "guest MaskOffer", "guest Dealing"}

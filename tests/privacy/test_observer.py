@@ -4,6 +4,7 @@ It repeats the node's updates. What the node sent beyond them is its perturbatio
 """
 
 import numpy as np
+import pytest
 from scipy import stats
 
 from benchmarks.textbook.simulation import SCENARIOS, generate_inputs, recover_input, run_simulation
@@ -11,6 +12,8 @@ from peermean.crypto.field import MODULUS, combine_vectors, sum_vectors
 from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.protocol.phases.opening.assembler import list_opened_items
 from peermean.statistics.layout import BLINDING_GROUP
+
+pytestmark = pytest.mark.dealing_only
 
 
 def add_known_secrets(recording, view, member):

@@ -21,6 +21,8 @@ from peermean.testing.simulator import Simulation
 from tests.open_bugs.support import pause_member
 from tests.open_bugs.test_compromised_neighbors import MEMBER_COUNT, VICTIM, record_messages
 
+pytestmark = pytest.mark.dealing_only
+
 KEY_COUNT = 3
 PAUSE_SECONDS = 6
 

@@ -13,6 +13,8 @@ from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.privacy.recording import Recording, call_on_first_message
 
+pytestmark = pytest.mark.dealing_only
+
 MEMBERS = range(16)
 
 

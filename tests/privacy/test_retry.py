@@ -20,6 +20,8 @@ from tests.privacy.test_alternative_inputs import (
 from tests.privacy.test_coalition import compute_revealed_functions, describe_sum, list_lane_positions
 from tests.protocol.absence_support import ISOLATED, LIVE, ROSTER, create_retry_engine, create_session
 
+pytestmark = pytest.mark.dealing_only
+
 COALITION = set(place_cheaters(ROSTER.neighbors, None, seed=1)).intersection(LIVE).difference(ISOLATED)
 
 
