@@ -98,9 +98,18 @@ class WaitTimeoutError(PeermeanError, TimeoutError):
 
 
 class Client:
-    """A connection to one node. `timeout_seconds` applies to each request."""
+    """A connection to one node. `timeout_seconds` applies to each request.
 
-    def __init__(self, api_url: str, token: str, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> None:
+    With `certificate_file`, the client trusts only the first certificate in that file, under any host name.
+    """
+
+    def __init__(
+        self,
+        api_url: str,
+        token: str,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+        certificate_file: str | PathLike[str] | None = None,
+    ) -> None:
         self.api_url = api_url
         self._timeout_seconds = timeout_seconds
         try:
@@ -108,7 +117,9 @@ class Client:
                 base_url=api_url,
                 headers={"Authorization": f"Bearer {token}"},
                 timeout=timeout_seconds,
-                verify=_get_tls_context(httpx.URL(api_url).scheme),
+                verify=_pin_certificate(Path(certificate_file))
+                if certificate_file
+                else _get_tls_context(httpx.URL(api_url).scheme),
                 trust_env=False,  # A proxy from the environment would see the token and the costs.
             )
         except (httpx.InvalidURL, UnicodeEncodeError) as error:
@@ -118,7 +129,7 @@ class Client:
     def from_config(cls, path: str | PathLike[str]) -> Self:
         """Connect to the node with the configuration file at `path`."""
         config = load_config(Path(path))
-        return cls(config.api_url, config.token)
+        return cls(config.api_url, config.token, certificate_file=config.api_certificate_file)
 
     def __enter__(self) -> Self:
         return self
@@ -492,3 +503,16 @@ def _read_source(file: FileSource) -> bytes:
 def _get_tls_context(scheme: str) -> ssl.SSLContext:
     """Loading the trusted certificates takes longer than a request, so the context for `http` trusts none."""
     return ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT) if scheme == "http" else ssl.create_default_context()
+
+
+def _pin_certificate(path: Path) -> ssl.SSLContext:
+    """The rest of a chain is not trusted, because its authority also signs the certificates of others."""
+    try:
+        leaf, end, _ = path.read_text().partition(ssl.PEM_FOOTER)
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.load_verify_locations(cadata=leaf + end)
+    except (OSError, ValueError, TypeError) as error:
+        raise InvalidInputError(f"cannot read the certificate {path}: {error}") from error
+    context.check_hostname = False
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+    return context

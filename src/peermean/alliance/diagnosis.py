@@ -66,7 +66,9 @@ def diagnose_member(
         return [Finding("error", "invalid-configuration", "configuration", str(error))]
     findings, neighbor_health = [check_disk(member.config.state_directory)], {}
     try:
-        with Client(member.config.api_url, member.config.token, timeout_seconds) as client:
+        with Client(
+            member.config.api_url, member.config.token, timeout_seconds, member.config.api_certificate_file
+        ) as client:
             node, health = client.get_node(), client.get_health()
         findings += check_node(member.config, node, health)
         neighbor_health = node.neighbors

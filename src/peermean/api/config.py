@@ -96,7 +96,11 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     listen_address: str | None = None
     """`HOST:PORT` for peer connections. Without it, the node only dials out."""
     api_address: str = DEFAULT_API_ADDRESS
+    api_certificate_file: Path | None = None
+    api_key_file: Path | None = None
+    """With these two PEM files, the API uses TLS. Off, because `api_address` is on loopback by default."""
     token: Annotated[str, msgspec.Meta(min_length=MINIMUM_TOKEN_LENGTH)]
+    """It has the role `admin`."""
     max_upload_bytes: Annotated[int, msgspec.Meta(gt=0)] = DEFAULT_MAX_UPLOAD_BYTES
     log_level: Literal["debug", "info", "warning", "error"] = "info"
     recurring_sessions: tuple[RecurringSession, ...] = ()
@@ -112,6 +116,8 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
                     raise InvalidInputError(f"address {address!r} has an invalid host name") from error
         if self.token != self.token.rstrip() or not self.token.isprintable():
             raise InvalidInputError("token must not end with a space or contain a control character")
+        if (self.api_certificate_file is None) != (self.api_key_file is None):
+            raise InvalidInputError("api_certificate_file and api_key_file must be set together")
         rules = {rule.topic: rule for rule in self.standing_submissions}
         for rule in self.standing_submissions:
             if rule != rules[rule.topic]:
@@ -124,7 +130,12 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
         """The URL under which a client on the same host reaches the API."""
         host, port = parse_address(self.api_address)
         host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host)
-        return f"http://[{host}]:{port}" if ":" in host else f"http://{host}:{port}"
+        scheme = "http" if self.api_certificate_file is None else "https"
+        return f"{scheme}://[{host}]:{port}" if ":" in host else f"{scheme}://{host}:{port}"
+
+    @property
+    def token_directory(self) -> Path:
+        return self.key_file.with_name("tokens")
 
 
 def generate_token() -> str:

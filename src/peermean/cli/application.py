@@ -58,9 +58,24 @@ def create_application(command_name: str | None) -> typer.Typer:
     app.add_typer(sessions.app, name="session")
     if command_name == "session":
         return app
-    from peermean.cli import cluster, demo, doctor, member_setup, node, proposals, roster, seeding
+    from peermean.cli import (
+        backups,
+        cluster,
+        demo,
+        doctor,
+        member_setup,
+        node,
+        proposals,
+        roster,
+        seeding,
+        tokens,
+    )
 
+    node.app.command("backup")(backups.write_backup)
+    node.app.command("backup-key")(backups.write_backup_key)
+    node.app.command("decrypt-backup")(backups.write_decrypted_backup)
     app.add_typer(node.app, name="node")
+    app.add_typer(tokens.app, name="token")
     app.add_typer(cluster.app, name="cluster")
     roster.app.command("propose")(proposals.propose_changes)
     roster.app.command("pending")(proposals.list_pending_proposals)

@@ -2,7 +2,6 @@
 
 from datetime import UTC, datetime
 from importlib.metadata import version
-from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -18,7 +17,6 @@ from peermean.cli.common import (
 )
 from peermean.cli.sessions import SHORT_ID_LENGTH
 from peermean.client import Client
-from peermean.errors import ConflictError, InvalidInputError, UnavailableError
 from peermean.node.http.openapi import build_openapi_document
 
 app = typer.Typer(no_args_is_help=True, help="Run and inspect your node.")
@@ -117,31 +115,6 @@ def show_exposure(config_file: ConfigOption = DEFAULT_CONFIG_FILE, as_json: Json
     ]
     if rows:
         print_table(("topics", "lanes", "used", "remaining", "next renewal"), rows)
-
-
-@app.command("backup")
-def write_backup(
-    output_file: Annotated[Path, typer.Argument(help="The file to create.")],
-    config_file: ConfigOption = DEFAULT_CONFIG_FILE,
-) -> None:
-    """Copy the store, also while the node runs. The copy is as confidential as your costs."""
-    from peermean.storage.backup import back_up_store
-    from peermean.storage.store_format import StorageError
-
-    state_directory = load_config(config_file).state_directory
-    if output_file.exists():
-        raise ConflictError(f"{output_file} already exists")
-    if not output_file.parent.is_dir():
-        raise InvalidInputError(f"cannot write {output_file}: {output_file.parent} is not a directory")
-    try:
-        lost_keys = back_up_store(state_directory, output_file)
-    except StorageError as error:
-        raise UnavailableError(f"cannot copy {state_directory} to {output_file}: {error}") from error
-    if lost_keys:
-        raise UnavailableError(
-            f"{output_file} was written, but lacks {len(lost_keys)} values that fail their integrity check, "
-            f"such as {lost_keys[0]}; keep the previous backup, check the disk, and restart the node"
-        )
 
 
 @app.command("dashboard")

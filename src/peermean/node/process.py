@@ -26,6 +26,7 @@ from peermean.membership.identity import Identity
 from peermean.node.archive import earlier_result_store
 from peermean.node.http.api import create_application
 from peermean.node.http.middleware import create_request_guard, create_unavailable_application
+from peermean.node.http.tls import create_api_tls_context
 from peermean.node.node import MAINTENANCE_INTERVAL_SECONDS, Node
 from peermean.node.runtime.engine_selection import load_engine_class
 from peermean.node.runtime.guarded_tasks import run_with_retries
@@ -95,6 +96,7 @@ class _Supervisor:
         self, config: NodeConfig, identity: Identity, rosters: RosterWatcher, engine_class: type[BaseEngine]
     ) -> None:
         self._config = config
+        self._tls_context = create_api_tls_context(config)
         self._identity = identity
         self._rosters = rosters
         self._engine_class = engine_class
@@ -157,7 +159,9 @@ class _Supervisor:
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=API_SHUTDOWN_TIMEOUT_SECONDS)
         await runner.setup()
         resources.push_async_callback(runner.cleanup)
-        await web.TCPSite(runner, *parse_address(self._config.api_address)).start()
+        await web.TCPSite(
+            runner, *parse_address(self._config.api_address), ssl_context=self._tls_context
+        ).start()
 
     async def _serve_node(self) -> bool:
         """Return whether the run was aborted."""

@@ -41,6 +41,7 @@ from peermean.files.reports.export import MEDIA_TYPES
 from peermean.files.reports.templates import export_template
 from peermean.node.dashboard.routes import mount_dashboard
 from peermean.node.http.announcements import read_announcement
+from peermean.node.http.authorization import run_authorized
 from peermean.node.http.comparisons import ComparisonService
 from peermean.node.http.metrics import render_metrics
 from peermean.node.http.middleware import create_authentication, translate_errors
@@ -66,7 +67,7 @@ Query = TypeVar("Query", bound=msgspec.Struct)
 
 def create_application(node: Node, is_stopping: Callable[[], bool]) -> web.Application:
     application = web.Application(
-        middlewares=[create_authentication(node.config.token), translate_errors],
+        middlewares=[create_authentication(node.config), translate_errors],
         client_max_size=node.config.max_upload_bytes + 1,
         handler_args={"auto_decompress": False},  # aiohttp accepts a truncated gzip stream.
     )
@@ -85,7 +86,7 @@ def _add_request_checks(endpoint: Endpoint, handler: Handler) -> Handler:
         check_query_names(request, names)
         if endpoint.method != "GET":
             check_client_connected(request)
-        return await handler(request)
+        return await run_authorized(endpoint.operation, handler, request)
 
     return handle_request
 

@@ -7,8 +7,11 @@ from http import HTTPStatus
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
+from peermean.api.config import NodeConfig
 from peermean.api.documents import ERROR_STATUSES
+from peermean.api.tokens import CONFIGURED_TOKEN, TokenDirectory
 from peermean.errors import PeermeanError
+from peermean.node.http.authorization import TOKEN_KEY
 from peermean.node.runtime.guarded_tasks import RESTART_MESSAGE, run_guarded
 from peermean.protocol.core.job_guard import JobGuard
 from peermean.storage.store_format import StorageError
@@ -19,19 +22,22 @@ _PUBLIC_PREFIX = "/dashboard/"
 logger = logging.getLogger(__name__)
 
 
-def create_authentication(token: str) -> Middleware:
-    """Require the bearer `token` everywhere but on the health check and the dashboard's static files."""
+def create_authentication(config: NodeConfig) -> Middleware:
+    """Require a bearer token everywhere but on the health check and the dashboard's static files."""
+    named_tokens = TokenDirectory(config.token_directory)
 
     @web.middleware
     async def authenticate(request: web.Request, handler: Handler) -> web.StreamResponse:
         if request.path in _PUBLIC_PATHS or request.path.startswith(_PUBLIC_PREFIX):
             return await handler(request)
         scheme, _, presented = request.headers.get("Authorization", "").partition(" ")
-        is_valid = hmac.compare_digest(presented.strip().encode(errors="replace"), token.encode())
-        if scheme.lower() != "bearer" or not is_valid:
+        is_configured = hmac.compare_digest(presented.strip().encode(errors="replace"), config.token.encode())
+        token = CONFIGURED_TOKEN if is_configured else named_tokens.find_token(presented.strip())
+        if scheme.lower() != "bearer" or token is None:
             response = _create_error(HTTPStatus.UNAUTHORIZED, "the bearer token is missing or wrong")
             response.headers["WWW-Authenticate"] = "Bearer"
             return response
+        request[TOKEN_KEY] = token
         authorized_response = await handler(request)
         authorized_response.headers.update({"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"})
         return authorized_response

@@ -11,6 +11,7 @@ from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.files.reports.comparisons import Comparison
 from peermean.files.reports.export import MEDIA_TYPES
+from peermean.node.http.authorization import get_required_role
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.repeats.exposure_report import ExposureReport
 from peermean.statistics.results import SessionResult
@@ -267,6 +268,7 @@ def _describe_operation(endpoint: Endpoint, schemas: dict[type, dict[str, Any]])
     operation: dict[str, Any] = {
         "operationId": endpoint.operation,
         "summary": endpoint.summary,
+        "x-least-role": get_required_role(endpoint.operation),
         "parameters": path_parameters + query_parameters,
         "responses": {
             "200": {"description": "Success.", "content": describe_content(endpoint.responses)},

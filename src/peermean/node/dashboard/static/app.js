@@ -21,6 +21,7 @@ const signOutButton = document.querySelector("#sign-out");
 const alerts = document.querySelector("#alerts");
 const navigation = createNavigation(refreshState);
 
+let mayReadCosts = true;
 let state = null;
 let pollError = null;
 let lastContactTime = null;
@@ -87,10 +88,21 @@ function renderPage() {
   view.update?.(state);
 }
 
+/** A viewer's token may not read the costs that a warning quotes. */
+async function fetchNode() {
+  try {
+    return await requestJson("/node", { ...POLL_OPTIONS, query: { own_costs: mayReadCosts } });
+  } catch (error) {
+    if (error.status !== 403 || !mayReadCosts) throw error;
+    mayReadCosts = false;
+    return fetchNode();
+  }
+}
+
 async function fetchState() {
   const sessionId = getRouteSessionId(SESSION_ROUTE);
   const [node, page, session] = await Promise.all([
-    requestJson("/node", { ...POLL_OPTIONS, query: { own_costs: true } }),
+    fetchNode(),
     requestJson("/sessions", { ...POLL_OPTIONS, query: navigation.getQuery() }),
     sessionId && findSession(sessionId, POLL_OPTIONS),
   ]);
@@ -107,7 +119,7 @@ async function refreshState() {
   const describeState = () => JSON.stringify([state, pollError?.message]);
   const previousDescription = describeState();
   if (error) {
-    if (error.status === 401) signOut();
+    if (error.status === 401 || error.status === 403) signOut();
     if (error.status === 400) navigation.resetCursor(); // A node that lost its disk rejects a cursor.
     pollError = error;
   } else {
@@ -124,6 +136,7 @@ async function pollState() {
 
 function signOut() {
   clearToken();
+  mayReadCosts = true;
   state = view = pollError = lastContactTime = null;
   for (const element of document.querySelectorAll("#node-summary, #open-session, #notices, #links, main"))
     element.replaceChildren();

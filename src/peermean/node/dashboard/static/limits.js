@@ -27,7 +27,11 @@ export function createLimitTable(spec, limits) {
 
 export function createAppliedLimitsCard(session, spec) {
   async function loadLimits() {
-    const { limits } = await requestJson(`/sessions/${session.id}/contribution`);
+    const { limits } = await requestJson(`/sessions/${session.id}/contribution`).catch((error) => {
+      if (error.status === 403) return {};
+      throw error;
+    });
+    if (!limits) return createNote("This token does not show your values.");
     if (limits.length === 0) return createNote("None of your values was limited.");
     const message =
       `This result limited ${formatCount(limits.length, "value")} of yours, so that no member can ` +
