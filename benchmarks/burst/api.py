@@ -15,7 +15,7 @@ from peermean.cluster.nodes import ClusterNode
 RETRY_SECONDS = 0.2
 MAX_CONNECTIONS_PER_NODE = 64
 MAX_SUBMISSIONS_PER_NODE = 2
-"""Further submissions wait without a socket, so that paused or slow nodes cannot exhaust the descriptors."""
+"""With a rate, further ones wait without a socket, so that paused nodes cannot exhaust the descriptors."""
 
 
 class NodeRequests:

@@ -26,6 +26,7 @@ from peermean.statistics.results import SessionResult
 SUBMISSION_LEAD_SECONDS = 15.0
 ANNOUNCEMENT_LEAD_SECONDS = SUBMISSION_LEAD_SECONDS + 2
 """A submission that precedes its announcement gets a 404 and is repeated, which would load the nodes."""
+MAX_CONCURRENT_SUBMISSIONS = 400
 CONCURRENT_DOWNLOADS = 8
 RENDERED_RESULTS_PER_NODE = 40
 """In a longer run, each host's nodes take turns in rendering the results. Every outcome is still compared."""
@@ -110,7 +111,7 @@ class Run:
         if not options.rate:
             for session in self._sessions:
                 await self._announce(session)
-            await asyncio.gather(*map(self._submit, self._sessions))
+            await self._submit_together()
         lead_seconds = ANNOUNCEMENT_LEAD_SECONDS if options.rate else options.lead
         await self._rendezvous.gather()
         start = (await self._rendezvous.gather(time.time()))[0]
@@ -132,18 +133,33 @@ class Run:
             if created["id"] != session.session_id:
                 raise RuntimeError(f"session {session.session_id} was announced as {created['id']}")
 
+    async def _submit_together(self) -> None:
+        """Each node gets all its files at once. The limit on the nodes bounds the open sockets."""
+        node_slots = asyncio.Semaphore(max(MAX_CONCURRENT_SUBMISSIONS // len(self._sessions), 1))
+
+        async def submit_files(index: int) -> None:
+            async with node_slots:
+                await asyncio.gather(*(self._submit_file(session, index) for session in self._sessions))
+
+        await asyncio.gather(*map(submit_files, self._list_submitters()))
+
     async def _submit(self, session: BenchmarkSession) -> None:
         async def submit_file(index: int) -> None:
-            path = f"/v1/sessions/{session.session_id}/input"
             async with self._requests.submission_slots[index]:
-                status, _ = await self._requests.request(index, "PUT", path, session.market.get_csv(index))
-            if status == 200:
-                session.submitters.add(index)
-            else:
-                self._rejections[status] += 1
+                await self._submit_file(session, index)
 
-        submitters = [index for index in self._requests.nodes if self._strategies.get(index) != "silent"]
-        await asyncio.gather(*map(submit_file, submitters))
+        await asyncio.gather(*map(submit_file, self._list_submitters()))
+
+    async def _submit_file(self, session: BenchmarkSession, index: int) -> None:
+        path = f"/v1/sessions/{session.session_id}/input"
+        status, _ = await self._requests.request(index, "PUT", path, session.market.get_csv(index))
+        if status == 200:
+            session.submitters.add(index)
+        else:
+            self._rejections[status] += 1
+
+    def _list_submitters(self) -> list[int]:
+        return [index for index in self._requests.nodes if self._strategies.get(index) != "silent"]
 
     async def _drive_session(self, session: BenchmarkSession, tasks: asyncio.TaskGroup) -> None:
         if self._options.rate:

@@ -20,6 +20,8 @@ class Call:
     allows_repeat: bool
     on_result: Callable[[WriteResult], None]
     attempt: Attempt | None = None
+    was_held: bool = False
+    """Whether it has waited for a burst. Its attempt is then not ended for a later one."""
     partition_number: int = 0
     """Nonzero once an attempt of the call has stalled. It then shares a version only within its partition."""
     preemption_count: int = 0
@@ -50,6 +52,9 @@ class CallQueue:
         if not queue:
             del self._queues[call.session_id]
         return True
+
+    def has_other_sessions(self, session_id: bytes) -> bool:
+        return len(self._queues) > (session_id in self._queues)
 
     def list_calls(self, session_id: bytes) -> list[Call]:
         return list(self._queues.get(session_id, ()))

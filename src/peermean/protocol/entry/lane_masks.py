@@ -12,9 +12,10 @@ from dataclasses import dataclass
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.parameters import GROUP_SIZE, GROUP_THRESHOLD, ROW_COUNT
 from peermean.decoding import ProtocolViolationError
-from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS, VIEW_ROUND_TRIPS
+from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, STALL_ROUND_TRIPS, VIEW_ROUND_TRIPS
 from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.entry.context import MAX_BATCH_LENGTH, EntryContext
+from peermean.protocol.entry.debouncer import MAX_HOLD_SECONDS, Debouncer
 from peermean.protocol.entry.distribution import Distributions
 from peermean.protocol.entry.frames import MAX_IDS_PER_FRAME, LaneMaskNotice, LaneMaskQuery, Signature
 from peermean.protocol.entry.header import LaneMask, verify_lane_mask_certificate
@@ -33,7 +34,7 @@ class _ShardState:
     """Distinct, in the order in which they deal."""
     backoff: Backoff
     incomplete_sessions: dict[bytes, float]
-    """Those without a selection, each with the clock's round trip count at its opening."""
+    """Those without a selection, each with the round trip count by which its first dealers have begun."""
     query_count: int = 0
     dealing: LaneDealing | None = None
 
@@ -55,13 +56,16 @@ class LaneMasks:
             index: _ShardState(list(assignment.shards[index].share_indexes), self._create_backoff(), {})
             for index in assignment.list_held_shard_indexes(services.own_index)
         }
+        self._debouncer = Debouncer(services.clock, DOWN_ROUND_TRIPS)
         self._answered_queries: set[tuple[int, int]] = set()
         """The peer and the shard of each query of this round."""
 
     @property
     def is_active(self) -> bool:
         dealings = filter(None, (state.dealing for state in self._shards.values()))
-        return any(dealing.backoff.elapsed_round_trips < VIEW_ROUND_TRIPS for dealing in dealings)
+        return self._debouncer.is_holding or any(
+            dealing.backoff.elapsed_round_trips < VIEW_ROUND_TRIPS for dealing in dealings
+        )
 
     def find_selection(self, session_id: bytes, shard_index: int) -> tuple[LaneMask, ...] | None:
         """Return the lane masks of three members of one group, if this holder knows as many."""
@@ -73,10 +77,13 @@ class LaneMasks:
         return None
 
     def open_session(self, session_id: bytes) -> None:
+        clock = self._services.clock
+        self._debouncer.record_arrival(self._debouncer.has_recent_arrival and bool(self._shards))
+        hold_round_trips = MAX_HOLD_SECONDS / clock.round_trip_seconds if self._debouncer.is_holding else 0.0
         for state in self._shards.values():
             if not state.incomplete_sessions:
                 state.backoff = self._create_backoff()
-            state.incomplete_sessions[session_id] = self._services.clock.count_round_trips()
+            state.incomplete_sessions[session_id] = clock.count_round_trips() + hold_round_trips
         for sharing_id in self._store.list_sharings(session_id):
             if lane_mask := self._store.read_record(sharing_id):
                 self._index_mask(session_id, lane_mask)
@@ -92,6 +99,7 @@ class LaneMasks:
 
     def handle_round(self) -> None:
         self._answered_queries.clear()
+        self._debouncer.handle_round()
         for shard_index, state in self._shards.items():
             if state.dealing and state.incomplete_sessions.keys().isdisjoint(
                 state.dealing.header.scope.session_ids
@@ -154,6 +162,8 @@ class LaneMasks:
                 listener(session_id, shard_index)
 
     def _begin_dealings(self) -> None:
+        if self._debouncer.is_holding:
+            return
         own_index, now = self._services.own_index, self._services.clock.count_round_trips()
         for shard_index, state in self._shards.items():
             if (
@@ -166,7 +176,7 @@ class LaneMasks:
             due_ids = [
                 session_id
                 for session_id, opened_at in state.incomplete_sessions.items()
-                if now - opened_at >= delay and own_index not in self._masks[session_id, shard_index]
+                if max(now - opened_at, 0) >= delay and own_index not in self._masks[session_id, shard_index]
             ]
             if session_ids := self._context.select_batch(due_ids, MAX_BATCH_LENGTH // ROW_COUNT):
                 scope = self._context.create_scope(session_ids, own_index, 1, shard_index)

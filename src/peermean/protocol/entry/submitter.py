@@ -25,6 +25,7 @@ from peermean.protocol.entry import frames
 from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.entry.calls import Call, CallQueue
 from peermean.protocol.entry.context import CONCURRENT_SHARING_COUNT, MAX_BATCH_LENGTH, EntryContext
+from peermean.protocol.entry.debouncer import Debouncer
 from peermean.protocol.entry.distribution import Distributions
 from peermean.protocol.entry.frames import Cause
 from peermean.protocol.entry.header import KEY_GENERATION, create_register_shard
@@ -34,6 +35,7 @@ from peermean.protocol.entry.issuer_order import IssuerOrder
 from peermean.protocol.entry.register_reader import RegisterReader
 from peermean.protocol.entry.store import apply_writes
 from peermean.protocol.register.attempts import Attempt, Stage, WriteResult
+from peermean.protocol.register.versions import Rank
 from peermean.protocol.register.writer import InputState, Writer, WriterEffects
 
 OFFER_ROUND_TRIPS = 2 * STALL_ROUND_TRIPS
@@ -67,13 +69,16 @@ class Submitter:
         self._context = context
         self._distributions = distributions
         self._calls = CallQueue()
+        self._debouncer = Debouncer(services.clock, gap_round_trips=1)
         self._partition_numbers = itertools.count(1)
         self._issuers = IssuerOrder(context)
         self._operations: dict[Attempt, _Operation] = {}
 
     @property
     def is_active(self) -> bool:
-        return any(item.backoff.elapsed_round_trips < VIEW_ROUND_TRIPS for item in self._operations.values())
+        return self._debouncer.is_holding or any(
+            item.backoff.elapsed_round_trips < VIEW_ROUND_TRIPS for item in self._operations.values()
+        )
 
     def start(self) -> None:
         for attempt in self.writer.attempts:
@@ -84,6 +89,7 @@ class Submitter:
         """Return a function that ends `call` without a result. `on_result` is never called synchronously."""
         self._calls.add_call(call)
         if call.session_id in self._context.sessions:
+            self._detect_burst(call)
             self._schedule_attempts()
         else:
             self._finish_call(call, WriteResult.CLOSED)
@@ -99,6 +105,7 @@ class Submitter:
         self._issuers.finish_session(session_id)
 
     def handle_round(self) -> None:
+        self._debouncer.handle_round()
         if self._services.own_index in self._context.fraudulent_dealers:
             self._fail_uncertified_inputs()
         for operation in list(self._operations.values()):
@@ -165,6 +172,20 @@ class Submitter:
         if operation and operation.dealing:
             self._replace_issuer(operation, operation.dealing, rejection.cause)
 
+    def _detect_burst(self, call: Call) -> None:
+        """Nobody awaits a standing submission. Any other call waits only if it overlaps a recent one."""
+        is_overlapping = self._debouncer.has_recent_arrival and self._calls.has_other_sessions(
+            call.session_id
+        )
+        self._debouncer.record_arrival(is_overlapping or call.rank is Rank.STANDING)
+        if not is_overlapping:
+            return
+        for attempt, operation in list(self._operations.items()):
+            calls = self._calls.list_first_calls(attempt)
+            is_mergeable = all(item.batch_key == call.batch_key and not item.was_held for item in calls)
+            if attempt.stage is Stage.NUMBERED and is_mergeable:
+                self._remove_operation(operation)  # It has cost only the issuer's mask so far.
+
     def _fail_uncertified_inputs(self) -> None:
         for attempt in (None, *(item.attempt for item in self._operations.values() if item.dealing)):
             for call in self._calls.list_first_calls(attempt):
@@ -179,7 +200,10 @@ class Submitter:
         """Let inputs accumulate while another attempt deals, unless that has stalled."""
         batches: dict[tuple[object, ...], list[Call]] = {}
         for call in self._calls.list_first_calls(None):
-            batches.setdefault(call.batch_key, []).append(call)
+            if self._debouncer.is_holding:
+                call.was_held = True
+            else:
+                batches.setdefault(call.batch_key, []).append(call)
         for calls in sorted(batches.values(), key=lambda calls: calls[0].preemption_count):
             if calls[0].build_witness is None or self._reserve_dealing(calls[0]):
                 self._begin_attempt(calls)

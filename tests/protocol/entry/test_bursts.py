@@ -1,0 +1,63 @@
+"""Requests and admissions that arrive in a burst share their sharings, and a lone one waits for nothing."""
+
+import pytest
+
+from peermean.protocol.entry import frames
+from peermean.protocol.entry.debouncer import MAX_HOLD_SECONDS
+from peermean.protocol.entry.lane_masks import LANE_MASK_COUNT
+from peermean.protocol.register.versions import Rank
+from peermean.testing.entry_network import EntryNetwork
+from tests.protocol.entry.support import OWNER, open_ready_session, record_type
+
+
+@pytest.fixture
+def network():
+    return EntryNetwork(9)
+
+
+def open_sessions(network, session_count, interval_seconds=0.0):
+    session_ids = []
+    for _ in range(session_count):
+        session_ids.append(network.open_session())
+        network.simulation.run_for(interval_seconds)
+    network.simulation.run_until(lambda: all(map(network.has_lane_masks, session_ids)))
+    return session_ids
+
+
+def submit_inputs(network, session_ids, interval_seconds, rank=Rank.MANUAL):
+    requests = []
+    for session_id in session_ids:
+        requests.append(network.submit_input(OWNER, session_id, rank))
+        network.simulation.run_for(interval_seconds)
+    return requests
+
+
+@pytest.mark.parametrize(
+    ("rank", "interval_seconds", "expected_sizes"),
+    [(Rank.MANUAL, 0.002, [20]), (Rank.MANUAL, 0.02, [1, 19]), (Rank.STANDING, 0.06, [20])],
+)
+def test_burst_of_submissions_shares_its_entry(network, rank, interval_seconds, expected_sizes):
+    session_ids, sent = open_sessions(network, 20), record_type(network, OWNER, frames.Register)
+    network.check_committed(*submit_inputs(network, session_ids, interval_seconds, rank))
+    assert (
+        sorted(len(entry.signed.session_ids) for entry in {frame.entry for _, frame in sent})
+        == expected_sizes
+    )
+
+
+def test_sequential_submissions_wait_for_no_burst(network):
+    for session_id in [open_ready_session(network) for _ in range(4)]:
+        network.wait_for_results([network.submit_input(OWNER, session_id)], timeout_seconds=0.09)
+
+
+def test_endless_burst_delays_no_submission_beyond_the_limit(network):
+    session_ids = open_sessions(network, 50)
+    requests = submit_inputs(network, session_ids, 0.05, Rank.STANDING)
+    assert len(requests) * 0.05 > MAX_HOLD_SECONDS + 0.4
+    assert requests[0].results
+
+
+def test_burst_of_admissions_shares_its_lane_masks(network):
+    open_sessions(network, 10, interval_seconds=0.15)
+    dealer_count = LANE_MASK_COUNT * len(network.assignment.shards)
+    assert network.sum_counter("entry_dealt_lane_masks") == 2 * dealer_count
