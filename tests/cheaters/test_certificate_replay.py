@@ -9,6 +9,8 @@ from peermean.protocol.phases.certification.messages import ResultAnnouncement
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
+pytestmark = pytest.mark.dealing_only
+
 CHEATER = 1
 
 

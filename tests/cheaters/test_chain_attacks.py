@@ -19,6 +19,8 @@ from tests.protocol.chain_support import (
     get_slot_number,
 )
 
+pytestmark = pytest.mark.dealing_only
+
 ROSTER = create_members(len(MEMBERS), 8, 0, ORGANIZER_COUNT)[1]
 
 

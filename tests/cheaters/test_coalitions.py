@@ -20,6 +20,8 @@ from tests.cheaters.support import (
     run_exact_sessions,
 )
 
+pytestmark = pytest.mark.dealing_only
+
 SMALL_MEMBER_COUNT = 10
 # The tests of the other strategies already use a maximal placement.
 REMAINING_STRATEGIES = (

@@ -17,6 +17,8 @@ from tests.cheaters.support import (
     run_exact_session,
 )
 
+pytestmark = pytest.mark.dealing_only
+
 EVERYONE = list(range(MEMBER_COUNT))
 
 

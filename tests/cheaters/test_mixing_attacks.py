@@ -19,6 +19,8 @@ from peermean.testing.cheaters import trials
 from peermean.testing.engine_adapter import describe_frame
 from tests.cheaters.support import list_observed, record_messages, run_exact_session
 
+pytestmark = pytest.mark.dealing_only
+
 MEMBER_COUNT = 48
 ROSTER = trials.get_roster(MEMBER_COUNT)
 GRAPH = MixingGraph(ROSTER, np.ones(MEMBER_COUNT, np.bool_))

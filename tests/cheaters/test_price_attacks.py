@@ -12,6 +12,8 @@ from peermean.testing.cheaters import trials
 from peermean.testing.cheaters.false_prices import ForgingPriceAgreement
 from tests.cheaters.support import list_observed, record_messages, run_exact_session
 
+pytestmark = pytest.mark.dealing_only
+
 MEMBER_COUNT = 12
 PRICE_COORDINATOR = trials.get_first_leader(trials.get_roster(MEMBER_COUNT), PRICES_ROLE)
 FORGERIES = {

@@ -8,6 +8,8 @@ from peermean.testing.cheaters import trials
 from peermean.testing.scenario import FreightSession
 from tests.cheaters.support import COORDINATOR, MEMBER_COUNT, ROSTER, record_messages, run_exact_session
 
+pytestmark = pytest.mark.dealing_only
+
 
 def test_each_price_session_has_new_data():
     trial = trials.Trial(12, {5: "false-prices"}, seed=0)

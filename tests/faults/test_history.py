@@ -308,5 +308,5 @@ def test_withdrawal_does_not_cover_a_submission_that_starts_before_its_answer():
     history = create_history()
     history.record_withdrawal(8, SESSION_ID, is_acknowledged=False)
     history.record_submission(8, SESSION_ID, OTHER_MARKET.get_submission(8)).response = "accepted"
-    history.record_withdrawal(8, SESSION_ID, is_acknowledged=True)
+    history.record_withdrawal(8, SESSION_ID, is_acknowledged=True, attempt_count=1)
     assert check_result(history, create_result(counted=range(8))) == ["request"]

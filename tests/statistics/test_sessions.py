@@ -11,7 +11,6 @@ from peermean.testing.cheaters import get_engine_class
 from peermean.testing.cheaters.trials import SETTLING_SECONDS
 from peermean.testing.freight import MAX_VOLUME, generate_market
 from peermean.testing.simulator import Simulation
-from tests.cheaters.attack_log import AttackLog
 from tests.statistics.support import aggregate_submissions
 
 MEMBER_COUNT = 24
@@ -84,7 +83,6 @@ def test_cheaters_do_not_change_the_statistics_of_the_counted_inputs(name, strat
     submissions = [create_submission(spec, market, member) for member in range(member_count)]
     cheaters = dict(zip((3, 8), map(get_engine_class, strategies), strict=True))
     simulation = Simulation(member_count, seed=len(name), cheaters=cheaters)
-    attack_log = AttackLog(simulation, cheaters)
     session_id = simulation.announce(spec)
     for member, submission in enumerate(submissions):
         simulation.submit(member, session_id, submission)
@@ -95,7 +93,10 @@ def test_cheaters_do_not_change_the_statistics_of_the_counted_inputs(name, strat
     simulation.wait_until_final(session_id, honest_members)
     simulation.run_for(SETTLING_SECONDS)
 
-    assert attack_log.list_attackers(dict(zip(cheaters, strategies, strict=True))) == sorted(cheaters)
+    statuses = (simulation.nodes[member].engine.owner.get_status(session_id) for member in honest_members)
+    observed_names = {item.member for status in statuses for item in status.observations}
+    for member, strategy in zip(cheaters, strategies, strict=True):
+        assert (simulation.roster.members[member].name in observed_names) == (strategy != "withhold")
     result = simulation.get_result(0, session_id)
     assert all(simulation.get_result(member, session_id) == result for member in honest_members)
     counted = {simulation.roster.get_index(name) for name in result.counted}

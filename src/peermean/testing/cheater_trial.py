@@ -37,6 +37,7 @@ class Trial(ShardedNetwork):
     def __init__(self, member_count: int, strategies: Mapping[int, str], seed: int, **options: Any) -> None:
         super().__init__(member_count, seed, strategies=strategies, **options)
         self.strategies = strategies
+        self.history.checks_observations = True
         self.spec_fields: dict[str, Any] = {}
         if "false-prices" in strategies.values():
             self.spec_fields = {name: PRICE_FIELDS[name] for name in ("objective", "max_volume")}
@@ -49,7 +50,10 @@ class Trial(ShardedNetwork):
         self, session_count: int = 1, paused: Collection[int] = (), timeout_seconds: float = TIMEOUT_SECONDS
     ) -> TrialReport:
         """Run `session_count` concurrent sessions. Pause the members `paused` just before they close."""
-        simulation, session_ids = self.simulation, [self._announce_session() for _ in range(session_count)]
+        simulation, session_ids = (
+            self.simulation,
+            [self.announce_next_session() for _ in range(session_count)],
+        )
         start_seconds = simulation.now_seconds
         unacknowledged_members = self._send_requests(session_ids)
         request_seconds = simulation.now_seconds - start_seconds
@@ -82,7 +86,7 @@ class Trial(ShardedNetwork):
             for observation in status.observations
         )
 
-    def _announce_session(self) -> str:
+    def announce_next_session(self) -> str:
         """Each session gets its own market, because an exact session refuses data that it has seen."""
         market = generate_market(len(self.members), LANE_COUNT, next(self._market_seeds), dense=True)
         return self.announce_session(market=market, **self.spec_fields)

@@ -130,6 +130,7 @@ class FaultRun:
             resources=Resources(outbound_only_share=outbound_only_share),
         )
         self.simulation, self.history = self.network.simulation, self.network.history
+        self.history.checks_observations = not options.excess_disk_count
         self.injector = FaultInjector(self.simulation, self.history)
         self._trace = hashlib.sha256()
         self.simulation.frame_listeners.append(self._hash_frame)

@@ -93,6 +93,8 @@ class History:
             not is_sharded_selected() if excuses_lost_disks is None else excuses_lost_disks
         )
         """Only the engine that deals after the close loses an input with its member's disk."""
+        self.checks_observations = False
+        """Set it only if `strategies` names every member that deviates from the protocol."""
         self.identities = identities
         self.sessions: dict[str, SessionHistory] = {}
         self.honest_members = [member for member in range(roster.member_count) if member not in strategies]
@@ -118,13 +120,17 @@ class History:
         self.sessions[session_id].attempts[member].append(attempt)
         return attempt
 
-    def record_withdrawal(self, member: int, session_id: str, is_acknowledged: bool) -> None:
-        """Call this before the request, and again after its acknowledgment."""
-        for attempt in self.sessions[session_id].attempts[member]:
-            if attempt.precedes_withdrawal or not is_acknowledged:
-                attempt.response = "rejected" if attempt.response == "rejected" else "unknown"
-                attempt.precedes_withdrawal = True
-                attempt.is_withdrawn |= is_acknowledged
+    def record_withdrawal(
+        self, member: int, session_id: str, is_acknowledged: bool, attempt_count: int | None = None
+    ) -> None:
+        """Call this before the request, and again after its acknowledgment.
+
+        If requests overlap, `attempt_count` is the number of the member's submissions that preceded it.
+        """
+        for attempt in self.sessions[session_id].attempts[member][:attempt_count]:
+            attempt.response = "rejected" if attempt.response == "rejected" else "unknown"
+            attempt.is_withdrawn |= is_acknowledged
+            attempt.precedes_withdrawal = True
 
     def record_lock_conflict(self, member: int, session_id: str) -> None:
         """Note that `member` rejected a submission to another session because of the lock of `session_id`."""
@@ -187,6 +193,13 @@ class History:
         elif session.final_generations.pop(member, None) == generation:
             self._report_violation(
                 "finality", session_id, f"member {member} went from a final status to {status}"
+            )
+
+    def record_observation(self, observer: int, session_id: str, name: str, description: str) -> None:
+        """Note that the status on `observer` has an observation about the member `name`."""
+        if self.member_indexes[name] not in self.strategies and self.checks_observations:
+            self._report_violation(
+                "accusation", session_id, f"member {observer} notes of {name}: {description}"
             )
 
     def record_result(self, member: int, session_id: str, body: bytes) -> None:
@@ -261,7 +274,7 @@ class History:
     def is_durable(self, session: SessionHistory, member: int, attempt: SubmissionAttempt) -> bool:
         """Return whether `attempt` was accepted on a disk that the member kept until the session's end."""
         if not self.excuses_lost_disks:
-            return attempt.response == "accepted"
+            return attempt.response == "accepted" and not attempt.precedes_withdrawal
         generation = session.first_final_generations.get(member, self.disk_generations[member])
         return attempt.response == "accepted" and attempt.disk_generation >= generation
 

@@ -10,7 +10,7 @@ the outcome (`contribution_checks`).
 | `finality` | A member withdraws a final status although it kept its disk |
 | `identity` | A result has the ID, topic, period or lanes of another session |
 | `membership` | `counted` and `excluded` do not partition the roster, or a counted member has no input |
-| `accusation` | A result names an honest member as a cheater |
+| `accusation` | A result or an observation names an honest member as a cheater |
 | `exactness` | A count or statistic differs from that of one whole submission per counted member |
 | `contribution` | What a member contributed, or reads as its contribution, is not from its submission |
 | `bound` | An interval does not contain the honest members' statistic, or differs from its formula |

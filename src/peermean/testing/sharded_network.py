@@ -115,11 +115,14 @@ class ShardedNetwork:
     def withdraw_input(self, member: int, session_id: str) -> InputCall:
         owner = self.get_engine(member).owner
         self.history.record_withdrawal(member, session_id, is_acknowledged=False)
+        attempt_count = len(self.history.sessions[session_id].attempts[member])
         return start_input_call(
             self.simulation.nodes[member],
             session_id,
             lambda: owner.withdraw_input(session_id),
-            lambda is_accepted: self.history.record_withdrawal(member, session_id, is_accepted),
+            lambda is_accepted: self.history.record_withdrawal(
+                member, session_id, is_accepted, attempt_count
+            ),
         )
 
     def replace_disk(self, member: int, disk: Mapping[str, bytes]) -> None:

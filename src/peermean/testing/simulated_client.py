@@ -157,17 +157,24 @@ class SimulatedClient:
                 self._history.record_status(member, session_id, None, None)
                 continue
             self._history.record_status(member, session_id, status.status, status.reason, status.has_input)
-            if status.status == "done" and self._result_hosts.get((member, session_id)) is not node.host:
-                self._result_hosts[member, session_id] = node.host
-                outcome = node.engine.owner.get_outcome(session_id)
-                if outcome not in self._results:
-                    verify_outcome(roster, outcome)
-                    self._results[outcome] = render_result(roster, outcome)
-                self._history.record_result(member, session_id, self._results[outcome])
-                self._history.record_outcome(session_id, outcome)
-                self._read_contribution(member, session_id)
-            elif status.status == "refused" and self._history.sessions[session_id].outcome is None:
-                self._history.record_outcome(session_id, node.engine.owner.get_outcome(session_id))
+            for item in status.observations:
+                self._history.record_observation(member, session_id, item.member, item.description)
+            with contextlib.suppress(UnavailableError):  # A damaged outcome is being fetched again.
+                self._read_outcome(member, session_id, status.status)
+
+    def _read_outcome(self, member: int, session_id: str, status: str) -> None:
+        node, roster = self._simulation.nodes[member], self._simulation.roster
+        if status == "done" and self._result_hosts.get((member, session_id)) is not node.host:
+            outcome = node.engine.owner.get_outcome(session_id)
+            self._result_hosts[member, session_id] = node.host
+            if outcome not in self._results:
+                verify_outcome(roster, outcome)
+                self._results[outcome] = render_result(roster, outcome)
+            self._history.record_result(member, session_id, self._results[outcome])
+            self._history.record_outcome(session_id, outcome)
+            self._read_contribution(member, session_id)
+        elif status == "refused" and self._history.sessions[session_id].outcome is None:
+            self._history.record_outcome(session_id, node.engine.owner.get_outcome(session_id))
 
     def _read_contribution(self, member: int, session_id: str) -> None:
         if not is_exact_session(self._history.sessions[session_id].spec):

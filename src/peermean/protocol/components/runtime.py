@@ -108,7 +108,8 @@ class Runtime:
         """Route the frames of `components`. They get each event in the order in which they were added."""
         self.components += components
         for component in components:
-            self.add_frame_handlers(component.get_frame_handlers())
+            handlers = component.get_frame_handlers().items()
+            self.add_frame_handlers({key: partial(self._observe_handler, item) for key, item in handlers})
 
     def add_frame_handlers(self, handlers: FrameHandlers) -> None:
         for frame_type, handler in handlers.items():
@@ -215,6 +216,13 @@ class Runtime:
     def _handle_fragment(self, peer: int, fragment: Fragment) -> None:
         if data := self.reassembler.add_fragment(peer, fragment):
             self._receive_frame(peer, self.services.roster.members[peer].name, data, (Fragment, Tunneled))
+
+    def _observe_handler(self, handler: FrameHandler, peer: int, frame: object) -> None:
+        try:
+            handler(peer, frame)
+        except ProtocolViolationError as error:
+            self.services.record_observation(peer, str(error))
+            raise
 
     def _handle_request(self, handler: FrameHandler, peer: int, frame: object) -> None:
         self._request_counts[peer] += 1

@@ -144,8 +144,12 @@ class Verifier:
             return
         try:
             self._verify_relation(first.frame, batch, first.verified, second.verified)
-        except ProtocolViolationError as error:  # Either dealer may be at fault, so it accuses neither.
+        except (
+            ProtocolViolationError
+        ) as error:  # Either dealer may be at fault, so it accuses only a sole one.
             self._services.counters["entry_invalid_proofs"] += 1
+            if header.scope.issuer == header.scope.owner:
+                self._services.record_observation(header.scope.owner, str(error))
             self._answers[header.digest] = reject(Cause.INVALID, str(error))
             return
         self._store_offsets(first.frame, first.verified)

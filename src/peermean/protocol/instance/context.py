@@ -54,6 +54,7 @@ class Services:
     queue_own_frame: Callable[[BaseFrame], None]
     lineage: Lineage
     uplink_estimator: UplinkEstimator = field(default_factory=UplinkEstimator)
+    observation_listeners: list[Callable[[int, str], None]] = field(default_factory=list)
 
     @cached_property
     def own_index(self) -> int:
@@ -67,6 +68,11 @@ class Services:
         """Return False if `peer` and this member are both outbound-only, and so need the slower tunnel."""
         members = self.roster.members
         return peer == self.own_index or bool(members[peer].address or members[self.own_index].address)
+
+    def record_observation(self, member: int, description: str) -> None:
+        """Note what no honest `member` does, even a slow or restored one. Only the owner sees it."""
+        for listener in self.observation_listeners:
+            listener(member, description)
 
     def send_frame(self, peer: int, frame: BaseFrame) -> None:
         self.multicast_frame((peer,), frame)

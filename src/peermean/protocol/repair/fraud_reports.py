@@ -5,8 +5,6 @@ it: a certified entry stays valid, and its shares are still repaired (rule 23). 
 sessions of this roster version. A member offers its reports to its neighbors at once and then periodically.
 """
 
-from collections.abc import Callable
-
 import msgspec
 
 from peermean.crypto.sharing.commitment import Commitment, Role
@@ -46,8 +44,6 @@ class FraudQuery(BaseFrame, tag=156, frozen=True):
 
 class FraudReports:
     def __init__(self, context: EntryContext) -> None:
-        self.listeners: list[Callable[[int, bytes], None]] = []
-        """Called once per dealer, with its index and the ID of the session in which it cheated."""
         self._services = services = context.services
         self._dealers = context.fraudulent_dealers
         self._dealers.update(int(key.split("/")[-2]) for key in services.host.list_keys(_PREFIX))
@@ -66,8 +62,7 @@ class FraudReports:
         self._services.host.write(_get_key(report.dealer), data)
         self._services.counters["repair_fraud_reports"] += 1
         self._services.multicast_frame(self._services.neighbors, FraudOffer(frozenset((report.dealer,))))
-        for listener in self.listeners:
-            listener(report.dealer, report.header.scope.session_ids[report.proof.session_index])
+        self._services.record_observation(report.dealer, FRAUD_DESCRIPTION)
 
     def handle_report(self, peer: int, report: FraudReport) -> None:
         self._check_neighbor(peer)

@@ -10,6 +10,7 @@ from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sharded.chain import ShardedChain
 from peermean.protocol.sharded.chain_link import ChainLink
 from peermean.protocol.sharded.counted_versions import CountedVersionQuery
+from peermean.protocol.sharded.observations import ObservationRecorder
 from peermean.protocol.sharded.owner_api import ShardedOwnerApi
 
 
@@ -52,6 +53,7 @@ class ShardedEngine(BaseEngine):
         self.add_request_handlers({CountedVersionQuery: counted_versions.handle_query})
         self.chain.pipeline.snapshots.summand_listeners.append(self.chain.inputs.retain_counted_versions)
         self.add_components(self.chain.barrier)
+        self.add_components(ObservationRecorder(self.services, self.lifecycle.registry, self.chain.sessions))
 
     def _create_sessions(self) -> tuple[ShardedLifecycle, ShardedOwnerApi]:
         lifecycle = self.lifecycle_class(self.services)

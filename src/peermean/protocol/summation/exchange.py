@@ -113,9 +113,10 @@ class Exchange:
         if update.needs_reply:
             self._get_outbox(peer).has_update = True
 
-    def record_lie(self, peer: int, counter_name: str) -> None:
+    def record_lie(self, peer: int, counter_name: str, description: str) -> None:
         self.peers[peer].has_lied = True
         self.services.counters[counter_name] += 1
+        self.services.record_observation(peer, description)
 
     def poll_peer(self, peer: int, timer: BatchTimer) -> None:
         """Ask an awaited `peer` for a reply if it has been silent for a while."""

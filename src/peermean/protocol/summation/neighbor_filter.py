@@ -133,7 +133,7 @@ class NeighborFilter(Receiver):
         payload_digests = {peer: digest for peer, (_, digest) in self._payloads.items()}
         for peer, digest in (*self._digests.items(), *payload_digests.items()):
             if digest != self._accepted_digest:
-                self._exchange.record_lie(peer, "summation_discarded_copies")
+                self._exchange.record_lie(peer, "summation_discarded_copies", "the filter discarded its copy")
         for data, digest in self._payloads.values():
             if digest == self._accepted_digest:
                 self._on_value(data, digest)

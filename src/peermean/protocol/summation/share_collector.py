@@ -44,7 +44,9 @@ class ShareCollector(Receiver):
             self._subscriptions.pop(peer, None)
         if vector is not None:
             for index in self._decoder.false_indexes:
-                self._exchange.record_lie(self._shard.holders[index], "summation_false_shares")
+                self._exchange.record_lie(
+                    self._shard.holders[index], "summation_false_shares", "opened a false share"
+                )
             self._on_value(encode_vector(vector))
         elif len(self.share_indexes) == INITIAL_SHARE_COUNT and not self._is_pushed:
             self.subscribe_to_all()

@@ -8,7 +8,6 @@ from importlib import import_module
 from typing import TYPE_CHECKING, cast
 
 from peermean.errors import InvalidInputError
-from peermean.testing.cheaters import sharded
 
 if TYPE_CHECKING:
     from peermean.protocol.engine.engine import Engine
@@ -66,6 +65,8 @@ def is_sharded_selected() -> bool:
 def get_engine_class(strategy: str) -> type["Engine"]:
     """Return the cheater that subclasses the selected engine."""
     if is_sharded_selected():
+        from peermean.testing.cheaters import sharded
+
         return cast(type["Engine"], sharded.get_engine_class(strategy))
     if strategy not in CLUSTER_STRATEGIES:
         choices = ", ".join(CLUSTER_STRATEGIES)

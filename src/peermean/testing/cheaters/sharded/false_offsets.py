@@ -1,7 +1,7 @@
 """As owner, issuer and lane-mask dealer, commits to false shares for as many holders as a certificate allows.
 
 Defense: such a holder gets its offset from the verifiers, proves the fraud, and recovers its share from the
-parts that the other holders then disclose. The input counts.
+parts that the other holders then disclose. A certified input counts, and later sharings are refused.
 """
 
 from collections.abc import Collection

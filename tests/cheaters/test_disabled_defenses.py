@@ -1,0 +1,90 @@
+"""Positive controls: each attack succeeds once its defense is disabled in the honest members."""
+
+import pytest
+
+from peermean.crypto.sharing.holder import repair_share
+from peermean.protocol.entry.verifier import Verifier
+from peermean.protocol.register import snapshots
+from peermean.protocol.repair.fraud import FraudRecovery
+from peermean.protocol.sharded.agreement import AgendaAgreement
+from peermean.protocol.snapshot import signer
+from peermean.protocol.snapshot.reporter import list_proposers
+from peermean.protocol.summation.neighbor_filter import NeighborFilter
+from peermean.testing.cheater_trial import Trial
+from peermean.testing.cheaters.sharded import trials
+from tests.cheaters.evidence import create_trial
+
+TIMEOUT_SECONDS = 10
+
+
+def list_failed_checks(trial):
+    return {violation.check for violation in trial.run_sessions(timeout_seconds=TIMEOUT_SECONDS).violations}
+
+
+@pytest.mark.parametrize(
+    ("strategy", "expected_check"),
+    [
+        ("out-of-range", "membership"),
+        ("value-without-presence", "exactness"),
+        ("uncancelled-masks", "exactness"),
+        ("false-lane-masks", "exactness"),
+    ],
+)
+def test_sum_is_wrong_unless_the_verifiers_check_the_relation(monkeypatch, strategy, expected_check):
+    monkeypatch.setattr(Verifier, "_verify_relation", lambda *_: None)
+    assert expected_check in list_failed_checks(create_trial(strategy, 9))
+
+
+def test_split_polynomials_block_the_opening_unless_the_holders_check_their_shares(monkeypatch):
+    monkeypatch.setattr("peermean.crypto.sharing.fingerprints.Sharing.are_parts_valid", lambda *_: True)
+    monkeypatch.setattr("peermean.protocol.entry.holder.accept_share", accept_unchecked_share)
+    assert list_failed_checks(create_trial("split-polynomials", 9)) & {"progress", "membership"}
+
+
+def accept_unchecked_share(sharing, index, seeds, offset, *_):
+    return repair_share(sharing, index, seeds, offset, sharing.session_indexes)
+
+
+def test_forged_certificate_blocks_the_session_unless_the_holders_verify_it(monkeypatch):
+    monkeypatch.setattr("peermean.protocol.entry.header.verify_group_certificate", lambda *_: True)
+    assert list_failed_checks(create_trial("false-certificates", 9)) & {"progress", "membership"}
+
+
+def test_false_offsets_block_the_opening_without_the_recovery(monkeypatch):
+    monkeypatch.setattr(FraudRecovery, "request_disclosures", lambda *_, **__: None)
+    assert list_failed_checks(create_trial("false-offsets")) == {"progress"}
+
+
+def test_proposer_omits_an_input_unless_the_signers_check_the_reports(monkeypatch):
+    def accept_proposal(shard, proposal, resolvers):
+        for session_id, session in proposal.sessions.items():
+            resolvers[session_id].add_summary(session.snapshot)
+        tables = {
+            key: resolvers[key].find_table(item.snapshot.digest) for key, item in proposal.sessions.items()
+        }
+        return tables if all(tables.values()) else snapshots.verify_proposal(shard, proposal, resolvers)
+
+    monkeypatch.setattr(signer, "verify_proposal", accept_proposal)
+    cheaters = [member for member in list_proposers(trials.get_roster(9), 0) if member][:2]
+    assert "request" in list_failed_checks(Trial(9, dict.fromkeys(cheaters, "omitting-proposer"), seed=1))
+
+
+@pytest.mark.parametrize(
+    ("strategy", "expected_check"),
+    [("refusing-coordinator", "refusal"), ("isolating-coordinator", "threshold")],
+)
+def test_coordinator_decides_the_inputs_unless_the_voters_derive_them(monkeypatch, strategy, expected_check):
+    monkeypatch.setattr(
+        AgendaAgreement, "validate_value", lambda _, value, view, leader, on_valid: on_valid()
+    )
+    assert expected_check in list_failed_checks(create_trial(strategy))
+
+
+def test_false_states_spread_unless_the_filter_needs_six_equal_copies(monkeypatch):
+    monkeypatch.setattr(NeighborFilter, "_has_quorum", lambda *_: True)
+    assert list_failed_checks(create_trial("single-lie")) & {"exactness", "accusation", "equivocation"}
+
+
+def test_false_shares_shift_the_sum_unless_36_lie_on_one_polynomial(monkeypatch):
+    monkeypatch.setattr("peermean.crypto.sharing.opening.READ_QUORUM", 20)
+    assert list_failed_checks(create_trial("false-shares")) & {"exactness", "accusation", "equivocation"}
