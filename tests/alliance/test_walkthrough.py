@@ -21,6 +21,7 @@ from pathlib import Path
 import pytest
 
 from peermean.cluster.plan import allocate_ports
+from peermean.membership.roster_directory import load_roster_directory
 
 REPOSITORY = Path(__file__).parents[2]
 IS_FULL_INSTALL = "PEERMEAN_TEST_FULL_INSTALL" in os.environ
@@ -132,6 +133,7 @@ def load_contributed_lane(directory, name):
     return json.loads((directory / name / "contribution-02.json").read_text())["lanes"][0]
 
 
+@pytest.mark.sharded_only
 def test_twelve_members_form_an_alliance_and_replace_one(tmp_path, search_path):
     directory = tmp_path / "alliance"
     directory.mkdir()
@@ -152,6 +154,12 @@ def test_twelve_members_form_an_alliance_and_replace_one(tmp_path, search_path):
         None,
     ]
     assert expected_mean == pytest.approx(1170, abs=80)
+
+    assert "Vetoes: carrier-04, carrier-05, carrier-06." in output
+    assert {path.name for path in (directory / "exchange").glob("roster-*")} == {"roster-000001.json"}
+    (latest,) = {load_roster_directory(directory / name / "rosters")[-1].document.draft for name in costs}
+    assert (latest.version, latest.extension.key_generations) == (4, (("carrier-05", 1),))
+    assert len(json.loads((directory / "carrier-05" / "member.key").read_text())["retired_seeds"]) == 1
 
     exchanged = b"".join(path.read_bytes() for path in (directory / "exchange").iterdir())
     for key_file in directory.glob("carrier-*/member.key"):

@@ -9,6 +9,7 @@ import pytest
 
 from peermean.api.config import DEFAULT_MAX_UPLOAD_BYTES
 from peermean.api.documents import SUBMISSION_MEDIA_TYPE
+from peermean.api.proposals import ProposalRequest
 from peermean.client import Client, SessionRefusedError, WaitTimeoutError
 from peermean.errors import (
     ConflictError,
@@ -202,6 +203,7 @@ def test_metrics_count_the_work_and_neither_they_nor_logs_hold_a_cost(cluster, c
 def test_every_operation_answers_as_the_openapi_description_says(clients, http, done_session):
     description = http.get("/v1/openapi.json").json()
     open_id = clients[0].create_session(create_spec("openapi"))
+    proposal_id = clients[0].propose_changes(ProposalRequest(settings={"max_volume": 7})).id
     file = {"content": b"lane,cost\nCHI-ATL,4321\n"}
     requests = {
         "create_session": (None, {"json": create_spec("openapi-2", closes_at="2100-01-01T00:00:00Z")}),
@@ -214,6 +216,9 @@ def test_every_operation_answers_as_the_openapi_description_says(clients, http, 
         "schedule_topic": (open_id, {"params": {"every": "quarter", "open_hours": 0.001}}),
         "unschedule_topic": (None, {"params": {"topic": "openapi"}}),
         "get_roster": (None, {"params": {"version": 1}}),
+        "create_proposal": (None, {"json": {"settings": {"max_volume": 7}}}),
+        **dict.fromkeys(("get_proposal", "approve_proposal", "veto_proposal"), (proposal_id, {})),
+        "create_invitation": (None, {"params": {"name": "acme"}}),
     }
 
     def validate(document, content):

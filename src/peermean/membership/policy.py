@@ -1,6 +1,5 @@
 """The rules that members sign with the roster. They bound what an organizer, a competitor, may ask."""
 
-import math
 from collections.abc import Mapping
 from typing import Any, TypeVar
 
@@ -148,7 +147,7 @@ class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 def validate_settings(policy: SessionPolicy | MembershipPolicy) -> None:
     for name, value in asdict(policy).items():
         minimum, maximum = _SETTING_RANGES.get(name, (0, 1 if name.endswith("_share") else 10**9))
-        if name != "board" and not (math.isfinite(value) and minimum <= value <= maximum):
+        if name != "board" and not minimum <= value <= maximum:
             raise InvalidInputError(f"{name} is {value}, expected {minimum} to {maximum:.10g}")
 
 

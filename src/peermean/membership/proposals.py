@@ -21,7 +21,7 @@ from peermean.errors import InvalidInputError
 from peermean.membership.changes import RosterChanges, apply_changes, sort_members
 from peermean.membership.identity import Identity
 from peermean.membership.member import LightMember, Member, Record
-from peermean.membership.validation import review_draft
+from peermean.membership.validation import review_draft, validate_draft
 from peermean.membership.versions import AppliedProposal, Roster, RosterDraft
 
 MAX_PROPOSAL_BYTES = 2**18
@@ -124,7 +124,9 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
 def create_proposal(roster: Roster, identity: Identity, changes: RosterChanges, created_at: int) -> Proposal:
     """Return the signed proposal of `changes`, with the authority that needs the fewest operators."""
-    records, policy = roster.draft.map_records(), apply_changes(roster, changes).policy.list_settings()
+    draft = apply_changes(roster, changes)
+    validate_draft(draft)  # A setting that is out of range may have no encoding.
+    records, policy = roster.draft.map_records(), draft.policy.list_settings()
     readdressed = [item for item in changes.updated if _is_address_change(records[item.name], item)]
     proposal = Proposal(
         alliance=roster.draft.alliance,

@@ -21,12 +21,12 @@ from peermean.network.framing import (
     FramingError,
     encode_frame,
 )
-from peermean.network.link import Link, LinkOwner
+from peermean.network.link import Link
 from peermean.network.tls import GUEST_PROTOCOL, VERSION_MISMATCH_MESSAGE, create_client_context
 
 MAX_REQUEST_BYTES = 2**14
 MIN_INTERVAL_SECONDS = 0.5
-"""Between two connections of one guest."""
+"""Between two replies to one guest."""
 TIMEOUT_SECONDS = 30.0
 
 GuestHandler = Callable[[Member, bytes, Callable[[bytes], None]], None]
@@ -37,7 +37,7 @@ class GuestServer:
     def __init__(self) -> None:
         self.handler: GuestHandler = lambda guest, request, send_reply: None
         self._links: dict[bytes, tuple[Link, float]] = {}
-        """Per guest key, the latest connection and its start time."""
+        """Per guest key, the latest connection and the time from which it is answered."""
 
     def adopt_link(self, guest: Member, link: Link) -> None:
         """The listener keeps `link` among its handshakes, which bounds its lifetime."""
@@ -45,24 +45,24 @@ class GuestServer:
         self._links = {
             key: item for key, item in self._links.items() if item[1] > now_seconds - TIMEOUT_SECONDS
         }
-        previous, started_at_seconds = self._links.get(guest.signing_key, (None, -math.inf))
-        if now_seconds < started_at_seconds + MIN_INTERVAL_SECONDS:
-            link.abort("the guest connects too often")
-            return
+        previous, due_seconds = self._links.get(guest.signing_key, (None, -math.inf))
         if previous is not None:
             previous.abort("the guest has connected again")
-        self._links[guest.signing_key] = link, now_seconds
-        link.owner = _GuestConnection(guest, link, link.owner, self.handler)
+        if due_seconds <= now_seconds:  # Otherwise this connection takes the turn of the aborted one.
+            due_seconds = max(now_seconds, due_seconds + MIN_INTERVAL_SECONDS)
+        self._links[guest.signing_key] = link, due_seconds
+        link.owner = _GuestConnection(guest, link, self.handler, due_seconds)
 
 
 class _GuestConnection:
-    def __init__(self, guest: Member, link: Link, listener: LinkOwner, handler: GuestHandler) -> None:
+    def __init__(self, guest: Member, link: Link, handler: GuestHandler, due_seconds: float) -> None:
         self._guest = guest
         self._link = link
         self._handler = handler
         self._byte_count = 0
         self._has_request = False
-        self._listener = listener
+        self._listener = link.owner
+        self._due_seconds = due_seconds
 
     def handle_handshake(self, link: Link) -> None:
         """Do nothing: the listener has authenticated the guest."""
@@ -73,7 +73,9 @@ class _GuestConnection:
     def handle_frame(self, frame: bytes) -> None:
         if not self._has_request and len(frame) <= MAX_REQUEST_BYTES:
             self._has_request = True
-            self._handler(self._guest, frame, self._send_reply)
+            asyncio.get_running_loop().call_later(
+                self._due_seconds - time.monotonic(), self._run_handler, frame
+            )
 
     def handle_control_frame(self, link: Link, frame_type: int) -> None:
         if frame_type != HELLO_FRAME:
@@ -86,6 +88,10 @@ class _GuestConnection:
 
     def handle_writable(self) -> None:
         """Do nothing: the link queues the whole reply."""
+
+    def _run_handler(self, request: bytes) -> None:
+        if not self._link.is_closing:
+            self._handler(self._guest, request, self._send_reply)
 
     def _send_reply(self, reply: bytes) -> None:
         if not self._link.is_closing:

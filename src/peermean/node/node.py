@@ -20,6 +20,7 @@ from peermean.node.automation.schedules import ScheduleStore
 from peermean.node.automation.webhooks import WebhookSender
 from peermean.node.owner.earlier_results import EarlierResultExchange
 from peermean.node.owner.private_text import render_message
+from peermean.node.owner.proposals import list_veto_warnings
 from peermean.node.owner.result_figures import FigureCache
 from peermean.node.owner.sessions import SessionService
 from peermean.node.owner.turnout import TurnoutPoll
@@ -163,7 +164,12 @@ class Node:
             ready=self.get_health().status == "ready",
             is_organizer=current is not None and self.identity.name in current.roster.policy.organizers,
             storage_error=self.store.error,
-            warnings=damage + list_loss_warnings(state_loss) + refusals + rejections + failures,
+            warnings=damage
+            + list_loss_warnings(state_loss)
+            + refusals
+            + rejections
+            + failures
+            + list_veto_warnings(self.engines),
             rosters=[
                 RosterInfo(roster.version, roster.roster_id.hex(), roster.member_count)
                 for roster in self._roster_watcher.rosters

@@ -14,6 +14,7 @@ from peermean.membership.roster import Roster
 from peermean.protocol.consensus.decision import compute_value_digest, compute_vote_statement
 from peermean.protocol.consensus.messages import Phase
 from peermean.protocol.core.quorum import encode_bitmap
+from peermean.protocol.lineage.succession import Seal, Succession
 
 Identities = Mapping[str, Identity]
 """By name."""
@@ -39,8 +40,9 @@ def approve_proposal(
 
 
 def decide_amendment(roster: Roster, identities: Identities, amendment: Amendment) -> RosterDecision:
-    """Return a commit certificate for `amendment`, without a chain."""
-    value = msgspec.msgpack.encode(("sharded", apply_amendment(roster, amendment).roster_id, amendment))
+    """Return a commit certificate for `amendment`, without a chain. Its version starts a new chain."""
+    roster_id = apply_amendment(roster, amendment).roster_id
+    value = msgspec.msgpack.encode(("sharded", roster_id, amendment, Succession(seal=Seal(roster_id, ()))))
     statement = compute_vote_statement(roster.roster_id, "slot", 0, Phase.COMMIT, compute_value_digest(value))
     certificate = sign_jointly(roster, identities, statement, range(roster.quorum))
     return RosterDecision(roster.roster_id, "slot", 0, value, *certificate)

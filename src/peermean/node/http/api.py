@@ -32,6 +32,7 @@ from peermean.api.documents import (
     TemplateQuery,
     TopicQuery,
 )
+from peermean.api.proposals import InvitationQuery, ProposalList, ProposalQuery
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.files.costs.submissions import describe_submission
@@ -54,8 +55,11 @@ from peermean.node.http.requests import (
     estimate_arrival_time,
 )
 from peermean.node.node import SOFTWARE_VERSION, Node
+from peermean.node.owner.invitations import InvitationService
+from peermean.node.owner.proposals import ProposalService
 from peermean.node.owner.sessions import InputRequest
 from peermean.node.workers.exports import Document, Exporter, convert_result, encode_json
+from peermean.protocol.proposals.frames import Verdict
 
 LARGE_UPLOAD_BYTES = 2 * 2**20
 MAX_LARGE_UPLOAD_COUNT = 2
@@ -99,6 +103,8 @@ class _Handlers:
         self._is_stopping = is_stopping
         self._sessions = node.sessions
         self._comparisons = ComparisonService(node.sessions, node.figures)
+        self._proposals = ProposalService(node.engines, node.sessions.wait_until_durable)
+        self._invitations = InvitationService(node.engines)
         self._exporter = Exporter()
         self._large_upload_semaphore = asyncio.Semaphore(MAX_LARGE_UPLOAD_COUNT)
         self._large_announcement_semaphore = asyncio.Semaphore(1)
@@ -225,6 +231,30 @@ class _Handlers:
     async def get_roster(self, request: web.Request) -> web.Response:
         version = _parse_query(request, RosterQuery).version
         return _encode_response(self._node.earlier_results.get_roster(version).document)
+
+    async def list_proposals(self, request: web.Request) -> web.Response:
+        return _encode_response(ProposalList(await self._proposals.list_proposals()))
+
+    async def create_proposal(self, request: web.Request) -> web.Response:
+        async with self._receive_upload(request) as data:
+            return _encode_response(await self._proposals.propose_changes(data))
+
+    async def get_proposal(self, request: web.Request) -> web.Response:
+        wait_seconds = _parse_query(request, ProposalQuery).wait
+        return _encode_response(await self._proposals.get_proposal(request.match_info["id"], wait_seconds))
+
+    async def approve_proposal(self, request: web.Request) -> web.Response:
+        return _encode_response(
+            await self._proposals.give_verdict(request.match_info["id"], Verdict.APPROVAL)
+        )
+
+    async def veto_proposal(self, request: web.Request) -> web.Response:
+        return _encode_response(await self._proposals.give_verdict(request.match_info["id"], Verdict.VETO))
+
+    async def create_invitation(self, request: web.Request) -> web.Response:
+        invitation = self._invitations.create_invitation(_parse_query(request, InvitationQuery).name)
+        await self._sessions.wait_until_durable()
+        return _encode_response(invitation)
 
     async def get_result(self, request: web.Request) -> web.Response:
         file_format = _parse_query(request, ResultQuery).format

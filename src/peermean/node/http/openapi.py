@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from peermean.api import documents
+from peermean.api import documents, proposals
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.files.reports.comparisons import Comparison
@@ -20,6 +20,7 @@ from peermean.statistics.spec import SessionSpec
 _BINARY = "application/octet-stream"
 _SPREADSHEETS = (MEDIA_TYPES["csv"], MEDIA_TYPES["xlsx"])
 _SESSION = "/v1/sessions/{id}"
+_PROPOSALS = "/v1/roster/proposals"
 
 
 @dataclass(frozen=True)
@@ -218,6 +219,51 @@ ENDPOINTS = (
         "get_outcome",
         "The certified outcome, for `peermean verify`.",
         (_BINARY,),
+    ),
+    Endpoint(
+        "GET",
+        _PROPOSALS,
+        "list_proposals",
+        "The roster proposals that have not applied.",
+        (proposals.ProposalList,),
+    ),
+    Endpoint(
+        "POST",
+        _PROPOSALS,
+        "create_proposal",
+        "Propose and approve a change of the roster.",
+        (proposals.ProposalInfo,),
+        (proposals.ProposalRequest,),
+    ),
+    Endpoint(
+        "GET",
+        f"{_PROPOSALS}/{{id}}",
+        "get_proposal",
+        "A proposal's changes and status.",
+        (proposals.ProposalInfo,),
+        queries=(proposals.ProposalQuery,),
+    ),
+    Endpoint(
+        "POST",
+        f"{_PROPOSALS}/{{id}}/approve",
+        "approve_proposal",
+        "Approve a proposal. That is final.",
+        (proposals.ProposalInfo,),
+    ),
+    Endpoint(
+        "POST",
+        f"{_PROPOSALS}/{{id}}/veto",
+        "veto_proposal",
+        "Veto a proposal, or withdraw one's own.",
+        (proposals.ProposalInfo,),
+    ),
+    Endpoint(
+        "POST",
+        "/v1/roster/invitations",
+        "create_invitation",
+        "Invite a carrier to `peermean join`.",
+        (proposals.CreatedInvitation,),
+        queries=(proposals.InvitationQuery,),
     ),
 )
 

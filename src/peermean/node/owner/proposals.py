@@ -4,6 +4,9 @@ import asyncio
 import re
 import time
 from collections.abc import Awaitable, Callable
+from typing import Literal
+
+import msgspec
 
 from peermean.api.proposals import (
     MIN_PROPOSAL_ID_LENGTH,
@@ -12,10 +15,17 @@ from peermean.api.proposals import (
     ProposalRequest,
     ProposalStatus,
 )
-from peermean.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError, UnavailableError
+from peermean.errors import (
+    ConflictError,
+    ForbiddenError,
+    InvalidInputError,
+    LimitExceededError,
+    NotFoundError,
+    UnavailableError,
+)
 from peermean.membership.changes import RosterChanges
 from peermean.membership.member import convert_record
-from peermean.membership.proposals import Authority
+from peermean.membership.proposals import MAX_PROPOSAL_BYTES, Authority
 from peermean.node.runtime.engines import EngineGroup
 from peermean.protocol.proposals.component import ProposalComponent
 from peermean.protocol.proposals.delegation import find_approval_time, is_vetoed
@@ -25,7 +35,12 @@ from peermean.protocol.proposals.tally import Tally
 ARRIVAL_TIMEOUT_SECONDS = 10.0
 """A request about an unknown proposal waits this long, because it may still be spreading."""
 POLL_INTERVAL_SECONDS = 0.1
+MAX_REQUEST_BYTES = 4 * MAX_PROPOSAL_BYTES
 
+_VERDICT_NAMES: dict[Verdict, Literal["approved", "vetoed"]] = {
+    Verdict.APPROVAL: "approved",
+    Verdict.VETO: "vetoed",
+}
 _ID_PATTERN = re.compile(f"[0-9a-f]{{{MIN_PROPOSAL_ID_LENGTH},64}}")
 
 
@@ -39,12 +54,31 @@ def get_proposal_component(engines: EngineGroup) -> ProposalComponent:
     raise ForbiddenError(f"the newest roster does not list {engines.own_name} as an active member")
 
 
+def list_veto_warnings(engines: EngineGroup) -> list[str]:
+    """A veto period protects only the members that learn of it."""
+    tallies = engines.current.engine.proposals.tallies.values() if engines.current else ()
+    now_seconds = time.time()
+    count = sum(
+        tally.own_verdict is None and (find_approval_time(tally, now_seconds) or 0) > now_seconds
+        for tally in tallies
+    )
+    advice = "your node will approve unless you veto; see `peermean roster pending`"
+    return [f"roster changes by the board in their veto period: {count}; {advice}"] if count else []
+
+
 class ProposalService:
     def __init__(self, engines: EngineGroup, wait_until_durable: Callable[[], Awaitable[None]]) -> None:
         self._engines = engines
         self._wait_until_durable = wait_until_durable
 
-    async def propose_changes(self, request: ProposalRequest) -> ProposalInfo:
+    async def propose_changes(self, body: bytes) -> ProposalInfo:
+        """`body` is a `ProposalRequest` in JSON."""
+        if len(body) > MAX_REQUEST_BYTES:
+            raise LimitExceededError(f"the proposal exceeds {MAX_REQUEST_BYTES} bytes as JSON; split it")
+        try:
+            request = msgspec.json.decode(body, type=ProposalRequest)
+        except (ValueError, RecursionError) as error:
+            raise InvalidInputError(f"invalid proposal: {error}") from error
         changes = RosterChanges(
             added=list(map(convert_record, request.add)),
             updated=list(map(convert_record, request.update)),
@@ -89,7 +123,7 @@ class ProposalService:
 
     async def _wait_for_proposal(self, id_prefix: str) -> Tally | ProposalInfo:
         if not _ID_PATTERN.fullmatch(id_prefix):
-            raise InvalidInputError(
+            raise NotFoundError(
                 f"a proposal's ID has at least {MIN_PROPOSAL_ID_LENGTH} hexadecimal digits, not {id_prefix!r}"
             )
         deadline = time.monotonic() + ARRIVAL_TIMEOUT_SECONDS
@@ -118,8 +152,7 @@ class ProposalService:
     def _describe_tally(self, tally: Tally) -> ProposalInfo:
         proposal, roster = tally.proposal, tally.roster
         changes, reason = tally.review_proposal()
-        own_index, is_board = roster.get_index(self._engines.own_name), proposal.authority is Authority.BOARD
-        approvals, vetoes = (tally.opinions[verdict] for verdict in Verdict)
+        is_board, approvals = proposal.authority is Authority.BOARD, tally.opinions[Verdict.APPROVAL]
         return ProposalInfo(
             id=tally.proposal_id.hex()[:PROPOSAL_ID_LENGTH],
             status=_get_status(tally),
@@ -132,7 +165,7 @@ class ProposalService:
             board_approval_count=tally.count_board_approvals() if is_board else 0,
             board_threshold=roster.policy.membership_policy.board_quorum if is_board else 0,
             vetoes=tally.list_vetoers(),
-            own_verdict="approved" if own_index in approvals else "vetoed" if own_index in vetoes else None,
+            own_verdict=None if tally.own_verdict is None else _VERDICT_NAMES[tally.own_verdict],
             veto_period_ends_at=find_approval_time(tally, time.time()) if is_board else None,
             expires_at=proposal.expires_at,
         )

@@ -101,7 +101,7 @@ class ProposalComponent(Component):
                 raise ConflictError(f"cannot approve the proposal: {reason}")
         elif tally.certificate is not None:
             raise ConflictError("cannot veto the proposal: a quorum has approved it")
-        self._pool.storage.write_own_verdict(tally.proposal_id, verdict)
+        self._pool.storage.write_own_verdict(tally, verdict)
         self._sign_opinion(tally, verdict)
         self._advance_tally(tally)
 
@@ -130,20 +130,18 @@ class ProposalComponent(Component):
 
     def _resume_proposal(self, proposal: Proposal) -> None:
         """After a key rotation, the member signs its proposals and its owner's verdicts again."""
-        identity, storage = self.services.identity, self._pool.storage
-        is_own = (
-            proposal.proposer == identity.name and storage.read_own_verdict(proposal.proposal_id) is not None
-        )
+        identity, tally = self.services.identity, self._pool.storage.load_tally(self.roster, proposal)
+        is_own = proposal.proposer == identity.name and tally.own_verdict is not None
         if is_own and proposal.authority is not Authority.OWN_KEY:
-            proposal = sign_proposal(proposal, identity)
-        if proposal.is_signed(self.roster):
-            tally = self.tallies[proposal.proposal_id] = storage.load_tally(self.roster, proposal)
+            tally.proposal = sign_proposal(proposal, identity)
+        if tally.proposal.is_signed(self.roster):
+            self.tallies[tally.proposal_id] = tally
             self._restore_own_opinion(tally)
             self._advance_tally(tally)
 
     def _restore_own_opinion(self, tally: Tally) -> None:
-        if (verdict := self._pool.storage.read_own_verdict(tally.proposal_id)) is not None:
-            self._sign_opinion(tally, verdict)
+        if tally.own_verdict is not None:
+            self._sign_opinion(tally, tally.own_verdict)
 
     def _handle_inventory(self, peer: int, inventory: ProposalInventory) -> None:
         if self._accepts_frames(peer):

@@ -49,6 +49,8 @@ class ProposalStorage:
                 tally.opinions[item.opinion.verdict][index] = item.opinion
         if stored_time := self._read_detail(tally.proposal_id, "board-approved-at"):
             tally.board_approved_at = float(stored_time)
+        if stored_verdict := self._read_detail(tally.proposal_id, "own-verdict"):
+            tally.own_verdict = Verdict(int(stored_verdict))
         return tally
 
     def write_opinion(self, tally: Tally, index: int, opinion: Opinion) -> None:
@@ -61,13 +63,10 @@ class ProposalStorage:
             _get_key(tally.proposal_id, "board-approved-at"), repr(tally.board_approved_at).encode()
         )
 
-    def write_own_verdict(self, proposal_id: bytes, verdict: Verdict) -> None:
+    def write_own_verdict(self, tally: Tally, verdict: Verdict) -> None:
         """With it, the member signs again after a key rotation."""
-        self._host.write(_get_key(proposal_id, "own-verdict"), b"%d" % verdict)
-
-    def read_own_verdict(self, proposal_id: bytes) -> Verdict | None:
-        stored = self._read_detail(proposal_id, "own-verdict")
-        return Verdict(int(stored)) if stored else None
+        tally.own_verdict = verdict
+        self._host.write(_get_key(tally.proposal_id, "own-verdict"), b"%d" % verdict)
 
     def _read_detail(self, proposal_id: bytes, name: str) -> bytes | None:
         """The key is never archived, so an unreadable archive must not fail the lookup."""

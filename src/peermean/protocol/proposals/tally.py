@@ -20,6 +20,8 @@ class Tally:
         self.certificate: QuorumCertificate | None = None
         self.board_approved_at: float | None = None
         """The Unix time at which this member first had the board's approvals."""
+        self.own_verdict: Verdict | None = None
+        """The operator's latest one. An approval by the node alone is none."""
         self._invalid_voters: set[int] = set()
         self.set_roster(roster)
 
