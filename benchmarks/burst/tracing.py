@@ -21,7 +21,6 @@ from peermean.cluster.nodes import ClusterNode
 from peermean.node.runtime.engine_selection import DEFAULT_ENGINE, ENGINE_VARIABLE
 from peermean.protocol.core.frames import decode_frame
 from peermean.protocol.core.step import Message
-from peermean.protocol.instance.state_machine import Instance
 
 DUMP_SIGNAL = signal.SIGUSR2
 DUMP_TIMEOUT_SECONDS = 60.0
@@ -125,7 +124,7 @@ _tracer = _Tracer()
 _base_engine: Any = pkgutil.resolve_name(os.environ.get(_BASE_ENGINE_VARIABLE, DEFAULT_ENGINE))
 
 
-class _TracingInstance(getattr(_base_engine, "instance_class", Instance)):
+class _TracingInstance(getattr(_base_engine, "instance_class", object)):
     def __setattr__(self, name: str, value: object) -> None:
         super().__setattr__(name, value)
         if name == "phase":

@@ -9,12 +9,9 @@ import msgspec
 
 from peermean.cluster.plan import LOOPBACK_HOST, ClusterPlan, create_plan
 from peermean.membership.roster import FAULT_BOUND
-from peermean.testing.cheaters import CHAIN_STRATEGIES, ORGANIZER_STRATEGY
+from peermean.protocol.core.slots import MANIFEST_ROLE
+from peermean.testing.cheaters import CHAIN_STRATEGIES, ORGANIZER_STRATEGY, is_sharded_selected
 from peermean.testing.engine_adapter import get_slot_leader
-
-LEADER_ROLES = CHAIN_STRATEGIES | dict.fromkeys(
-    ("equivocating-coordinator", "refusing-coordinator", "isolating-coordinator"), "manifest"
-)
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True, dict=True):
@@ -85,12 +82,16 @@ def can_add_faulty_member(plan: ClusterPlan, faulty_members: set[int], member: i
     )
 
 
+def _get_leader_role(strategy: str) -> str:
+    return MANIFEST_ROLE if is_sharded_selected() else CHAIN_STRATEGIES.get(strategy, MANIFEST_ROLE)
+
+
 def _place_cheating_leaders(plan: ClusterPlan, strategies: tuple[str, ...]) -> None:
     """Add first leaders of odd slots to `plan.strategies`. At random indexes, they would rarely lead."""
     slot_numbers = iter(range(1, 100 * len(strategies), 2))
     for strategy in strategies:
         for slot_number in slot_numbers:
-            leader = get_slot_leader(plan.roster, slot_number, LEADER_ROLES[strategy])
+            leader = get_slot_leader(plan.roster, slot_number, _get_leader_role(strategy))
             is_available = leader >= plan.organizer_count and leader not in plan.strategies
             if is_available and can_add_faulty_member(plan, set(plan.strategies), leader):
                 plan.strategies[leader] = strategy

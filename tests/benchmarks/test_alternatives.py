@@ -8,6 +8,8 @@ from peermean.protocol.engine.engine import Engine
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
+pytestmark = pytest.mark.dealing_only
+
 MEMBER_COUNT = 16
 
 

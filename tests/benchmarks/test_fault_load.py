@@ -341,8 +341,8 @@ def test_log_error_is_recorded_before_the_run_ends(tmp_path, monkeypatch):
 
 
 def test_cheating_leaders_lead_early_slots():
-    plan = Settings(nodes=200, leader_strategies=("forging-proposer", "refusing-coordinator")).plan
-    assert plan.strategies[get_slot_leader(plan.roster, 1, "composition")] == "forging-proposer"
+    plan = Settings(nodes=200, leader_strategies=("forging-coordinator", "refusing-coordinator")).plan
+    assert plan.strategies[get_slot_leader(plan.roster, 1, "manifest")] == "forging-coordinator"
     assert plan.strategies[get_slot_leader(plan.roster, 3, "manifest")] == "refusing-coordinator"
 
 

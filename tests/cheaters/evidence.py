@@ -15,6 +15,7 @@ OBSERVATIONS = {
     "split-polynomials": "does not match binding_fingerprints",
     "false-certificates": "has an invalid certificate",
     "false-offsets": "it dealt a false share",
+    "uncancelled-masks": "issued a mask that fails",
     "false-lane-masks": "the packed and the unpacked lane mask differ",
     "false-repairs": "it dealt a false share",
     "false-accusations": "fraud proof shows a valid share",

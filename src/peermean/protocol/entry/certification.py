@@ -1,5 +1,6 @@
 """An owner's choice of verifiers for one header, and the collection of their signatures."""
 
+from collections import defaultdict
 from collections.abc import Collection
 
 from peermean.crypto.sharing.parameters import GROUP_SIZE, GROUP_THRESHOLD, GROUPS_PER_SHARD
@@ -8,6 +9,7 @@ from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS
 from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.entry.certificates import SignatureCollector
 from peermean.protocol.entry.context import EntryContext
+from peermean.protocol.entry.frames import Cause
 from peermean.protocol.entry.header import Header, compute_certificate_statement
 
 
@@ -26,7 +28,7 @@ class Certification:
         self._scope = scope
         self._shard = context.get_verifier_shard(scope)
         self._receipt_indexes = receipt_indexes
-        self._rejecting_verifiers: set[int] = set()
+        self._rejecting_verifiers: defaultdict[Cause, set[int]] = defaultdict(set)
         self._group_count = 1
         group = self._rank_groups()[0]
         rotation = scope.owner // GROUPS_PER_SHARD % GROUP_SIZE
@@ -48,10 +50,10 @@ class Certification:
         self._context.services.counters["entry_verifier_timeouts"] += 1
         return True
 
-    def record_rejection(self, verifier: int) -> bool:
-        """Return whether more members of one group have rejected the header than can cheat."""
-        self._rejecting_verifiers.add(verifier)
-        counts = (len(self._rejecting_verifiers.intersection(group)) for group in self._shard.groups)
+    def record_rejection(self, verifier: int, cause: Cause) -> bool:
+        """Return whether more members of one group have rejected the header for `cause` than can cheat."""
+        self._rejecting_verifiers[cause].add(verifier)
+        counts = (len(self._rejecting_verifiers[cause].intersection(group)) for group in self._shard.groups)
         return max(counts) > GROUP_SIZE - GROUP_THRESHOLD
 
     def _rank_groups(self) -> list[Group]:

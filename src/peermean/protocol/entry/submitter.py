@@ -165,8 +165,11 @@ class Submitter:
         if rejection.frame_name == frames.Certify.__name__:
             operation = self._find_operation(rejection.subject)
             certification = operation and operation.dealing and operation.dealing.certification
-            if not (certification and certification.record_rejection(peer)):
+            if not (certification and certification.record_rejection(peer, rejection.cause)):
                 return
+            if rejection.cause is Cause.INVALID and operation and operation.dealing:
+                issuer = operation.dealing.scope.issuer
+                self._services.record_observation(issuer, "issued a mask that fails the verifiers' check")
         else:
             operation = self._find_issued_operation(peer, rejection.subject)
         if operation and operation.dealing:

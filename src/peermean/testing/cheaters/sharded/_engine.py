@@ -48,14 +48,14 @@ class BaseCheater(ShardedEngine):
     entry_class: type[EntryComponent] = EntryComponent
     slot_class: type[ShardedSlot] = ShardedSlot
 
-    def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
+    def __init__(self, roster: Roster, identity: Identity, host: Host, *arguments: Any) -> None:
         pipeline_class = create_subclass(Pipeline, entry_class=self.entry_class)
         chain_class = create_subclass(ShardedChain, pipeline_class=pipeline_class, slot_class=self.slot_class)
         self.lifecycle_class: type[ShardedLifecycle] = create_subclass(
             self.lifecycle_class, chain_class=chain_class
         )
         self.random = Random(host.generate_random_bytes(16))
-        super().__init__(roster, identity, host)
+        super().__init__(roster, identity, host, *arguments)
         self.entry = self.chain.pipeline.entry
 
 
@@ -71,11 +71,13 @@ class _InterceptedHost:
 class InterceptingCheater(BaseCheater):
     """Each frame to another member passes through `send_frame`, an encrypted one before its encryption."""
 
-    def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
+    def __init__(self, roster: Roster, identity: Identity, host: Host, *arguments: Any) -> None:
         self._real_host = host
         self._is_intercepted = False
         """Whether the data that reaches the host has passed through `send_frame` already."""
-        super().__init__(roster, identity, cast(Host, _InterceptedHost(host, self._intercept_data)))
+        super().__init__(
+            roster, identity, cast(Host, _InterceptedHost(host, self._intercept_data)), *arguments
+        )
         self._multicast_frame = self.services.multicast_frame
         vars(self.services)["multicast_frame"] = self._intercept_multicast
         self._send_encrypted = self.entry.channel.send_encrypted
