@@ -163,19 +163,18 @@ def test_page_recovers_from_an_interrupted_tunnel(phone_page, forwarder, clients
     assert download.value.path().read_bytes() == clients[CARRIER_INDEX].get_template(session_id)
 
 
+@pytest.mark.sharded_only
 def test_excluded_member_sees_the_reason_in_the_list_and_the_result(phone_page, cluster, clients):
     node = cluster.nodes[CARRIER_INDEX]
     session_id = clients[0].create_session(create_spec("excluded", "1"))
     tap_session(phone_page, session_id)
-    submit_cost(phone_page, 2555)
-    expect(phone_page.get_by_role("status")).to_contain_text("Submitted 1 lane")
     submit_peer_costs(clients, session_id, 2666)
     node.send_signal(signal.SIGKILL)
     clients[0].close_session(session_id)
     reason = clients[0].wait_for_result(session_id, TIMEOUT_SECONDS).excluded[node.name]
     cluster.start()
     warning = phone_page.locator("main .warning")
-    expect(warning).to_contain_text("Your costs are not in this result. Your node was offline")
+    expect(warning).to_contain_text("Your costs are not in this result. You had no committed")
     warning.get_by_text("Technical reason").tap()
     expect(warning.locator("details[open]")).to_contain_text(reason)
     expect(phone_page.locator("nav [aria-current]")).to_contain_text("not counted")

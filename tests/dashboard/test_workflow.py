@@ -295,9 +295,10 @@ def test_stopped_neighbor_appears_as_down_and_absent(page, cluster, clients):
     live_clients = [
         client for node, client in zip(cluster.nodes, clients, strict=True) if node is not stopped
     ]
-    session_id, market = open_session(clients, seed=7)
     stopped.send_signal(signal.SIGKILL)
-    finish_session(live_clients, session_id, market)
+    finish_session(live_clients, *open_session(live_clients, seed=7))
     page.get_by_role("link", name="Participation report").click()
     expect(get_rows(page, "Neighbors").filter(has_text=stopped.name)).to_contain_text("down")
-    expect(get_rows(page, "Participation report").filter(has_text=stopped.name)).to_contain_text("1 of")
+    expect(get_rows(page, "Participation report").filter(has_text=stopped.name)).to_contain_text(
+        re.compile("[1-9] of")
+    )

@@ -73,6 +73,26 @@ def test_heap_is_trimmed_again_only_after_the_resident_set_has_grown(monkeypatch
     assert trim_counts == [1, 1, 2, 2]
 
 
+@pytest.mark.sharded_only
+def test_finished_session_is_garbage():
+    simulation = Simulation(9, seed=1)
+    session, chain = FreightSession(simulation), simulation.nodes[0].engine.chain
+    session_id = bytes.fromhex(session.id)
+    session.close()
+    simulation.run_until(lambda: chain.pipeline.summation._summations, step_seconds=0.001)
+    slot = chain.find_slot(session_id)
+    layout = chain.sessions.find_session(session_id).layout
+    references = list(
+        map(weakref.ref, (slot, *slot.runs, layout, *chain.pipeline.summation._summations.values()))
+    )
+    del slot, layout
+    session.wait_for_result(range(9))
+    simulation.run_for(30)
+    gc.collect()
+    assert [reference() for reference in references] == [None] * 4
+
+
+@pytest.mark.dealing_only
 def test_ended_instance_is_garbage():
     simulation = Simulation(9, seed=1)
     session = FreightSession(simulation)
@@ -85,6 +105,7 @@ def test_ended_instance_is_garbage():
     assert context() is None
 
 
+@pytest.mark.dealing_only
 def test_finished_session_holds_no_mixing_states_or_constraints():
     simulation = Simulation(9, seed=1)
     freight = FreightSession(simulation)

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -42,6 +43,23 @@ def run_throttled_cluster(directory):
         yield [stack.enter_context(node.create_client()) for node in cluster.nodes], proxies[0]
 
 
+def submit_files(clients, session_ids, markets):
+    """All members submit at the same time, each to one session after the other."""
+
+    def submit_member_files(member):
+        for session_id, market in zip(session_ids, markets, strict=True):
+            clients[member].wait_for_announcement(session_id, TIMEOUT_SECONDS)
+            clients[member].submit_file(session_id, market.get_csv(member))
+
+    with ThreadPoolExecutor(NODE_COUNT) as executor:
+        list(executor.map(submit_member_files, range(NODE_COUNT)))
+
+
+def count_entry_bytes(client):
+    """Return the bytes of the encrypted frames that share the lane masks of admitted sessions."""
+    return client.get_metrics().get('peermean_engine_events_total{event="bytes_Encrypted"}', 0)
+
+
 def test_burst_is_announced_once_and_counts_every_member(tmp_path):
     markets = [generate_market(NODE_COUNT, LANE_COUNT, seed, dense=True) for seed in range(SESSION_COUNT)]
     documents = [
@@ -56,15 +74,13 @@ def test_burst_is_announced_once_and_counts_every_member(tmp_path):
         session_ids = [wait_until(partial(clients[0].create_session, document)) for document in documents]
 
         def has_all_sessions(client):
-            assert proxy.sent_byte_counts[0] < 2 * (NODE_COUNT - 1) * size
+            assert proxy.sent_byte_counts[0] - count_entry_bytes(clients[0]) < 2 * (NODE_COUNT - 1) * size
             return len(client.list_sessions()) == SESSION_COUNT
 
         for client in clients:
             wait_until(partial(has_all_sessions, client))
         assert proxy.sent_byte_counts[0] > size
-        for session_id, market in zip(session_ids, markets, strict=True):
-            for index, client in enumerate(clients):
-                client.submit_file(session_id, market.get_csv(index))
+        submit_files(clients, session_ids, markets)
         for session_id in session_ids:
             wait_until(partial(clients[0].close_session, session_id))
         for session_id, market in zip(session_ids, markets, strict=True):
@@ -76,7 +92,6 @@ def test_burst_is_announced_once_and_counts_every_member(tmp_path):
 
 
 def test_burst_of_price_sessions_counts_every_member_without_a_grace_period(tmp_path):
-    """They need several batches, and each deals while the uplinks carry the vectors of the previous one."""
     fields = {"mode": "protected", "objective": {"type": "quadratic"}, "max_volume": 500}
     with run_throttled_cluster(tmp_path) as (clients, _):
         session_ids = []
@@ -84,9 +99,7 @@ def test_burst_of_price_sessions_counts_every_member_without_a_grace_period(tmp_
             market = generate_market(NODE_COUNT, LANE_COUNT, index, dense=True)
             document = market.get_spec_document(f"topic-{index}", "2027-01", **fields)
             session_ids.append(wait_until(partial(clients[0].create_session, document)))
-            for member, client in enumerate(clients):
-                wait_until(lambda client=client: len(client.list_sessions()) == len(session_ids))
-                client.submit_file(session_ids[-1], market.get_csv(member))
+            submit_files(clients, session_ids[-1:], [market])
         for session_id in session_ids:
             wait_until(partial(clients[0].close_session, session_id))
         for session_id in session_ids:

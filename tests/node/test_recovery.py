@@ -129,9 +129,9 @@ def test_failing_disk_answers_503_until_it_recovers(cluster, clients):
 
 
 def test_paused_member_is_excluded_reported_and_catches_up(cluster, clients):
-    session_id, market = open_session(clients, seed=5)
     paused = cluster.nodes[-1]
     paused.send_signal(signal.SIGSTOP)
+    session_id, market = open_session(clients[:-1], seed=5)
     result = finish_session(clients[:-1], session_id, market)
     assert cluster.start() == []
     paused.send_signal(signal.SIGCONT)
