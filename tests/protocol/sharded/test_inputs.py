@@ -156,6 +156,17 @@ def test_only_the_committed_request_can_be_repeated_after_the_close(network):
         network.wait_for_acknowledgement(network.submit_input(MEMBER, session_id, revision=1))
 
 
+def test_request_that_was_pending_at_a_refusal_is_never_acknowledged(network):
+    session_id = network.open_session([0])
+    drop_frames(network, "Register", MEMBER)
+    network.submit_input(MEMBER, session_id)
+    network.simulation.run_for(1)
+    assert finish_session(network, session_id) == []
+    with pytest.raises(ConflictError, match="is closed"):
+        network.commit_inputs(session_id, [MEMBER])
+    network.commit_inputs(session_id, [0])
+
+
 def test_member_that_missed_the_result_gets_no_acknowledgement(network):
     session_id = network.open_session(OTHERS)
     network.simulation.partition([MEMBER], OTHERS)

@@ -199,6 +199,10 @@ class InputRequests(Component):
             if record.has_input:
                 candidates[own_input.certified.digest] = self._submissions.create_savepoint(record)
             self.counted_versions.resolve_input(record, candidates)
+        elif record.refusal is not None and record.has_input and self._is_pending(session_id):
+            # A repeat of the stored request would otherwise be acknowledged, although it never committed.
+            self._submissions.discard_stale_submission(record, stays_readable=False)
+            self._registry.save_record(record)
         if request:
             self._apply_event(session_id, RequestEvent.RESOLVED)
 
