@@ -29,7 +29,7 @@ The two quorums share an honest member, so a hidden fork cannot pass. This cover
 The repeat may close before the original, so the chain carries that consent until the period's other admitted sessions have ended.
 
 **A request is stored first, and undone if it cannot count.** Storing it only at the commit would let two concurrent requests pass the same period lock or exposure budget. A savepoint restores the earlier submission, its lock and its charge.
-A withdrawal releases its lock only at its commit.
+A withdrawal releases its lock only at its commit. [What the member sees](input-state.md) has its own entry.
 
 **A batch has one result vote, with a fallback.** A vote per session would cost 40 signatures and verifications per member in a burst. A single vote would let one session that waits for a share hold up its slot.
 So 24 round trips after a slot's first totals, each finished session also gets a vote of its own.
@@ -95,8 +95,5 @@ In the simulator, with the history checker:
 - **Roster amendments as chain entries** (rules 29 and 32 to 37). Each roster version still has its own engine and chain, and the counted members are indexes of that version. Across versions only the member's own locks apply. Nobody is expelled.
 - **Light members.** `InputRequests` and the entry's submitter need no holder role.
 - **Fraud proofs in the chain.**
-- **Reading the own register** (rule 8). After a lost or old disk, `input_state` is `pending` until the next request or the outcome. If the witnesses miss a rollback, it can show the older request.
-- **The counted version in the outcome.** After a correction that is still pending at the outcome, the member cannot tell which input counted. It gets no contribution report, and both inputs are charged.
 - **A limit on the total length of open sessions.** Only the 256 unfinished sessions per organizer bound it. Nothing limits how many slots sum at once.
-- `input_state` in the command line, the dashboard and the user docs.
 - The cheater strategies of `testing/cheaters` and `benchmarks.fault_sweep` run only the old engine. `ShardedFaultRun` has no cheaters, forks, clock faults or damaged values.

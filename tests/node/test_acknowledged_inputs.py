@@ -107,6 +107,9 @@ def test_requests_hold_during_a_pause(cluster, clients):
 def test_requests_hold_after_a_shutdown(cluster, clients, signal_number):
     send_requests(clients[-1], session_ids := open_sessions(clients, signal_number.name))
     stop_node(cluster.nodes[-1], signal_number)
+    with ThreadPoolExecutor() as executor:
+        turnouts = list(executor.map(clients[0].get_turnout, session_ids.values()))
+    assert [(item.submitted_count, item.unreachable_count) for item in turnouts] == [(10, 0), (10, 0), (9, 1)]
     assert_requests_hold(clients[0], session_ids)
     cluster.start()
     assert_final_states(clients[-1], session_ids)

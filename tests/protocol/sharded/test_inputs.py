@@ -1,5 +1,7 @@
 """The owner's requests in the sharded engine: their answers, `input_state`, the locks and the exposure."""
 
+import itertools
+
 import pytest
 
 from peermean.errors import ConflictError, LimitExceededError, UnavailableError
@@ -180,14 +182,15 @@ def test_member_that_missed_the_result_gets_no_acknowledgement(network):
     assert not network.get_status(MEMBER, session_id).has_input
 
 
-@pytest.mark.parametrize("lost_frame_name", ["Receipt", "Signature"])
-def test_automatic_input_survives_a_restart_before_its_certificate(network, lost_frame_name):
+@pytest.mark.parametrize("handler_name", ["handle_reply", "handle_signature"])
+def test_automatic_input_survives_a_restart_before_its_certificate(network, handler_name, monkeypatch):
     session_id = network.open_session(OTHERS, mode="protected")
-    stop_dropping = drop_frames(network, lost_frame_name)
+    monkeypatch.setattr(Submitter, handler_name, lambda *_: None)
     network.history.record_submission(MEMBER, session_id, submit_automatic_input(network, session_id))
     network.simulation.run_for(2)
+    assert get_input_state(network, session_id) == "pending"
+    monkeypatch.undo()
     network.simulation.restart(MEMBER)
-    stop_dropping()
     wait_for_input_state(network, session_id, "committed")
     assert finish_session(network, session_id) == MEMBERS
 
@@ -228,17 +231,17 @@ def test_automatic_input_from_an_empty_disk_does_not_undo_a_withdrawal(network):
 
 
 @pytest.mark.parametrize("is_empty", [False, True])
-def test_replaced_disk_shows_pending_until_the_next_request(network, is_empty):
+def test_replaced_disk_shows_pending_until_it_has_read_its_register(network, is_empty):
     session_id = network.open_session()
     disk = {} if is_empty else dict(network.simulation.nodes[MEMBER].disk)
     network.wait_for_acknowledgement(network.submit_input(MEMBER, session_id, revision=1))
     network.replace_disk(MEMBER, disk)
-    states = set()
+    states = []
     for _ in range(500):
         network.simulation.run_for(0.002)
         if network.simulation.get_status(MEMBER, session_id):
-            states.add(get_input_state(network, session_id))
-    assert states == {"pending"}
+            states.append(get_input_state(network, session_id))
+    assert [state for state, _ in itertools.groupby(states)] == ["pending", "committed"]
     assert network.get_status(MEMBER, session_id).reason == UNKNOWN_INPUT_REASON
     network.wait_for_acknowledgement(network.withdraw_input(MEMBER, session_id))
     assert (get_input_state(network, session_id), network.get_status(MEMBER, session_id).reason) == (
@@ -246,6 +249,51 @@ def test_replaced_disk_shows_pending_until_the_next_request(network, is_empty):
         None,
     )
     assert finish_session(network, session_id) == OTHERS
+
+
+@pytest.mark.parametrize("uptime_seconds", [0.0, 0.02])
+def test_backup_of_a_running_call_does_not_show_the_replaced_input(network, uptime_seconds):
+    """Without uptime, the witnesses miss the rollback, and only the register shows the correction."""
+    simulation, session_id = network.simulation, network.open_session()
+    simulation.run_for(5.0)
+    call = network.submit_input(MEMBER, session_id, revision=1)
+    simulation.run_for(0.003)
+    disk = dict(simulation.nodes[MEMBER].disk)
+    network.wait_for_acknowledgement(call)
+    simulation.run_for(uptime_seconds)
+    network.replace_disk(MEMBER, disk)
+    simulation.run_for(5.0)
+    assert (get_input_state(network, session_id), get_stored_revision(network, session_id)) != (
+        "committed",
+        0,
+    )
+    assert network.get_status(MEMBER, session_id).reason == UNKNOWN_INPUT_REASON
+    assert finish_session(network, session_id) == MEMBERS
+    simulation.run_for(1.0)
+    assert get_stored_revision(network, session_id) is None
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_period_lock_follows_the_register_after_a_lost_disk(network, is_empty, is_withdrawn):
+    session_id, other_id = network.open_session(OTHERS, period="may"), network.open_session([], period="may")
+    if is_withdrawn:
+        network.commit_inputs(session_id, [MEMBER])
+    disk = {} if is_empty else dict(network.simulation.nodes[MEMBER].disk)
+    request = network.withdraw_input if is_withdrawn else network.submit_input
+    network.wait_for_acknowledgement(request(MEMBER, session_id))
+    network.simulation.run_for(2)
+    stop_dropping = drop_frames(network, "RegisterAnswer")
+    network.replace_disk(MEMBER, disk)
+    with pytest.raises(UnavailableError, match=f"yet to learn whether session {session_id}"):
+        network.commit_inputs(other_id, [MEMBER])
+    stop_dropping()
+    wait_for_input_state(network, session_id, "none" if is_withdrawn else "committed")
+    if not is_withdrawn:
+        with pytest.raises(ConflictError, match=f"already have a submission in session {session_id}"):
+            network.commit_inputs(other_id, [MEMBER])
+        network.wait_for_acknowledgement(network.withdraw_input(MEMBER, session_id))
+    network.commit_inputs(other_id, [MEMBER])
 
 
 @pytest.mark.parametrize("has_later_decision", [False, True])

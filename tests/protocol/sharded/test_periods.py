@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.protocol.sessions.announcement import sign_announcement
+from peermean.protocol.sharded.owner_api import ShardedOwnerApi
 from peermean.protocol.sharded.slot import REPEAT_REASON
 from peermean.statistics.spec import encode_spec
 from peermean.testing.sharded_network import ShardedNetwork
@@ -17,6 +18,12 @@ from tests.protocol.sharded.support import (
 )
 
 FIRST_MEMBERS, SECOND_MEMBERS = list(range(6)), list(range(5, 12))
+
+
+@pytest.fixture(autouse=True)
+def ignore_own_registers(monkeypatch):
+    """A member that reads its registers refuses the second input itself."""
+    monkeypatch.setattr(ShardedOwnerApi, "_check_lost_inputs", lambda *_: None)
 
 
 def open_overlapping_sessions(mode="protected", allow_repeat=False, first_members=FIRST_MEMBERS):

@@ -175,6 +175,9 @@ class SessionService:
     def has_automatic_call(self, session_id: str) -> bool:
         return self._find_version(session_id).engine.owner.has_automatic_call(session_id)
 
+    def holds_input(self, session_id: str, member_index: int) -> bool:
+        return self._find_version(session_id).engine.owner.holds_input(session_id, member_index)
+
     def list_pending_inputs(self) -> list[str]:
         """Return the unfinished sessions whose `input_state` is `pending`."""
         return [

@@ -1,7 +1,8 @@
-"""Estimates how many members have submitted, when the organizer asks. A submission itself sends nothing.
+"""Estimates how many members have submitted, when the organizer asks.
 
 A member reveals one bit, to the session's organizer only: whether it holds an input. The bit depends on no
-lane or value, and the result's `counted` list publishes it later. Nothing verifies the answers.
+lane or value, and the result's `counted` list publishes it later. A member may switch off after its
+submission, so one group of its home shard answers for it if it is silent. Nothing verifies the answers.
 """
 
 import asyncio
@@ -9,6 +10,7 @@ import random
 
 from peermean.api.documents import Turnout
 from peermean.errors import ConflictError, ForbiddenError, PeermeanError
+from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import EngineGroup
 from peermean.node.runtime.peer_requests import SubmissionRequest
@@ -33,10 +35,11 @@ class TurnoutPoll:
             )
         if session.is_final:
             raise ConflictError(f"session {session_id} is {session.status}, so it has no turnout to estimate")
-        names = [member.name for member in self._sessions.get_roster(session_id).members]
+        roster = self._sessions.get_roster(session_id)
+        names = [member.name for member in roster.members]
         # One sample per session, so that successive estimates differ only by new submissions.
         sample = random.Random(session.id).sample(names, min(len(names), MAX_SAMPLE_SIZE))
-        replies = await asyncio.gather(*(self._ask_member(name, session.id) for name in sample))
+        replies = await asyncio.gather(*(self._poll_member(roster, name, session.id) for name in sample))
         scale = len(names) / len(sample)
         return Turnout(
             member_count=len(names),
@@ -45,8 +48,18 @@ class TurnoutPoll:
             unreachable_count=round(scale * replies.count(None)),
         )
 
-    async def _ask_member(self, name: str, session_id: str) -> bytes | None:
-        request = SubmissionRequest(session_id)
+    async def _poll_member(self, roster: Roster, name: str, session_id: str) -> bytes | None:
+        """Return None if the member is silent and its holders know no input."""
+        if (reply := await self._ask_member(name, SubmissionRequest(session_id))) is not None:
+            return reply
+        index = roster.get_index(name)
+        groups = roster.shard_assignment.get_home_shard(index).groups
+        holder_names = [roster.members[holder].name for holder in groups[index % len(groups)]]
+        request = SubmissionRequest(session_id, index)
+        replies = await asyncio.gather(*(self._ask_member(item, request) for item in holder_names))
+        return b"1" if replies.count(b"1") > FAULT_BOUND else None
+
+    async def _ask_member(self, name: str, request: SubmissionRequest) -> bytes | None:
         if name == self._own_name:
             return self._answer_request(name, request)
         return await self._requests.send_request(name, request, POLL_TIMEOUT_SECONDS)
@@ -55,6 +68,14 @@ class TurnoutPoll:
         try:
             if self._sessions.get_organizer(request.session_id) != name:
                 return None
-            return b"1" if self._sessions.get_session(request.session_id).has_input else b"0"
+            return b"1" if self._has_input(request) else b"0"
         except PeermeanError:
             return b"0"  # The announcement has not arrived yet.
+
+    def _has_input(self, request: SubmissionRequest) -> bool:
+        session_id, index = request.session_id, request.member_index
+        if index is None:
+            session = self._sessions.get_session(session_id)
+            return session.has_input or session.input_state == "committed"
+        is_member = index in range(self._sessions.get_roster(session_id).member_count)
+        return is_member and self._sessions.holds_input(session_id, index)

@@ -27,9 +27,10 @@ class _Message(msgspec.Struct, array_like=True, frozen=True):
 
 
 class SubmissionRequest(_Message, tag=0, frozen=True):
-    """The reply is `1` or `0`: whether the receiver holds an input."""
+    """The reply is `1` or `0`: whether the receiver has submitted, or holds an input of `member_index`."""
 
     session_id: str
+    member_index: int | None = None
 
 
 class RosterRequest(_Message, tag=1, frozen=True):

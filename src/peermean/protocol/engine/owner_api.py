@@ -96,6 +96,14 @@ class OwnerApi(ABC):
         """Return the unfinished sessions whose `input_state` is `pending`."""
         return []
 
+    def holds_input(self, session_id: str, member: int) -> bool:
+        """Return whether this member, as a holder, has registered an input of `member`."""
+        return False
+
+    def _check_lost_inputs(self, record: SessionRecord) -> None:
+        """Lock the period if another session has an input that this disk lacks, or raise UnavailableError."""
+        return
+
     def release_discarded_locks(self, period_digest: bytes, is_standing: bool) -> None:
         """Release the locks of the period's discarded inputs that can no longer count."""
         return
@@ -205,6 +213,9 @@ class OwnerApi(ABC):
         validate_structure(spec, submission)
         if standing is None and not submission.present.any():
             raise InvalidInputError("the input serves no lane; to take back an earlier one, withdraw it")
+        allows_repeat = allow_repeat and spec.mode == "exact"
+        if not (allows_repeat or record.has_input):
+            self._check_lost_inputs(record)
         save = partial(
             self._submissions.save_submission,
             record,
@@ -217,9 +228,7 @@ class OwnerApi(ABC):
         )
         if is_dry_run:
             return save()
-        return self._store_submission(
-            record, save, standing is not None, allow_repeat and spec.mode == "exact"
-        )
+        return self._store_submission(record, save, standing is not None, allows_repeat)
 
     def build_exposure_report(self) -> ExposureReport:
         return self._submissions.exposure.build_report()

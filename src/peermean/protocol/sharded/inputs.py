@@ -167,10 +167,14 @@ class InputRequests(Component):
             call.callbacks.append(callback)
         return call is not None
 
+    def has_certified_version(self, session_id: bytes) -> bool:
+        """A stored submission does not imply one: it survives the reset of a damaged store."""
+        return self._entry.get_input(session_id).certified != NO_VERSION
+
     def is_input_unknown(self, record: SessionRecord) -> bool:
         """Return whether the unfinished session may count a request that this disk does not have."""
         return (
-            (self._may_count_lost_input(record) and not self._submissions.has_owner_request(record))
+            (self._may_count_lost_input(record) and not self.has_certified_version(record.session_id))
             or self._submissions.is_discarded(record)
             or self._entry.get_input(record.session_id).is_superseded
         )

@@ -16,8 +16,7 @@ from peermean.protocol.engine.status import (
 )
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.register.attempts import WriteResult
-from peermean.protocol.register.versions import Rank
-from peermean.protocol.register.writer import InputState
+from peermean.protocol.register.versions import NO_VERSION, Rank
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sharded.chain import ShardedChain
 from peermean.protocol.sharded.inputs import create_error
@@ -84,6 +83,45 @@ class ShardedOwnerApi(OwnerApi):
         is_migrating = record.session_id in self._chain.migration.unshared_ids
         return (is_migrating and self._is_input_mutable(record)) or super().is_period_unchecked(session_id)
 
+    def holds_input(self, session_id: str, member: int) -> bool:
+        record = self._find_record(session_id)
+        home_shard_index = self._roster.shard_assignment.placements[member].home_shard_index
+        holder = self._chain.pipeline.entry.registers.holders.get(home_shard_index)
+        version = holder.find_registered(record.session_id, member) if holder else None
+        return version is not None and version != NO_VERSION and not version.is_withdrawal
+
+    def check_lost_guest_entries(self, period_digest: bytes) -> None:
+        self._restore_period_locks(period_digest, submitted_record=None)
+
+    def _check_lost_inputs(self, record: SessionRecord) -> None:
+        self._restore_period_locks(record.compute_period_digest(), record)
+
+    def _restore_period_locks(self, period_digest: bytes, submitted_record: SessionRecord | None) -> None:
+        """Make the locks of the period's other sessions follow their registers, where this disk lacks those.
+
+        Otherwise an input would be acknowledged, and then dropped from its manifest as a repeat.
+        """
+        for record in self._registry.unfinished.values():
+            if (
+                record is submitted_record
+                or record.has_input
+                or not self._chain.inputs.is_input_unknown(record)
+                or record.compute_period_digest() != period_digest
+            ):
+                continue
+            slot, input_state = self._chain.find_slot(record.session_id), self._get_input_status(record)
+            if record.is_half_opened or (slot and slot.decided):
+                continue  # The chain has restored its lock, if the manifest counts this member.
+            if input_state == "committed":
+                self._submissions.restore_lock(record)
+            elif input_state == "none":
+                self._submissions.release_lock(record)
+            else:
+                raise UnavailableError(
+                    f"this node has yet to learn whether session {record.session_id.hex()}, which has the "
+                    "same topic and period, counts it; retry"
+                )
+
     def _store_submission(
         self,
         record: SessionRecord,
@@ -102,32 +140,40 @@ class ShardedOwnerApi(OwnerApi):
         self._record_input_change(record, has_input=False)
 
     def _annotate_input(self, record: SessionRecord, status: SessionStatus) -> SessionStatus:
+        input_state = self._get_input_status(record)
         if record.finished_at is None:
             reasons = [status.reason]
-            if self._chain.inputs.is_input_unknown(record):
+            if input_state != "none" and self._chain.inputs.is_input_unknown(record):
                 reasons.append(UNKNOWN_INPUT_REASON)
             if not record.has_input and self._submissions.is_damaged(record):
                 reasons.append(_DAMAGED_INPUT_REASON)
             status = replace(status, reason="; ".join(filter(None, reasons)) or None)
         if savepoint := self._chain.inputs.find_automatic_savepoint(record.session_id):
             status = replace(status, has_input=savepoint.has_input)
-        return replace(status, input_state=self._get_input_status(record))
+        return replace(status, input_state=input_state)
 
     def _get_input_status(self, record: SessionRecord) -> InputStatus:
-        """A disk that may be old shows `pending`, since the holders can have a later request."""
-        inputs = self._chain.inputs
+        """A disk that may be old shows `pending`, until it has read its register from the holders."""
+        inputs, reader = self._chain.inputs, self._chain.pipeline.entry.reader
         if record.finished_at is not None:
             return "committed" if record.is_counted else "none"
         if (
             not inputs.is_settled(record.session_id)
             or record.session_id in self._chain.migration.unshared_ids
-            or inputs.is_input_unknown(record)
+            or (inputs.is_input_unknown(record) and not self._follows_register(record))
             or self._lifecycle.repair.is_input_unchecked(record)
-            or not (self.is_ready or self._submissions.has_owner_request(record))
+            or not (self.is_ready or inputs.has_certified_version(record.session_id))
         ):
             return "pending"
-        state = self._chain.pipeline.entry.get_input(record.session_id).state
-        return "committed" if state is InputState.COMMITTED else "none"
+        return reader.get_input_state(record.session_id).value
+
+    def _follows_register(self, record: SessionRecord) -> bool:
+        """Return whether the holders have answered, and no stored request could be taken for theirs."""
+        return (
+            self._chain.pipeline.entry.reader.is_register_known(record.session_id)
+            and not self._submissions.is_withdrawn(record)
+            and self._submissions.read_submission(record) is None
+        )
 
     def _describe_progress(self, record: SessionRecord, is_outcome_durable: bool) -> SessionStatus:
         get_running_state = partial(self._get_running_state, record)
@@ -162,5 +208,8 @@ class ShardedOwnerApi(OwnerApi):
     def _describe_missing_snapshots(self, session_id: bytes) -> str | None:
         if missing_count := len(self._chain.pool.list_missing_shards(session_id)):
             shard_count = len(self._roster.shard_assignment.shards)
-            return f"no quorum: too few holders have reported in {missing_count} of {shard_count} shards"
+            return (
+                f"no quorum: too few holders have reported in {missing_count} of {shard_count} shards; "
+                "if they have lost or restored their disks, the organizer must cancel the session"
+            )
         return None
