@@ -4,7 +4,8 @@ from dataclasses import replace
 
 import pytest
 
-from peermean.crypto.sharing.commitment import SharingContext
+from peermean.crypto.sharing.commitment import Role, SharingContext
+from peermean.crypto.sharing.dealer import Dealer
 from peermean.crypto.sharing.key_exchange import OneTimeKey
 from peermean.protocol.entry.issuer import Issuer
 from tests.privacy.sharded.equations import ColumnEquations, find_functions
@@ -84,7 +85,7 @@ def test_withdrawn_input_stays_private_unless_a_second_snapshot_is_opened(monkey
     summands = next(
         item
         for item in recording.summands[session.key]
-        if shards[item[0]] == dealing.context.shard and item[0].role.name != "UNPACKED_LANE_MASK"
+        if shards[item[0]] == dealing.context.shard and item[0].role is not Role.UNPACKED_LANE_MASK
     )
     equations = ColumnEquations(observer, session, position // 4)
     equations.add_opening([*summands, dealing.sharing_id])
@@ -120,3 +121,29 @@ def test_session_that_is_not_opened_reveals_nothing_although_its_batch_is(monkey
     assert find_functions(observer, unopened, find_cost_position(recording, unopened)) == []
     holders = capture_basis(recording.assignment.get_home_shard(VICTIM), others)
     assert is_input_revealed(Observer(recording, {*observer.coalition, *holders}), unopened)
+
+
+@pytest.mark.parametrize("role", [Role.MASK, Role.INPUT])
+def test_fraud_proof_discloses_only_the_cheating_dealers_sharing(monkeypatch, role):
+    """The issuer commits to a false share. In the control the victim does, and so exposes itself."""
+    compute_offsets = Dealer._compute_offsets
+
+    def falsify_offset(dealer, key, joint_vector):
+        parts, context = compute_offsets(dealer, key, joint_vector), dealer.context
+        if (context.role, context.owner) == (role, recording.roster.members[VICTIM].signing_key):
+            holders = recording.assignment.shards[context.shard].holders
+            index = max(index for index in parts if holders[index] == accuser)
+            parts[index][0] = bytes(len(parts[index][0]))
+        return parts
+
+    monkeypatch.setattr(Dealer, "_compute_offsets", falsify_offset)
+    recording = Recording(monkeypatch, MEMBER_COUNT)
+    issuer = recording.assignment.placements[VICTIM].issuers[0]
+    accuser = max(set(recording.members) - {VICTIM, issuer})
+    session = recording.open_session(dense=True)
+    recording.finish_session(session)
+    assert VICTIM in session.counted
+    assert any(node.engine.counters["repair_verified_fraud_proofs"] for node in recording.simulation.nodes)
+    observer = Observer(recording, {issuer, accuser})
+    assert is_input_revealed(observer, session) == (role is Role.INPUT)
+    assert bool(list_excess_functions(observer, session)) == (role is Role.INPUT)

@@ -141,6 +141,29 @@ def test_dealer_without_bundles_waits_and_learns_them_with_one_request():
     assert network.sum_counter("entry_missing_prekeys") == 0
 
 
+def test_two_neighbors_cannot_make_an_empty_disk_deal_under_roster_keys():
+    """They omit one holder's bundle, and the other neighbors' answers are late."""
+    network = EntryNetwork(MEMBER_COUNT)
+    simulation, holder, neighbors = (
+        network.simulation,
+        select_holder(network),
+        network.roster.neighbors[OWNER],
+    )
+    simulation.run_for(1)
+
+    def omit_holder(peer, notice):
+        return replace(notice, bundles=tuple(item for item in notice.bundles if item.holder != holder))
+
+    for index, neighbor in enumerate(neighbors):
+        alter_type(network, neighbor, PrekeyNotice, omit_holder if index < 2 else lambda *_: None)
+    replace_disk(network, OWNER, {})
+    simulation.run_for(3)
+    network.submit_input(OWNER, network.open_session())
+    simulation.run_for(5)
+    assert get_bundles(network, OWNER).keys() == get_bundles(network, holder).keys() - {holder}
+    assert network.sum_counter("entry_missing_prekeys") == 0
+
+
 def test_prekey_stays_until_its_sessions_end_and_bundles_rotate_hourly():
     network = EntryNetwork(9)
     holder, simulation = select_holder(network), network.simulation

@@ -131,7 +131,7 @@ class EntryContext:
 
     def has_prekeys(self, scope: Scope, role: Role) -> bool:
         """Return whether a dealing may begin. An earlier one would use the roster keys."""
-        return self.prekey_directory.has_read_quorum(self.get_shard(scope, role))
+        return self.prekey_directory.is_ready(self.get_shard(scope, role))
 
     def get_verifier_shard(self, scope: Scope) -> Shard:
         return self.get_shard(scope, scope.roles[0])

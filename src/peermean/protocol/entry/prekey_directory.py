@@ -14,6 +14,7 @@ from peermean.crypto.sharing.offsets import Offset
 from peermean.crypto.sharing.parameters import READ_QUORUM
 from peermean.crypto.sharing.prekeys import Prekey, PrekeyBundle
 from peermean.decoding import ProtocolViolationError
+from peermean.membership.roster import FAULT_BOUND
 from peermean.membership.shards import Shard
 from peermean.protocol.core.frames import BaseFrame, encode
 from peermean.protocol.core.timeouts import OUTAGE_SECONDS
@@ -27,6 +28,7 @@ MAX_UPDATES_PER_WINDOW = 3
 REVOCATION_DELAY_SECONDS = OUTAGE_SECONDS
 """By then every connected dealer knows the new generation, so a cheating holder cannot make one fail."""
 _BUNDLE_PREFIX = "prekeys/bundle/"
+_SYNCHRONIZED_KEY = "prekeys/synchronized"
 
 
 class PrekeyQuery(BaseFrame, tag=190, frozen=True):
@@ -60,12 +62,16 @@ class PrekeyDirectory:
         """Per neighbor."""
         self._is_forwarding_scheduled = False
         self._unsynchronized_neighbors = set(services.neighbors)
+        self._is_synchronized = host.read(_SYNCHRONIZED_KEY) is not None
+        """Whether an honest member has ever sent this disk its whole directory."""
+        self._answering_neighbors: set[int] = set()
         self._answered_peers: set[int] = set()
         self._waiting_queries: dict[int, PrekeyQuery] = {}
 
-    def has_read_quorum(self, shard: Shard) -> bool:
-        """Without it, this member has not heard its neighbors yet, or too few holders have ever started."""
-        return shard.count_share_indexes(self.bundles.keys() & shard.share_indexes.keys()) >= READ_QUORUM
+    def is_ready(self, shard: Shard) -> bool:
+        """Return False while a cheater may be withholding a bundle, or too few holders have ever started."""
+        index_count = shard.count_share_indexes(self.bundles.keys() & shard.share_indexes.keys())
+        return index_count >= (READ_QUORUM if self._is_synchronized else len(shard.holders))
 
     def select_prekeys(self, shard: Shard, slot_number: int) -> dict[int, Prekey]:
         """Return a prekey by share index. A holder without one gets its stream under its roster key."""
@@ -131,6 +137,7 @@ class PrekeyDirectory:
                     listener(bundle)
         if peer in self._services.neighbors:
             if notice.is_complete:
+                self._record_answer(peer)
                 self._unsent_holders[peer].update(self.bundles)
                 self._schedule_forwarding()
             known = (item.holder for item in notice.bundles if item == self.bundles[item.holder])
@@ -146,7 +153,8 @@ class PrekeyDirectory:
         peers = sorted(peer for peer in self._unsynchronized_neighbors if states[peer].is_connected)
         if peers:
             self._unsynchronized_neighbors.difference_update(peers)
-            self._services.multicast_frame(peers, PrekeyQuery(self._compute_digest()))
+            digest = self._compute_digest() if self._is_synchronized else b""
+            self._services.multicast_frame(peers, PrekeyQuery(digest))
 
     def handle_round(self) -> None:
         self._answered_peers.clear()
@@ -157,6 +165,12 @@ class PrekeyDirectory:
             self._window_started_at_seconds = self._services.clock.get_seconds()
             self._update_counts.clear()
             self._forward_bundles()
+
+    def _record_answer(self, neighbor: int) -> None:
+        self._answering_neighbors.add(neighbor)
+        if not self._is_synchronized and len(self._answering_neighbors) > FAULT_BOUND:
+            self._is_synchronized = True
+            self._services.host.write(_SYNCHRONIZED_KEY, b"")
 
     def _schedule_forwarding(self) -> None:
         if not self._is_forwarding_scheduled:

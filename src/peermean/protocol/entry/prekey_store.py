@@ -19,7 +19,7 @@ ROTATION_SECONDS = 3600.0
 ROTATION_SLOT_COUNT = 1024
 """A new bundle follows after either, if the chain has advanced. So the flood's cost is not per session."""
 CHECK_SECONDS = 10.0
-STABLE_CHECK_COUNT = 6
+STABLE_CHECK_COUNT = 4
 """A member that returns may learn the newest slot before an earlier one with an unfinished session."""
 _PUBLICATION_KEY = "prekeys/publication"
 
