@@ -88,5 +88,4 @@ The tests failed for each of 13 checks and waits that were removed in turn.
 - Refusing the later sharings of a dealer with a fraud proof.
 - Standing links to the shards, without which a first entry pays for its handshakes.
 - Splitting a `Share` or an `OffsetReply`, and isolating a stalled session from its batch. [The review](sharded-review.md#open) has the attacks.
-- Forward secrecy against a cheating verifier, which can request all offsets of both sharings. Later key files then reveal the input.
 - A limit on the total length of the open sessions, which belongs to their admission.

@@ -39,7 +39,7 @@ Quorums count share indexes. † marks a rule that rests on an argument alone. T
 ### Assumptions
 
 1. † Each share index is one position in one group, and each group lies in a neighborhood of the session's roster version. Then at most 16 indexes cheat, however the groups overlap.
-   That must hold until the session's outcome: a stolen key of that version still counts as cheating after it is replaced. For privacy it [counts even after the outcome](sharded-review.md#open).
+   That must hold until the session's outcome: a stolen key of that version still counts as cheating after it is replaced. For privacy it [counts afterwards](prekeys.md#limits) only if its holder had no prekey.
 2. Over a session's lifetime, the indexes that cheat, **lose a write undetected, or run as two copies** are at most 16 together.
 
 ### Writer (`register_model`)
@@ -59,7 +59,7 @@ Quorums count share indexes. † marks a rule that rests on an argument alone. T
 ### Verifier and repair (`repair_model`, `period_model`)
 
 11. A verifier checks the member's home shard in the session's own roster version. It durably stores the offset of each index without a receipt before it signs. A certificate has 6 signatures.
-12. It checks each such offset against the commitment, and that all 64 exchange keys are the holders' keys for this session. Holders keep those secrets until the outcome.
+12. It checks each such offset against the commitment, and that its exchange key is the holder's for this session. Holders keep those secrets until the outcome. † That key is a signed [prekey](prekeys.md) or the roster's.
 13. A fraud proof makes the holders disclose that sharing. † They keep what they need for that, and the byte budget, which is per key generation, never blocks the repair of an entry in a snapshot.
 
 ### Holder (`register_model`, `storage_model`, `batch_model`, `close_model`)

@@ -4,7 +4,7 @@ A model that wrote none of the code attacked [the sharing](sharing.md), [the reg
 It read the code, and ran in-process tests and the seeded simulator, with at most 2 cheaters per group. The review is model-made, and its own two repairs have had no second reader.
 
 **It found no way to shift a sum, to count an invalid input, to omit or revive an acknowledged request, or to frame a member.** One cheater could block a session forever, which is fixed.
-**The design has no forward secrecy against a cheater, which 0.4.0 promises,** and one cheater can still raise an exception in honest verifiers.
+**The design had no forward secrecy against a cheater, which [prekeys](prekeys.md) restore,** and one cheater can still raise an exception in honest verifiers.
 
 ## Fixed
 
@@ -24,7 +24,7 @@ Each has an expected failure and a passing control in `tests/open_bugs/test_shar
 **5. Later key files reveal inputs to a cheater.** A stream depends only on the dealer's one-time key and the holder's long-term exchange key. One verifier can request all 48 offsets of both sharings, and with later key files it computed all 64 shares of each.
 Limiting those requests is no repair: the key files give the 16 stream-only shares, so 4 cheating indexes with offsets in each of the two shards complete the input. And 16 cheating indexes need only one later key per shard to pass the privacy threshold.
 So for privacy, rule 1 has no end: a key counts as cheating even if it leaks years after the outcome. An eavesdropper without a cheater gains nothing, because commitments and offsets travel under ephemeral keys.
-A repair needs exchange keys that holders publish in advance, keep outside the key file and delete after the outcome. An absent holder would keep its last one. Otherwise docs/security.md must drop the promise when this engine becomes the default.
+A repair needs exchange keys that holders publish in advance, keep outside the key file and delete after the outcome. An absent holder would keep its last one. [Prekeys](prekeys.md) are that repair.
 
 **6. An oversized `OffsetReply`.** With 9 members and a valid session of 30,000 lanes, a lane-mask dealer omits a holder with 8 offsets. Each signer then builds a frame of 17.6 MB, for which a node's `send_frame` raises `ValueError`.
 The simulator has no frame limit, so the test measures the size. Honest dealers stayed below the 16.8 MB in the five roster sizes that were computed, with at most 14.7 MB. `Share` and `OffsetReply` need splitting.

@@ -65,7 +65,7 @@ The first session's columns are never opened, so it does not matter if that sess
 | A holder that keeps only its share cannot help a recovery, since the points are public by then and a plain share proves nothing | Holders keep the seed, the offset and the path |
 | A dealer names false holder keys (found by the model check) | The context includes the keys. The caller must not take them from the dealer |
 
-A [third review](sharded-review.md) bound the receipts to the version, and showed that the streams have no forward secrecy.
+A [third review](sharded-review.md) bound the receipts to the version, and showed that the streams had no forward secrecy. They now use [prekeys](prekeys.md), which the offsets' tree commits to.
 
 The other algebraic repairs held. Keeping just the 4 columns of proof blinding in an opened sum already leaks.
 

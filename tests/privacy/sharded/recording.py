@@ -231,8 +231,9 @@ class Observer:
         )
 
     def knows_offset(self, dealing, share_index, session_index):
+        """A cheating dealer's offset of zeros is false, and gives no equation."""
         parts = dealing.dealer.offsets[share_index].parts
-        return bool(parts) and parts[session_index] in self.strings
+        return bool(parts) and parts[session_index] in self.strings and any(parts[session_index])
 
     def knows_plain_share(self, dealing, share_index, session_index):
         share = dealing.shares[session_index][share_index]
