@@ -9,6 +9,7 @@ import pytest
 from peermean.errors import ConflictError, UnavailableError
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.frames import encode
+from peermean.protocol.liveness.rollback_detector import RESTORED_KEY
 from peermean.protocol.sessions.outcome import render_result
 from peermean.protocol.sharded import migration_barrier
 from peermean.protocol.sharded.migration_barrier import MIN_ABSENCE_SECONDS, MigrationReport
@@ -122,6 +123,25 @@ def test_old_or_empty_disk_revives_no_request_and_counts_no_period_twice(release
     simulation.run_for(5)
     with pytest.raises(ConflictError, match=upgrade.ids["counted"]):
         simulation.submit(3, repeat_id, create_market("correction").get_submission(3))
+
+
+@pytest.mark.parametrize("restored_members", [[SLOW_MEMBER], MEMBERS])
+def test_backups_keep_their_results_and_only_inputs_that_witnesses_confirm(release, restored_members):
+    disks = read_disks(release / "disks")
+    for member in restored_members:
+        disks[member][RESTORED_KEY] = b"1"
+    upgrade = Upgrade(release, disks)
+    upgrade.assert_results_are_unchanged()
+    upgrade.simulation.run_for(10)
+    expected = SUBMITTERS["exact"]
+    if restored_members == MEMBERS:
+        expected = set(MEMBERS[3:])
+        for member in expected:
+            upgrade.simulation.submit(
+                member, upgrade.ids["exact"], create_market("exact").get_submission(member)
+            )
+    upgrade.close_sessions("exact")
+    assert upgrade.wait_for_counted("exact") == expected
 
 
 def test_chain_drops_the_members_that_the_release_has_counted(release):
