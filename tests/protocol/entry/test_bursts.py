@@ -7,7 +7,7 @@ from peermean.protocol.entry.debouncer import MAX_HOLD_SECONDS
 from peermean.protocol.entry.lane_masks import LANE_MASK_COUNT
 from peermean.protocol.register.versions import Rank
 from peermean.testing.entry_network import EntryNetwork
-from tests.protocol.entry.support import OWNER, open_ready_session, record_type
+from tests.protocol.entry.support import OWNER, list_issuers, open_ready_session, record_type
 
 
 @pytest.fixture
@@ -61,3 +61,19 @@ def test_burst_of_admissions_shares_its_lane_masks(network):
     open_sessions(network, 10, interval_seconds=0.15)
     dealer_count = LANE_MASK_COUNT * len(network.assignment.shards)
     assert network.sum_counter("entry_dealt_lane_masks") == 2 * dealer_count
+
+
+@pytest.mark.parametrize(("session_count", "expects_offsets"), [(1, True), (20, False)])
+def test_dealer_waits_longer_for_a_late_holder_if_its_offsets_are_large(session_count, expects_offsets):
+    network = EntryNetwork(9, lane_count=2000)
+    session_ids, evidence = open_sessions(network, session_count), record_type(network, OWNER, frames.Certify)
+    holders = network.assignment.get_home_shard(OWNER).holders
+    late_holder = next(
+        member for member in reversed(holders) if member not in (OWNER, list_issuers(network)[0])
+    )
+    shares = record_type(network, OWNER, frames.Share)
+    requests = submit_inputs(network, session_ids, 0.0)
+    network.simulation.run_until(lambda: shares, step_seconds=0.0005)
+    network.simulation.delay_frames(lambda source, destination, data: source == late_holder, 0.1)
+    network.check_committed(*requests)
+    assert any(frame.evidence.offsets for _, frame in evidence) == expects_offsets

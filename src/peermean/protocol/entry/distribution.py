@@ -10,7 +10,7 @@ from itertools import filterfalse
 
 from peermean.crypto.field import ELEMENT_SIZE
 from peermean.crypto.sharing.dealer import Dealer
-from peermean.crypto.sharing.parameters import READ_QUORUM, SHARE_COUNT
+from peermean.crypto.sharing.parameters import GROUP_THRESHOLD, READ_QUORUM, SHARE_COUNT
 from peermean.crypto.sharing.receipts import RECEIPT_SIZE, extract_tag
 from peermean.crypto.sharing.verifier import Evidence
 from peermean.decoding import ProtocolViolationError
@@ -97,7 +97,7 @@ class Distribution:
             upload_seconds = estimate_upload_seconds(SHARE_COUNT * self._offset_bytes)
             max_seconds = clock.round_trip_seconds + CONCURRENT_SHARING_COUNT * upload_seconds
             wait_seconds = min(max(wait_seconds, MIN_RECEIPT_WAIT_SECONDS), max_seconds)
-            clock.call_later(wait_seconds, self._complete_receipts)
+            clock.call_later(wait_seconds, self._extend_receipt_wait)
 
     def handle_evidence_request(self, verifier: int, request: EvidenceRequest) -> None:
         """Answer a verifier's first request at once, and later ones with the next `send_frames`."""
@@ -116,6 +116,20 @@ class Distribution:
             self._share_loss_counts.pop(peer, None)
         elif peer in self._verifiers:
             self._verifiers[peer] = _VerifierState(request_count=1)
+
+    def _extend_receipt_wait(self) -> None:
+        """If the missing offsets are large, wait as long as their upload to the verifiers would take."""
+        clock, index_count = (
+            self._context.services.clock,
+            self.shard.count_share_indexes(self._awaited_holders),
+        )
+        upload_seconds = estimate_upload_seconds(GROUP_THRESHOLD * index_count * self._offset_bytes)
+        if upload_seconds > clock.round_trip_seconds:
+            clock.call_later(
+                min(upload_seconds, DOWN_ROUND_TRIPS * clock.round_trip_seconds), self._complete_receipts
+            )
+        else:
+            self._complete_receipts()
 
     def _complete_receipts(self) -> None:
         if not self.is_complete:
