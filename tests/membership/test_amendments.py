@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from peermean.alliance.approvals import approve_draft, assemble_roster
 from peermean.alliance.drafts import RosterChanges, create_next_draft, describe_changes
 from peermean.errors import InvalidInputError
+from peermean.membership import roster_directory
 from peermean.membership.amendments import apply_amendment, apply_decision
 from peermean.membership.identity import Identity
 from peermean.membership.policy import MembershipPolicy, Policy
@@ -26,7 +27,12 @@ from peermean.membership.roster import (
     save_roster,
     verify_succession,
 )
-from peermean.membership.roster_directory import get_roster_path, install_roster, load_roster_directory
+from peermean.membership.roster_directory import (
+    get_roster_path,
+    install_roster,
+    load_latest_roster,
+    load_roster_directory,
+)
 from peermean.testing.amendments import approve_proposal, decide_amendment, sign_jointly
 
 NOW = 1_800_000_000
@@ -175,7 +181,7 @@ def test_invalid_amendments_and_decisions_are_rejected():
         verify_succession(FIRST, apply_amendment(FIRST, amendment))
 
 
-def test_a_member_rotates_its_own_key_once_a_day():
+def test_a_member_rotates_its_own_key_once_a_week():
     new_identity = Identity.from_seed("m39", b"n" * 32)
     record = new_identity.describe_member("m39.example:1")
     stale_address = propose(FIRST, updated=[IDENTITIES["m39"].describe_member("moved.example:1")])
@@ -273,3 +279,16 @@ def test_min_data_age_days_is_described_and_encoded_only_if_set():
     third = amend(second, policy={"min_data_age_days": "90"})
     assert [b"min_data_age" in msgspec.json.encode(item.policy) for item in (second, third)] == [False, True]
     assert describe_changes(second, third.draft) == ["set min_data_age_days to 90"]
+
+
+def test_the_latest_version_needs_only_the_files_since_the_last_whole_one(tmp_path, monkeypatch):
+    monkeypatch.setattr(roster_directory, "WHOLE_FILE_INTERVAL", 3)
+    install_roster(tmp_path, roster := FIRST)
+    for record in LIGHT[:4]:
+        install_roster(tmp_path, roster := amend(roster, added=[record]))
+    save_roster(FIRST, tmp_path / "roster-copy.json")
+    get_roster_path(tmp_path, 2).write_text("damaged")
+    assert load_latest_roster(tmp_path).roster_id == roster.roster_id
+    get_roster_path(tmp_path, 4).unlink()
+    with pytest.raises(InvalidInputError, match="needs roster-000004"):
+        load_latest_roster(tmp_path)

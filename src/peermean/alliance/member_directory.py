@@ -20,7 +20,7 @@ from peermean.membership.identity import Identity
 from peermean.membership.key_files import adopt_next_key, load_next_identity, prepare_next_identity
 from peermean.membership.member import Member, validate_public_address
 from peermean.membership.roster import Roster, RosterDraft
-from peermean.membership.roster_directory import install_roster, load_roster_directory
+from peermean.membership.roster_directory import install_roster, load_latest_roster
 from peermean.storage.store import initialize_state_directory
 
 KEY_FILE_NAME = "member.key"
@@ -75,8 +75,7 @@ class MemberDirectory:
         self._approval_directory = self.config.key_file.with_name("approvals")
 
     def load_latest_roster(self) -> Roster | None:
-        rosters = load_roster_directory(self.config.roster_directory)
-        return rosters[-1] if rosters else None
+        return load_latest_roster(self.config.roster_directory)
 
     def load_own_record(self) -> Member:
         """Return this member's record in the newest roster, where it may be suspended."""

@@ -46,7 +46,12 @@ from peermean.membership.founding import get_approval_threshold
 from peermean.membership.policy import SessionPolicy, update_policy
 from peermean.membership.proposals import get_board_allowance
 from peermean.membership.roster import Policy, Roster, RosterDraft, load_roster, save_roster
-from peermean.membership.roster_directory import get_roster_path, load_roster_directory, repair_roster
+from peermean.membership.roster_directory import (
+    get_roster_path,
+    load_latest_roster,
+    load_roster_directory,
+    repair_roster,
+)
 
 app = typer.Typer(no_args_is_help=True, help="Form the alliance and change its roster.")
 
@@ -310,10 +315,9 @@ def _load_current_roster(roster_file: Path | None, config_file: Path) -> Roster:
     if roster_file is not None:
         return load_roster(roster_file)
     directory = load_config(config_file).roster_directory
-    rosters = load_roster_directory(directory)
-    if not rosters:
+    if (roster := load_latest_roster(directory)) is None:
         raise NotFoundError(f"no roster is installed in {directory}")
-    return rosters[-1]
+    return roster
 
 
 def describe_roster(roster: Roster) -> str:

@@ -27,7 +27,8 @@ from peermean.membership.versions import AppliedProposal, Roster, RosterDraft
 MAX_PROPOSAL_BYTES = 2**18
 SUBJECT_SIZE = 8
 PROPOSAL_LIFETIME_SECONDS = 30 * 86_400
-OWN_ROTATION_INTERVAL_SECONDS = 86_400
+OWN_ROTATION_INTERVAL_SECONDS = 7 * 86_400
+"""Each rotation is a roster version, so this bounds the work that a member can cause without approvals."""
 
 
 class Authority(StrEnum):
@@ -271,4 +272,4 @@ def _check_own_rotation(previous: Roster, proposal: Proposal) -> None:
     for item in previous.draft.get_extension().applied_proposals:
         is_recent = proposal.created_at < item.created_at + OWN_ROTATION_INTERVAL_SECONDS
         if item.rotated_name == proposal.proposer and is_recent:
-            raise InvalidInputError("without approvals, a member may replace its key once a day")
+            raise InvalidInputError("without approvals, a member may replace its key once a week")

@@ -4,6 +4,8 @@ The lowest version is the trust anchor. Other files in the directory are ignored
 decided is stored as a delta, except every `WHOLE_FILE_INTERVAL`th one.
 """
 
+import re
+from collections.abc import Iterable
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
@@ -24,7 +26,21 @@ def list_roster_paths(directory: Path) -> list[Path]:
 
 def load_roster_directory(directory: Path) -> list[Roster]:
     """Return the verified chain of versions, oldest first; empty if none is installed."""
-    copies = {roster.document: roster for roster in map(load_roster, list_roster_paths(directory))}
+    return _verify_chain(map(load_roster, list_roster_paths(directory)))
+
+
+def load_latest_roster(directory: Path) -> Roster | None:
+    """Return the newest version. It is verified from the last periodic whole file on, in bounded time."""
+    paths = list_roster_paths(directory)
+    versions = (int(match[1]) for path in paths if (match := re.fullmatch(r"roster-([0-9]{6})", path.stem)))
+    first_version = max((version for version in versions if version % WHOLE_FILE_INTERVAL == 0), default=0)
+    recent = (load_roster(path) for path in paths if path >= get_roster_path(directory, first_version))
+    rosters = _verify_chain(roster for roster in recent if roster.version >= first_version)
+    return rosters[-1] if rosters else None
+
+
+def _verify_chain(rosters: Iterable[Roster]) -> list[Roster]:
+    copies = {roster.document: roster for roster in rosters}
     rosters = sorted(copies.values(), key=lambda roster: roster.version)
     for previous, roster in pairwise(rosters):
         verify_succession(previous, roster)
