@@ -3,7 +3,10 @@
 import pytest
 
 from peermean.membership.identity import Identity
+from peermean.node.runtime.batches import get_roster_tag
+from peermean.node.runtime.host import get_key_prefix
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, SEAL_TIMEOUT_SECONDS
+from peermean.protocol.entry.prekey_store import SECRET_PREFIX
 from peermean.protocol.sharded.amendment_rules import OVERTAKEN_REASON
 from peermean.protocol.sharded.slot import EXPELLED_REASON
 from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
@@ -155,3 +158,33 @@ def test_member_without_the_newest_version_is_stale():
     assert [network.get_member(member).roster_exchange.is_stale for member in MEMBERS] == [
         member == 5 for member in MEMBERS
     ]
+
+
+def count_version_frames(network, roster, duration_seconds):
+    frames = []
+    network.frame_listeners.append(lambda *arguments: frames.append(arguments[2]))
+    network.run_for(duration_seconds)
+    network.frame_listeners.pop()
+    return sum(frame.startswith(get_roster_tag(roster)) for frame in frames)
+
+
+def test_version_is_retired_after_its_last_session_and_still_serves_its_results():
+    network = Network()
+    network.submit_inputs(session_id := network.announce_session("1"))
+    network.amend_roster(policy=NEW_POLICY)
+    assert count_version_frames(network, network.roster, 20) > 0
+    network.crash(5)
+    network.finish_session(session_id)
+    network.run_for(10)
+    assert count_version_frames(network, network.roster, 60) == 0
+    assert not any(f"{get_key_prefix(network.roster)}{SECRET_PREFIX}" in key for key in network.nodes[0].disk)
+
+    for member in network.list_live_members():
+        network.restart(member)
+    assert count_version_frames(network, network.roster, 20) == 0
+    network.nodes[6].disk = {}
+    for member in 5, 6:
+        network.restart(member)
+    assert network.list_indexes(network.wait_for_result(session_id, MEMBERS).counted) == MEMBERS
+    network.run_for(30)
+    assert count_version_frames(network, network.roster, 60) == 0

@@ -93,9 +93,7 @@ class PeriodLookup:
                 SessionRecord(counting_id, 0, 0, record.topic, record.period, 0.0, None)
             )
         # An engine that is ready restores the locks of its running sessions itself.
-        ready_versions = {
-            item.roster.version for item in self._engines.versions if item.engine.owner.is_ready
-        }
+        ready_versions = {item.roster.version for item in self._engines.versions if item.is_ready}
         for item in () if counting_ids else sessions:
             if self._may_count_previous_key(item) and not (
                 is_correction or (allow_repeat and version.engine.owner.get_spec(session_id).mode == "exact")
@@ -228,7 +226,7 @@ class PeriodLookup:
         if not self.earlier_versions.is_complete or self.earlier_versions.list_neighbor_groups():
             return True
         return any(
-            not item.engine.owner.is_ready
+            not item.is_ready
             or item.engine.owner.skipped_session_count
             or any(
                 normalize_session_name(record.topic, record.period) == normalized_name

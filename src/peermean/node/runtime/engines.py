@@ -63,6 +63,11 @@ class RosterEngine:
     is_membership_unchecked: Callable[[], bool] = lambda: False
 
     @property
+    def is_ready(self) -> bool:
+        """A retired engine has every session, and checks no disk."""
+        return self.engine.is_retired or self.engine.owner.is_ready
+
+    @property
     def has_passed_check(self) -> bool:
         detector = self.engine.services.rollback_detector
         return detector.is_ready and not (detector.is_unconfirmed or self.may_have_lost_state)
@@ -73,7 +78,7 @@ class RosterEngine:
         owner = self.engine.owner
         if self.transition is not None and len(self.list_live_neighbors()) <= 2 * FAULT_BOUND:
             return False
-        return owner.skipped_session_count > 0 or not (owner.is_ready or self.engine.lifecycle.is_caught_up())
+        return owner.skipped_session_count > 0 or not (self.is_ready or self.engine.lifecycle.is_caught_up())
 
     def list_live_neighbors(self) -> set[str]:
         health = self.engine.owner.get_neighbor_health()

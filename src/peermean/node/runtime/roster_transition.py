@@ -125,7 +125,7 @@ class RosterTransition:
 
     def update_state(self) -> bool:
         """Record the progress, and return whether the version needs all of its members."""
-        host, is_ready = self._host, self._engine.owner.is_ready
+        host, is_ready = self._host, self._engine.is_retired or self._engine.owner.is_ready
         if is_ready and host.read(_CHECKED_KEY) is None:
             host.write(_CHECKED_KEY, b"")
         for key in host.list_recent_keys(_ENDORSEMENT_PREFIX):

@@ -251,6 +251,8 @@ class BaseChain(ABC, Generic[SlotType]):
 
     def _announce_decision(self, number: int) -> None:
         services = self._services
+        if services.lineage.is_retired(services.roster.version):
+            return
         frame = DeferrableFrame(encode(Finished(compute_consensus_id(services.roster, number))))
         for neighbor in services.neighbors:
             services.host.send_frame(neighbor, frame)

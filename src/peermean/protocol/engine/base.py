@@ -1,6 +1,7 @@
 """One member under one roster: it connects the sessions to the runtime. `owner` takes the requests."""
 
 from abc import ABC, abstractmethod
+from collections.abc import Iterable
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
@@ -62,12 +63,25 @@ class BaseEngine(Runtime, ABC):
         return self.chain.is_active or self.lifecycle.catch_up.is_fetching or super().is_active
 
     @property
+    def is_retired(self) -> bool:
+        """Whether the chain has ended. The engine then only answers, and has no timers, probes or checks."""
+        return self.services.lineage.is_retired(self.services.roster.version)
+
+    @property
     def running_instance_count(self) -> int:
         return self.chain.running_instance_count
 
     def start(self) -> None:
         self.lifecycle.start()
-        super().start()
+        if self.is_retired:
+            self._clock.suspend_rounds()
+        else:
+            super().start()
+
+    def receive_frames(self, peer: int, encoded_frames: Iterable[bytes]) -> None:
+        if encoded_frames:
+            self._clock.resume_rounds()
+        super().receive_frames(peer, encoded_frames)
 
     def handle_link_loss(self, peer: int) -> None:
         super().handle_link_loss(peer)
@@ -101,6 +115,15 @@ class BaseEngine(Runtime, ABC):
                 self.chain.unfinished_slot_number,
                 self.lifecycle.repair.has_unchecked_inputs,
             )
+
+    def _handle_round(self) -> None:
+        if self.is_retired and not (self.lifecycle.catch_up.is_fetching or super().is_active):
+            self._request_counts.clear()
+            self.lifecycle.uploader.handle_round()
+            self._clock.set_active(False)
+            self._clock.suspend_rounds()
+        else:
+            super()._handle_round()
 
     def _notify_round(self) -> None:
         self.lifecycle.handle_round()

@@ -24,6 +24,10 @@ class ClosedSession(NamedTuple):
 class LinkedChain(Protocol):
     """What a chain needs of the member's other chains."""
 
+    @property
+    def is_retired(self) -> bool:
+        """Whether the chain is sealed, and this member has the outcome of each of its sessions."""
+
     def queue_update(self) -> None: ...
 
     def list_closed_sessions(self) -> list[ClosedSession]: ...
@@ -92,6 +96,9 @@ class Lineage:
             if candidate := self.candidates.get(roster_id):
                 self.add_roster(candidate)
 
+    def is_retired(self, version: int) -> bool:
+        return version in self.chains and self.chains[version].is_retired
+
     def find_next_chain_version(self, version: int) -> int | None:
         """Return the first installed version after `version` that starts a chain."""
         return next((item for item in self._chain_versions if item > version), None)
@@ -104,7 +111,8 @@ class Lineage:
 
     def update_chains(self) -> None:
         for chain in self.chains.values():
-            chain.queue_update()
+            if not chain.is_retired:
+                chain.queue_update()
 
     def _notify_listeners(self) -> None:
         self.update_chains()

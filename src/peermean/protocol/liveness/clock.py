@@ -78,6 +78,15 @@ class Clock:
     def start(self) -> None:
         self._schedule_round(0.0)
 
+    def suspend_rounds(self) -> None:
+        """Run no further round until `resume_rounds` or a timer asks for one. The time keeps running."""
+        if not (self._is_active or self._timers):
+            self._round_due_at_seconds = math.inf
+
+    def resume_rounds(self) -> None:
+        if self._round_due_at_seconds == math.inf:
+            self._schedule_round(IDLE_ROUND_SECONDS)
+
     def set_active(self, is_active: bool) -> None:
         """Run short rounds while sessions are running or being fetched, and long ones otherwise."""
         was_active, self._is_active = self._is_active, is_active

@@ -52,6 +52,11 @@ class OutcomeStore:
         """That of the member's previous roster version, whose histories this one shares."""
         histories.add_prices = self._add_prices
 
+    @property
+    def is_incomplete(self) -> bool:
+        """Whether a read has found an outcome whose history is lost."""
+        return bool(self._incomplete_ids)
+
     def _add_prices(self, history: HistoryRecord) -> bytes:
         session_id, summaries = history.rank.session_id, self._complete_summaries
         if session_id not in summaries and (outcome := self.read_outcome(session_id)):

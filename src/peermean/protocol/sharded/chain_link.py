@@ -1,7 +1,7 @@
 """Carries out what a chain's amendments imply, and answers the member's other chains.
 
-It installs each decided version, keeps the summary of a superseded chain current, and has this member's
-overtaken sessions announced again.
+It installs each decided version, keeps the summary of a superseded chain current, has this member's
+overtaken sessions announced again, and retires the chain after its last session.
 """
 
 from contextlib import suppress
@@ -19,6 +19,7 @@ from peermean.protocol.core.slots import MANIFEST_ROLE, compute_consensus_id
 from peermean.protocol.core.timeouts import SEAL_TIMEOUT_SECONDS
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.owner_api import OwnerApi
+from peermean.protocol.entry.prekey_store import SECRET_PREFIX
 from peermean.protocol.lineage.lineage import ClosedSession
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sharded.amendment_rules import OVERTAKEN_REASON
@@ -29,6 +30,7 @@ from peermean.statistics.spec import SessionSpec
 
 _OVERTAKEN_PREFIX = "overtaken/"
 """The ID of an own session follows. The value is empty until the session is announced again."""
+_RETIRED_KEY = "retired"
 
 
 class ChainLink(Component):
@@ -37,6 +39,7 @@ class ChainLink(Component):
     def __init__(self, chain: ShardedChain, lifecycle: SessionLifecycle, owner: OwnerApi) -> None:
         super().__init__(chain.others.services)
         self._chain = chain
+        self._lifecycle = lifecycle
         self._owner = owner
         self._registry = lifecycle.registry
         self._roster, self._lineage = self.services.roster, self.services.lineage
@@ -47,11 +50,22 @@ class ChainLink(Component):
             for key in host.list_keys(_OVERTAKEN_PREFIX)
             if not host.read(key)
         ]
+        self._has_final_summary = False
+        """Whether this member's own records show that the chain has ended."""
+        self._has_retired = host.read(_RETIRED_KEY) is not None and not host.list_lost_keys("")
         self._lineage.summaries.load_summaries(host)
         self._lineage.chains[self._roster.version] = self
         chain.decision_listeners.append(self._handle_decision)
         chain.update_listeners.append(self._update_summary)
         chain.finish_listeners.append(self._handle_session_finished)
+
+    @property
+    def is_retired(self) -> bool:
+        """An overtaken announcement or a damaged outcome resumes the chain until that is settled."""
+        outcomes = self._lifecycle.outcomes
+        return self._has_retired and not (
+            self._registry.unfinished or self._overtaken_ids or outcomes.is_incomplete
+        )
 
     def handle_round(self) -> None:
         if self._chain.succession.seal is not None:
@@ -60,6 +74,7 @@ class ChainLink(Component):
             ):
                 self._add_overtaken_session(record)
             self._repeat_announcements()
+            self._retire_if_ended()
 
     def queue_update(self) -> None:
         self._chain.queue_update()
@@ -123,20 +138,30 @@ class ChainLink(Component):
         lineage, others = self._lineage, self._chain.others
         if (next_version := lineage.find_next_chain_version(self._roster.version)) is None:
             return
-        if (
-            (stored := others.find_own_summary()) is not None
-            and stored.is_final
-            and not self._registry.unfinished
-        ):
+        if self.is_retired:
             return
+        stored = others.find_own_summary()
         if self._chain.succession.seal is None and (
             lineage.rosters[next_version].document.decision
             or not (stored or others.has_known("superseded", SEAL_TIMEOUT_SECONDS))
         ):
             return
         summary = self._summarizer.build_summary(next_version - 1)
+        self._has_final_summary = summary is not None and summary.is_final
         if summary is not None and lineage.summaries.add_summary(self.services.host, summary):
             lineage.update_chains()
+
+    def _retire_if_ended(self) -> None:
+        """The last inventory shows the neighbors that this member lacks nothing."""
+        chain, host = self._chain, self.services.host
+        if self._has_retired or not self._has_final_summary:
+            return
+        has_work = chain.is_active or chain.sessions.states or self._registry.unfinished
+        if not (has_work or self._lifecycle.outcomes.list_lost_ids()):
+            self._has_retired = True
+            host.write(_RETIRED_KEY, b"")
+            host.delete_prefix(SECRET_PREFIX)
+            self._lifecycle.catch_up.publish_inventory()
 
     def _list_own_records(self) -> list[SessionRecord]:
         return [record for record in self._registry.unfinished.values() if record.is_owner_announcement]
