@@ -1,6 +1,7 @@
-"""A transport that also reaches the members that have yet to install this member's key rotation.
+"""A transport that also reaches the members that install this member's key rotation at another time.
 
-Those refuse the new certificate. A second transport, which never listens, dials them with the retired key.
+Those refuse the current certificate. A second transport, which never listens, dials them with the other key:
+the retired one if they are late, and the pending one if this member is.
 """
 
 import asyncio
@@ -21,45 +22,51 @@ class RotatingTransport(Transport):
         on_progress: Callable[[str], None],
     ) -> None:
         super().__init__(identity, listen_address, on_frame, on_link_loss, on_progress=on_progress)
-        self._retired_transport: Transport | None = None
+        self._other_transport: Transport | None = None
+        self._other_key = b""
+        self._closing_tasks: list[asyncio.Task[None]] = []
         self._rerouted_names: set[str] = set()
-        """The members whose latest frames went over a link of the retired key."""
+        """The members whose latest frames went over a link of the other key."""
 
-    def dial_with_retired_key(self, retired_identity: Identity, names: Collection[str]) -> None:
+    def dial_with_other_key(self, other_identity: Identity, names: Collection[str]) -> None:
         """Keep a link to each admitted member of `names` that has none with the current key."""
         members = [
             self._members[name] for name in names if name in self._members and not self.is_connected(name)
         ]
-        if self._retired_transport is None:
+        if self._other_key != other_identity.signing_key:
+            if self._other_transport is not None:
+                self._closing_tasks.append(asyncio.create_task(self._other_transport.close()))
+            self._other_key = other_identity.signing_key
             environment = self._environment
-            self._retired_transport = Transport(
-                retired_identity,
+            self._other_transport = Transport(
+                other_identity,
                 None,
                 environment.on_frame,
                 environment.on_link_loss,
                 on_progress=environment.on_progress,
             )
-            self._retired_transport.start_dialing()
-        self._retired_transport.set_members(members, self._pinned_names)
+            self._other_transport.start_dialing()
+        self._other_transport.set_members(members, self._pinned_names)
 
     def send_frames(self, name: str, frames: Iterable[Payload]) -> None:
-        retired = self._retired_transport
-        is_rerouted = retired is not None and retired.is_connected(name) and not self.is_connected(name)
+        other = self._other_transport
+        is_rerouted = other is not None and other.is_connected(name) and not self.is_connected(name)
         if is_rerouted != (name in self._rerouted_names):
             self._rerouted_names ^= {name}  # Frames may remain in the other transport's queue.
             asyncio.get_running_loop().call_soon(self._environment.on_link_loss, name)
-        if retired is not None and is_rerouted:
-            retired.send_frames(name, frames)
+        if other is not None and is_rerouted:
+            other.send_frames(name, frames)
         else:
             super().send_frames(name, frames)
 
     def charge_work(self, name: str, frame_count: int, byte_count: int) -> None:
-        if self._retired_transport is not None and not self.is_connected(name):
-            self._retired_transport.charge_work(name, frame_count, byte_count)
+        if self._other_transport is not None and not self.is_connected(name):
+            self._other_transport.charge_work(name, frame_count, byte_count)
         else:
             super().charge_work(name, frame_count, byte_count)
 
     async def close(self) -> None:
-        if self._retired_transport is not None:
-            await self._retired_transport.close()
+        if self._other_transport is not None:
+            await self._other_transport.close()
+        await asyncio.gather(*self._closing_tasks)
         await super().close()

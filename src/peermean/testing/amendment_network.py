@@ -17,10 +17,10 @@ from peermean.node.runtime.host import get_key_prefix
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
 from peermean.protocol.engine.base import BaseEngine
-from peermean.protocol.engine.engine_set import EngineSet
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.lineage.roster_exchange import ROSTER_EXCHANGE_TAG
 from peermean.protocol.sharded.engine import ShardedEngine
+from peermean.protocol.sharded.engine_set import EngineSet
 from peermean.storage.store import NEW_MEMBER_KEY
 from peermean.testing.simulated_node import SimulatedHost, SimulatedNode
 from peermean.testing.simulator import Simulation
@@ -87,6 +87,8 @@ class SimulatedMember(EngineSet):
         self.lineage.set_rosters(self._simulation.roster_directories[self._address])
         self.start_engines(is_new_member=self._host.read(NEW_MEMBER_KEY) is not None)
         self._host.delete_prefix(NEW_MEMBER_KEY)
+        if self.has_skipped_version:
+            self._host.abort()
 
     def has_jobs(self) -> bool:
         return any(engine.has_jobs() for engine in self.engines)
@@ -130,7 +132,8 @@ class SimulatedMember(EngineSet):
         self._host.call_later(IDLE_ROUND_SECONDS, self._run_round)
 
     def _store_roster(self, roster: Roster) -> None:
-        self._simulation.roster_directories[self._address].append(roster)
+        directory = self._simulation.roster_directories[self._address]
+        directory.insert(len(directory) if roster.version > directory[0].version else 0, roster)
         self._host.call_later(0.0, self.load_rosters)
 
     def _send_roster_frame(self, name: str, frame: bytes) -> None:

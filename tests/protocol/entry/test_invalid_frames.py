@@ -92,7 +92,7 @@ ALTERATIONS = [
     (frames.Share, "header.proof_commitment", bytes(2**20), "too long"),
     (frames.Share, "header.signed.member", 2, "does not match the header"),
     (frames.Share, "header.signed.is_withdrawal", True, "does not match the header"),
-    (frames.Share, "header.signed.key_generation", 1, "does not match the header"),
+    (frames.Share, "header.signed.key_generation", 1, "lacks the signature of member"),
     (frames.Share, "header.signed.signature", bytes(64), "header lacks the signature"),
     (frames.Share, "role", Role.PACKED_LANE_MASK, "no sharing with role"),
     (frames.Share, "offsets", {}, "does not hold"),

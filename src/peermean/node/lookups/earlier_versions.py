@@ -52,12 +52,13 @@ class EarlierVersions:
         return self._engines.installed_rosters[0].version == 1 or 1 in self._neighbor_names
 
     def list_neighbor_groups(self) -> dict[int, set[str]]:
-        """Return the remaining neighbors in each known version that lists this member and has no engine."""
+        """Return the remaining neighbors in each known version that lists a key that this member lacks."""
         groups = self._neighbor_names | {
             roster.version: self._list_neighbor_names(roster) for roster in self._engines.installed_rosters
         }
         for item in self._engines.versions:
-            del groups[item.roster.version]
+            if not item.is_key_replaced:
+                del groups[item.roster.version]
         return {version: set(self._filter_members(names)) for version, names in groups.items() if names}
 
     async def find_roster(self, version: int) -> Roster | None:

@@ -22,6 +22,7 @@ import msgspec
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.errors import ConflictError, PeermeanError, UnavailableError
+from peermean.membership.member import compute_member_id
 from peermean.membership.roster import FAULT_BOUND
 from peermean.node.archive.earlier_result_store import EarlierResultStore
 from peermean.node.archive.session_index import SessionIndex
@@ -32,9 +33,9 @@ from peermean.node.runtime.host import get_key_prefix
 from peermean.node.runtime.peer_requests import PeriodSessionsRequest
 from peermean.node.runtime.state_loss import has_lost_state
 from peermean.protocol.core.frames import ForkRequest, encode
-from peermean.protocol.engine.engine_set import STARTED_KEY
 from peermean.protocol.sessions.outcome import read_contributors
 from peermean.protocol.sessions.registry import SessionRecord
+from peermean.protocol.sharded.engine_set import STARTED_KEY
 from peermean.statistics.names import normalize_session_name
 from peermean.statistics.spec import SessionSpec
 from peermean.storage.session_table import SessionFilter, SessionRow
@@ -83,11 +84,16 @@ class PeriodLookup:
             return
         for other_version in self._engines.versions:
             other_version.engine.owner.release_discarded_locks(record.compute_period_digest(), is_standing)
-        is_correction = record.has_input
+        is_correction, is_checked_by_chain = record.has_input, self._is_checked_by_chain(version)
         sessions = await self._fetch_sessions(
-            version, record.topic, record.period, verifies_reports=not is_correction
+            version,
+            record.topic,
+            record.period,
+            verifies_reports=not is_correction,
+            needs_replies=is_standing or not is_checked_by_chain,
         )
         counting_ids = {item.session_id for item in sessions if item.state == "counted"}
+        counting_ids.update(self._list_counting_ids(version, record))
         for counting_id in counting_ids:
             lifecycle.submissions.restore_lock(
                 SessionRecord(counting_id, 0, 0, record.topic, record.period, 0.0, None)
@@ -100,17 +106,37 @@ class PeriodLookup:
             ):
                 raise ConflictError(
                     f"session {item.session_id.hex()} is open for the same topic and period under roster "
-                    f"version {item.roster_version}, which this node does not run, and may count an input "
-                    "of your previous node; ask its organizer to close or cancel it"
+                    f"version {item.roster_version}, and may count an input of your previous node; "
+                    "withdraw from it, or ask its organizer to close or cancel it"
                 )
             is_unchecked = item.state == "running" and item.roster_version not in ready_versions
-            if is_unchecked and not self._is_closed_without_input(item.session_id):
+            if is_unchecked and not (is_checked_by_chain or self._is_closed_without_input(item.session_id)):
                 raise _create_lagging_error(item)
             if is_standing:
                 self._check_withdrawal_known(item)
         for other_version in () if counting_ids or is_correction else self._engines.versions:
             if other_version is not version:
                 other_version.engine.owner.check_lost_guest_entries(record.compute_period_digest())
+
+    def _is_checked_by_chain(self, version: RosterEngine) -> bool:
+        """Whether the manifest drops a counted member anyway. The lookup then only spares it a vain input."""
+        lineage, number = self._engines.lineage, version.roster.version
+        return number in lineage.chains and not lineage.summaries.list_missing_versions(number)
+
+    def _list_counting_ids(self, version: RosterEngine, record: SessionRecord) -> list[bytes]:
+        """Return the period's sessions in earlier chains that have counted this member."""
+        summaries, own_id = self._engines.lineage.summaries, compute_member_id(self._engines.own_name)
+        sessions = summaries.iterate_sessions(record.compute_period_digest(), version.roster.version)
+        return [item.session_id for summary, item in sessions if own_id in summary.list_counted_ids(item)]
+
+    def _is_withdrawn(self, session_id: bytes) -> bool:
+        """Return whether this node has a committed withdrawal from the session."""
+        for engine in self._engines.engines:
+            if engine.lifecycle.registry.get_record(session_id) and engine.owner.is_withdrawn(
+                session_id.hex()
+            ):
+                return engine.owner.get_status(session_id.hex()).input_state == "none"
+        return False
 
     def _may_count_previous_key(self, session: PeriodSession) -> bool:
         """Exempt a session that only the previous key can end, which could as well announce another one."""
@@ -119,6 +145,7 @@ class PeriodLookup:
             and not session.is_closable_only_by_requester
             and session.roster_version < self._engines.installed_rosters[-1].version
             and self._find_running_version(session.roster_version) is None
+            and not self._is_withdrawn(session.session_id)
         )
 
     def _check_withdrawal_known(self, session: PeriodSession) -> None:
@@ -132,7 +159,9 @@ class PeriodLookup:
         _require_announcement(version, session)
 
     def _find_running_version(self, roster_version: int) -> RosterEngine | None:
-        return next((item for item in self._engines.versions if item.roster.version == roster_version), None)
+        """A version that lists a replaced key does not count, since its disk lacks that key's requests."""
+        versions = (item for item in self._engines.versions if not item.is_key_replaced)
+        return next((item for item in versions if item.roster.version == roster_version), None)
 
     def _is_closed_without_input(self, session_id: bytes) -> bool:
         records = (item.engine.lifecycle.registry.get_record(session_id) for item in self._engines.versions)
@@ -156,11 +185,17 @@ class PeriodLookup:
         return current is not None and bool(await self._fetch_sessions(current, topic, period))
 
     async def _fetch_sessions(
-        self, version: RosterEngine, topic: str, period: str, verifies_reports: bool = False
+        self,
+        version: RosterEngine,
+        topic: str,
+        period: str,
+        verifies_reports: bool = False,
+        needs_replies: bool = True,
     ) -> list[PeriodSession]:
         """Return the period's sessions in the other versions, or nothing if this node knows them all."""
         normalized_name = normalize_session_name(topic, period)
-        await self.earlier_versions.wait_for_first_attempt()
+        with suppress(*() if needs_replies else (UnavailableError,)):
+            await self.earlier_versions.wait_for_first_attempt()
         may_lack_sessions = self._may_lack_sessions(version, normalized_name)
         if not (may_lack_sessions or self._may_lack_versions()):
             return []
@@ -187,7 +222,7 @@ class PeriodLookup:
             for number, group in earlier_groups.items()
             if len(group) > FAULT_BOUND
         }
-        for number, required_count in required_counts.items():
+        for number, required_count in required_counts.items() if needs_replies else ():
             _require_replies(number, len(groups[number] & replies.keys()), required_count)
         return sessions + self._list_fetched_sessions(normalized_name)
 

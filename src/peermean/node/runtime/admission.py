@@ -21,6 +21,8 @@ class Admission:
         self._identity = identity
         self._transport = transport
         self._applied_state: object = None
+        self.next_identity: Identity | None = None
+        """The keys of a rotation that no installed version lists yet."""
 
     def update_members(self, rosters: Sequence[Roster], versions: Sequence[RunningVersion]) -> None:
         """Admit the members of the newest of `rosters`, and the removed ones that `versions` need."""
@@ -48,7 +50,13 @@ class Admission:
                 rosters[-1],
                 {name for roster in active_rosters for name in self._list_standing_names(roster)},
             )
-        self._dial_with_retired_key(rosters, versions, active_rosters)
+        if self.next_identity is not None and rosters[-1].find_index(self._identity.name) is not None:
+            # Members that have installed the rotation refuse the current key, and must still deliver it.
+            self._transport.dial_with_other_key(
+                self.next_identity, set(self._list_neighbor_names(rosters[-1]))
+            )
+        else:
+            self._dial_with_retired_key(rosters, versions, active_rosters)
 
     def _dial_with_retired_key(
         self, rosters: Sequence[Roster], versions: Sequence[RunningVersion], active_rosters: list[Roster]
@@ -69,7 +77,7 @@ class Admission:
                 if is_active or (transition and not transition.has_ended):
                     names.update(self._list_neighbor_names(services.roster))
         if retired_identity is not None:
-            self._transport.dial_with_retired_key(retired_identity, names)
+            self._transport.dial_with_other_key(retired_identity, names)
 
     def _list_neighbor_names(self, roster: Roster) -> Iterator[str]:
         return (roster.members[peer].name for peer in roster.neighbors[roster.get_index(self._identity.name)])

@@ -29,11 +29,11 @@ from peermean.node.runtime.session_log import SessionLog
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
 from peermean.protocol.engine.base import BaseEngine
-from peermean.protocol.engine.engine_set import STARTED_KEY as STARTED_KEY
-from peermean.protocol.engine.engine_set import EngineSet
 from peermean.protocol.lineage.roster_exchange import ROSTER_EXCHANGE_TAG
 from peermean.protocol.liveness.rollback_detector import RESTORED_KEY
 from peermean.protocol.sessions.outcome import StatisticsListener
+from peermean.protocol.sharded.engine_set import STARTED_KEY as STARTED_KEY
+from peermean.protocol.sharded.engine_set import EngineSet
 from peermean.protocol.status import LossCause, SessionStatus
 from peermean.statistics.submission import Submission
 from peermean.storage.store import NEW_MEMBER_KEY, Store
@@ -66,6 +66,10 @@ class RosterEngine:
     def is_ready(self) -> bool:
         """A retired engine has every session, and checks no disk."""
         return self.engine.is_retired or self.engine.owner.is_ready
+
+    @property
+    def is_key_replaced(self) -> bool:
+        return self.engine.services.rollback_detector.is_key_replaced
 
     @property
     def has_passed_check(self) -> bool:
@@ -132,7 +136,7 @@ class EngineGroup(EngineSet):
         """Oldest first. It includes the versions that omit this member, or have not started yet."""
         self._install_times: dict[int, float] = {}
         self._previously_installed_versions: set[int] = set()
-        self._admission = Admission(identity, self.transport)
+        self.admission = Admission(identity, self.transport)
         self.is_loaded = False
         """Whether the versions that existed at the start are running. Until then, sessions are missing."""
         self.is_membership_unchecked = store.read(UNCHECKED_MEMBERSHIP_KEY) is not None
@@ -148,18 +152,6 @@ class EngineGroup(EngineSet):
     def is_superseded(self) -> bool:
         """Whether a copy of this member has run since the engines started, so that they must start again."""
         return any(version.engine.services.vote_witnesses.is_superseded for version in self.versions)
-
-    @property
-    def has_skipped_version(self) -> bool:
-        """Whether an earlier version was unreadable or missing when the engines started, and can run now."""
-        latest_version = self.latest_roster.version if self.latest_roster else 0
-        running_versions = {item.roster.version for item in self.versions}
-        return any(
-            roster.version < latest_version
-            and roster.version not in running_versions
-            and self._find_identity(roster) is not None
-            for roster in self.installed_rosters
-        )
 
     def set_installed_rosters(self, rosters: Sequence[Roster], file_times: Mapping[int, float]) -> None:
         """Apply the keys, removals and policy of `rosters` at once, because starting them can take long."""
@@ -181,7 +173,7 @@ class EngineGroup(EngineSet):
         self._update_members()
         if is_new_member and self.versions:
             self.store.delete_prefix(NEW_MEMBER_KEY)
-            if self.versions[0].roster.version > 1:
+            if self.versions[0].roster.version > 1 or self.versions[0].is_key_replaced:
                 self.store.write(UNCHECKED_MEMBERSHIP_KEY, b"")
                 self.is_membership_unchecked = True
         if not self.is_loaded:
@@ -308,7 +300,7 @@ class EngineGroup(EngineSet):
                     has_run_successor=successor in self._previously_installed_versions,
                 )
         running_versions = [(version.engine.services, version.transition) for version in self.versions]
-        self._admission.update_members(self.installed_rosters, running_versions)
+        self.admission.update_members(self.installed_rosters, running_versions)
 
     def _receive_batch(self, name: str, data: bytes) -> None:
         try:

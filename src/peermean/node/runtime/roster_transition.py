@@ -3,7 +3,8 @@
 Honest nodes install a version at different times, so a node accepts every valid announcement of an older
 version, and runs every slot. It only withholds its own input, and disconnects removed members. A session is
 *late* if its announcement arrived after the node had installed the next version. The node records that order
-at the installation, so no clock error changes it.
+at the installation, so no clock error changes it. No session is late for a version that the chain has
+decided, because its seal refuses those.
 
 | In the newest version                           | An older session gets new input                         |
 |-------------------------------------------------|---------------------------------------------------------|
@@ -90,6 +91,9 @@ class RosterTransition:
             ).encode()
             self._host.write(_TIMELY_KEY, timely_ids)
         self._timely_ids = set(timely_ids.decode().split())
+        lineage = engine.services.lineage
+        next_version = lineage.find_next_chain_version(self._roster.version)
+        self._has_decided_successor = bool(next_version and lineage.rosters[next_version].document.decision)
 
     @property
     def has_ended(self) -> bool:
@@ -184,7 +188,7 @@ class RosterTransition:
         return endorsing_key is None or endorsing_key != self._find_key(record.organizer)
 
     def _is_late(self, record: SessionRecord) -> bool:
-        return record.session_id.hex() not in self._timely_ids
+        return not self._has_decided_successor and record.session_id.hex() not in self._timely_ids
 
     def _is_after_transition(self, record: SessionRecord) -> bool:
         """A late session's time before the start is wrong, unless it is that of a skipped sequence number."""

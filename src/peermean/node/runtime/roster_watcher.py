@@ -36,16 +36,18 @@ class RosterWatcher:
         self.refresh()
 
     def add_roster(self, roster: Roster) -> None:
-        """Store the verified successor of the newest version. The node runs it even if its file fails."""
+        """Store a verified neighbor of the accepted versions. A successor runs even if its file fails."""
         self.refresh()
-        if self.rosters[-1].roster_id == roster.draft.previous_id:
+        is_successor = self.rosters[-1].roster_id == roster.draft.previous_id
+        if is_successor or self.rosters[0].draft.previous_id == roster.roster_id:
             try:
                 write_roster_file(self.path, roster)
             except (OSError, PeermeanError) as error:
                 logger.error(
                     "cannot write a roster file", extra={"version": roster.version, "error": str(error)}
                 )
-            self.extend_chain(roster)
+            if is_successor:
+                self.extend_chain(roster)
 
     def replace_chain(self, roster: Roster) -> None:
         """Trust `roster` as the first version, and check every file against it again."""

@@ -80,7 +80,9 @@ class BaseChain(ABC, Generic[SlotType]):
         self.slots: dict[int, SlotType] = {}
         self._services = services
         self._registry = registry
-        self._create_eligibility = partial(Eligibility, services.host, registry, histories, deadlines)
+        self._create_eligibility = partial(
+            Eligibility, services.host, registry, histories, deadlines, lineage=services.lineage
+        )
         self.eligibility = self._create_eligibility(0, Checkpoint())
         self._skipped_checkpoint = Checkpoint()
         """That of the latest decision to which this process has jumped. It covers the skipped slots."""

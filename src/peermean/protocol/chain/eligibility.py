@@ -8,6 +8,7 @@ from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import Close
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, PROPAGATION_SECONDS
+from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.sessions.announcement import verify_close
 from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
@@ -23,9 +24,11 @@ class Eligibility:
         deadlines: Deadlines,
         slot_number: int,
         checkpoint: Checkpoint,
+        lineage: Lineage | None = None,
     ) -> None:
         self.checkpoint = checkpoint
         self.slot_number = slot_number
+        self._lineage = lineage
         self._host = host
         self._registry = registry
         self._histories = histories
@@ -91,7 +94,7 @@ class Eligibility:
             record = self.find_pending_record(cancellation.session_id, bool(cancellation.denial))
             if record is None or not cancellation.is_cancellation:
                 return False
-            verify_close(roster, record.organizer, cancellation)
+            verify_close(roster, record.organizer, cancellation, self._lineage)
         return True
 
     def needs_retry(self, session_ids: list[bytes]) -> bool:

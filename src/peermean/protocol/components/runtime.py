@@ -76,7 +76,7 @@ class Runtime:
             vote_witnesses,
             self.counters,
             self._queue_own_frame,
-            lineage or Lineage(lambda _: None, [roster]),
+            lineage or Lineage(identity, lambda _: None, [roster]),
         )
         self._request_counts: Counter[int] = Counter()
         self._request_types: set[type] = set()

@@ -167,7 +167,7 @@ class SessionLifecycle(ABC):
         if record is None or (close.is_cancellation and bool(close.denial) != record.is_half_opened):
             return
         if (record.signed_cancellation if close.is_cancellation else record.signed_close) is None:
-            verify_close(self._services.roster, record.organizer, close)
+            verify_close(self._services.roster, record.organizer, close, self._services.lineage)
             self._apply_close(record, close, sender=peer)
 
     def close_session(self, record: SessionRecord, is_cancellation: bool = False) -> None:

@@ -15,11 +15,9 @@ from peermean.decoding import ProtocolViolationError
 from peermean.membership.roster import Roster
 from peermean.membership.shards import LANE_MASK_SHARD_INDEX
 from peermean.protocol.entry.certificates import verify_group_certificate
+from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.register.shard import RegisterShard
 from peermean.protocol.register.versions import MAX_SESSIONS_PER_VERSION, SignedVersion
-
-KEY_GENERATION = 0
-"""One roster version has one key per member."""
 
 
 class SharingId(NamedTuple):
@@ -158,8 +156,11 @@ def verify_scope(roster: Roster, scope: Scope) -> None:
         raise ProtocolViolationError("a lane mask must be dealt by one holder of the shard that it masks")
 
 
-def verify_header(roster: Roster, header: Header) -> None:
-    """Raise ProtocolViolationError unless `header` is well-formed and signed by its owner."""
+def verify_header(roster: Roster, header: Header, lineage: Lineage | None = None) -> None:
+    """Raise ProtocolViolationError unless `header` is well-formed and signed by its owner.
+
+    Without `lineage`, only the key that `roster` lists is valid.
+    """
     scope, signed = header.scope, header.signed
     verify_scope(roster, scope)
     _check_digest_sizes(header.sharing_digests)
@@ -168,12 +169,12 @@ def verify_header(roster: Roster, header: Header) -> None:
     if (
         (signed.member, signed.session_ids, signed.number) != (scope.owner, scope.session_ids, scope.number)
         or signed.is_withdrawal
-        or signed.key_generation != KEY_GENERATION
         or signed.header_digest != header.create_statement(roster).digest
     ):
         raise ProtocolViolationError("the signed version does not match the header")
     statement = compute_lane_dealer_statement(header.digest) if scope.is_lane_mask else header.digest
-    if not verify_signature(roster.members[scope.owner].signing_key, statement, signed.signature):
+    validator = RosterValidator(roster, None if scope.is_lane_mask else lineage)
+    if not validator.verify_member_signature(scope.owner, signed.key_generation, statement, signed.signature):
         raise ProtocolViolationError(f"the header lacks the signature of member {scope.owner}")
 
 
@@ -190,13 +191,17 @@ def verify_lane_mask_certificate(roster: Roster, lane_mask: LaneMask) -> None:
 class RosterValidator:
     """The registers' `Validator` under one roster version."""
 
-    def __init__(self, roster: Roster) -> None:
+    def __init__(self, roster: Roster, lineage: Lineage | None) -> None:
         self._roster = roster
+        self._lineage = lineage
 
     def verify_member_signature(
         self, member: int, key_generation: int, statement: bytes, signature: bytes
     ) -> bool:
-        return key_generation == KEY_GENERATION and self.verify_holder_signature(member, statement, signature)
+        if self._lineage is None:
+            return key_generation == 0 and self.verify_holder_signature(member, statement, signature)
+        key = self._lineage.find_signing_key(self._roster, member, key_generation)
+        return key is not None and verify_signature(key, statement, signature)
 
     def verify_holder_signature(self, holder: int, statement: bytes, signature: bytes) -> bool:
         return verify_signature(self._roster.members[holder].signing_key, statement, signature)
@@ -207,14 +212,14 @@ class RosterValidator:
         return verify_group_certificate(self._roster, shard_index, statement, certificate)
 
 
-def create_register_shard(roster: Roster, shard_index: int) -> RegisterShard:
+def create_register_shard(roster: Roster, shard_index: int, lineage: Lineage | None = None) -> RegisterShard:
     assignment = roster.shard_assignment
     placements = enumerate(assignment.placements)
     return RegisterShard(
         compute_digest("register shard", roster.roster_id, shard_index),
         assignment.shards[shard_index].holders,
         tuple(member for member, placement in placements if placement.home_shard_index == shard_index),
-        RosterValidator(roster),
+        RosterValidator(roster, lineage),
     )
 
 

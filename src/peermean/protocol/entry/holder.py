@@ -115,7 +115,7 @@ class ShareHolder:
         self._store_shares(header, sharing, shares, session_indexes)
 
     def _verify_frame(self, frame: Share | OffsetReply) -> Sharing:
-        verify_header(self._context.roster, frame.header)
+        verify_header(self._context.roster, frame.header, self._context.services.lineage)
         shard = self._context.get_shard(frame.header.scope, frame.role)
         if tuple(frame.offsets) != shard.share_indexes.get(self._services.own_index):
             raise ProtocolViolationError(

@@ -78,7 +78,7 @@ class Issuer:
         if not self._context.get_verifier_shard(mask.scope).share_indexes.keys() >= set(challenge.verifiers):
             raise ProtocolViolationError("a verifier is not in the owner's home shard")
         if mask.distribution is None:
-            verify_header(self._context.roster, header)
+            verify_header(self._context.roster, header, self._context.services.lineage)
             if header.scope != mask.scope or (header.sharing_digests[1], header.issuer_signature) != (
                 mask.offer.mask_digest,
                 mask.offer.signature,

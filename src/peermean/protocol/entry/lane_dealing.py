@@ -12,7 +12,6 @@ from peermean.protocol.entry.context import EntryContext
 from peermean.protocol.entry.distribution import Distributions
 from peermean.protocol.entry.frames import Signature
 from peermean.protocol.entry.header import (
-    KEY_GENERATION,
     Header,
     LaneMask,
     Scope,
@@ -66,7 +65,7 @@ class LaneDealing:
             member=scope.owner,
             session_ids=scope.session_ids,
             rank=Rank.STANDING,
-            key_generation=KEY_GENERATION,
+            key_generation=0,
             number=scope.number,
             is_withdrawal=False,
             header_digest=statement.digest,

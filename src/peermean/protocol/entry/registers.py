@@ -35,7 +35,9 @@ class Registers:
     def __init__(self, context: EntryContext) -> None:
         services, host = context.services, context.services.host
         indexes = context.roster.shard_assignment.list_held_shard_indexes(services.own_index)
-        self.shards = {index: create_register_shard(context.roster, index) for index in indexes}
+        self.shards = {
+            index: create_register_shard(context.roster, index, services.lineage) for index in indexes
+        }
         self.holders = {
             index: Holder(shard, services.own_index, services.identity.sign, host)
             for index, shard in self.shards.items()

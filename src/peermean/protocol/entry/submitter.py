@@ -28,7 +28,7 @@ from peermean.protocol.entry.context import CONCURRENT_SHARING_COUNT, MAX_BATCH_
 from peermean.protocol.entry.debouncer import Debouncer
 from peermean.protocol.entry.distribution import Distributions
 from peermean.protocol.entry.frames import Cause
-from peermean.protocol.entry.header import KEY_GENERATION, create_register_shard
+from peermean.protocol.entry.header import create_register_shard
 from peermean.protocol.entry.input_dealing import InputDealing, is_offer_valid
 from peermean.protocol.entry.issuer import MAX_MASKS_PER_OWNER
 from peermean.protocol.entry.issuer_order import IssuerOrder
@@ -63,8 +63,9 @@ class Submitter:
     def __init__(self, context: EntryContext, distributions: Distributions) -> None:
         services = self._services = context.services
         shard_index = context.roster.shard_assignment.placements[services.own_index].home_shard_index
-        shard = create_register_shard(context.roster, shard_index)
-        self.writer = Writer(shard, services.own_index, services.identity.sign, services.host, KEY_GENERATION)
+        shard = create_register_shard(context.roster, shard_index, services.lineage)
+        identity, key_generation = services.lineage.select_writer(context.roster, services.identity)
+        self.writer = Writer(shard, services.own_index, identity.sign, services.host, key_generation)
         self.reader = RegisterReader(context, self.writer)
         self._context = context
         self._distributions = distributions

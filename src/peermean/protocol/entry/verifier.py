@@ -78,7 +78,7 @@ class Verifier:
 
     def handle_certify(self, dealer: int, frame: Certify) -> None:
         header, scope = frame.header, frame.header.scope
-        verify_header(self._context.roster, header)
+        verify_header(self._context.roster, header, self._context.services.lineage)
         if dealer != scope.get_dealer(frame.role):
             raise ProtocolViolationError(f"member {dealer} is not the dealer of the sharing")
         if self._services.own_index not in self._context.get_verifier_shard(scope).share_indexes:

@@ -1,8 +1,9 @@
 """The certified roster versions that one member has, and its chains. All of its engines share one object."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple, Protocol
 
+from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.lineage.succession import starts_chain
 from peermean.protocol.lineage.summaries import SummaryStore
@@ -43,9 +44,14 @@ class LinkedChain(Protocol):
 
 
 class Lineage:
-    """`install_roster` stores a certified successor of `latest`."""
+    """`store_roster` makes a verified neighbor of the installed versions durable.
 
-    def __init__(self, install_roster: Callable[[Roster], None], rosters: Iterable[Roster] = ()) -> None:
+    `identity` has the member's newest keys.
+    """
+
+    def __init__(
+        self, identity: Identity, store_roster: Callable[[Roster], None], rosters: Iterable[Roster] = ()
+    ) -> None:
         self.rosters: dict[int, Roster] = {}
         """By version, oldest first."""
         self.chains: dict[int, LinkedChain] = {}
@@ -57,9 +63,14 @@ class Lineage:
         self.summaries = SummaryStore()
         self.listeners: list[Callable[[], None]] = []
         """Called when `rosters`, `candidates` or `sealed_ids` has changed."""
-        self._install_roster = install_roster
+        self._identity = identity
+        self._store_roster = store_roster
         self._chain_versions: list[int] = []
         self.set_rosters(rosters)
+
+    @property
+    def first(self) -> Roster:
+        return next(iter(self.rosters.values()))
 
     @property
     def latest(self) -> Roster:
@@ -79,8 +90,15 @@ class Lineage:
     def add_roster(self, roster: Roster) -> None:
         """Install the verified `roster` if it succeeds `latest`."""
         if roster.draft.previous_id == self.latest.roster_id:
-            self._install_roster(roster)
+            self._store_roster(roster)
             self.set_rosters([*self.rosters.values(), roster])
+
+    def add_predecessors(self, rosters: Sequence[Roster]) -> None:
+        """Install the verified, consecutive `rosters` if the last one precedes `first`."""
+        if rosters[-1].roster_id == self.first.draft.previous_id:
+            for roster in reversed(rosters):
+                self._store_roster(roster)
+            self.set_rosters([*rosters, *self.rosters.values()])
 
     def add_candidate(self, roster: Roster) -> None:
         """Keep the verified file `roster`, which succeeds `latest`, until a chain decides on it."""
@@ -95,6 +113,34 @@ class Lineage:
             self.sealed_ids.add(roster_id)
             if candidate := self.candidates.get(roster_id):
                 self.add_roster(candidate)
+
+    def find_signing_key(self, roster: Roster, member: int, key_generation: int) -> bytes | None:
+        """Return a key with which `member` writes to the sessions of `roster`.
+
+        Generation 0 is the key that `roster` lists. Any other is the number of the later version that has
+        introduced a key, so it also orders the keys of roster format 1.
+        """
+        if key_generation == 0:
+            return roster.members[member].signing_key
+        if key_generation <= roster.version:
+            return None
+        name = roster.members[member].name
+        key = self._find_listed_key(key_generation, name)
+        return key if key != self._find_listed_key(key_generation - 1, name) else None
+
+    def list_later_keys(self, roster: Roster, member: int) -> dict[int, bytes]:
+        """Return the keys of `member` after that in `roster`, by generation."""
+        keys = {version: self.find_signing_key(roster, member, version) for version in self.rosters}
+        return {version: key for version, key in keys.items() if key is not None}
+
+    def select_writer(self, roster: Roster, identity: Identity) -> tuple[Identity, int]:
+        """Return the member's newest keys for the sessions of `roster`, and their generation."""
+        for generation, key in reversed(
+            self.list_later_keys(roster, roster.get_index(identity.name)).items()
+        ):
+            if key == self._identity.signing_key:
+                return self._identity, generation
+        return identity, 0
 
     def is_retired(self, version: int) -> bool:
         return version in self.chains and self.chains[version].is_retired
@@ -113,6 +159,13 @@ class Lineage:
         for chain in self.chains.values():
             if not chain.is_retired:
                 chain.queue_update()
+
+    def _find_listed_key(self, version: int, name: str) -> bytes | None:
+        if (roster := self.rosters.get(version)) is None:
+            return None
+        if (index := roster.find_index(name)) is not None:
+            return roster.members[index].signing_key
+        return next((item.signing_key for item in roster.draft.suspended if item.name == name), None)
 
     def _notify_listeners(self) -> None:
         self.update_chains()

@@ -30,6 +30,7 @@ from peermean.membership.roster import (
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, INVENTORY_INTERVAL_SECONDS
 from peermean.protocol.lineage.lineage import Lineage
+from peermean.protocol.lineage.predecessors import PredecessorFetcher
 
 ROSTER_EXCHANGE_TAG = b"rost"
 """In place of a roster version's tag, on a batch of these frames."""
@@ -58,6 +59,8 @@ class RosterOffer(msgspec.Struct, array_like=True, frozen=True, tag=1):
 class RosterFetch(msgspec.Struct, array_like=True, frozen=True, tag=2):
     version: int
     roster_id: _RosterId
+    needs_document: bool = False
+    """Whether the sender lacks the predecessor, to which a decision would apply."""
 
 
 class RosterProof(msgspec.Struct, array_like=True, frozen=True, tag=3):
@@ -86,6 +89,7 @@ class RosterExchange:
         self._requested_at_round = self._round_count = 0
         self._reply_counts: Counter[str] = Counter()
         self._prompted_names: set[str] = set()
+        self._predecessors = PredecessorFetcher(own_name, lineage, self._request_document)
         lineage.listeners.append(self._handle_change)
 
     @property
@@ -107,6 +111,7 @@ class RosterExchange:
         if self._round_count - self._requested_at_round > REQUEST_TIMEOUT_ROUNDS:
             self._awaited_names.clear()
             self._request_roster()
+        self._predecessors.handle_round([name for name in self._neighbor_names if name in self._statuses])
         is_due = self._round_count % STATUS_INTERVAL_ROUNDS == 1 or self.is_stale
         for name in self._neighbor_names if is_due else ():
             self._send_status(name)
@@ -133,6 +138,12 @@ class RosterExchange:
             self._handle_offer(name, frame)
         elif isinstance(frame, RosterFetch):
             self._handle_fetch(name, frame)
+        elif (
+            isinstance(frame.proof, RosterDocument)
+            and frame.proof.draft.version < self._lineage.first.version
+        ):
+            if name == self._predecessors.source_name:
+                self._predecessors.add_document(name, frame.proof)
         elif name in self._awaited_names:
             self._awaited_names.remove(name)
             try:
@@ -204,15 +215,19 @@ class RosterExchange:
             fetch = RosterFetch(lineage.latest.version + 1, self._offers.pop(name).roster_id)
             self._send_frame(name, encode(fetch))
 
+    def _request_document(self, name: str, version: int, roster_id: bytes) -> None:
+        self._send_frame(name, encode(RosterFetch(version, roster_id, needs_document=True)))
+
     def _handle_fetch(self, name: str, fetch: RosterFetch) -> None:
         """A member gets no version from before its own first one, which the policy may withhold."""
         lineage = self._lineage
         roster = lineage.candidates.get(fetch.roster_id) or lineage.rosters.get(fetch.version)
         self._reply_counts[name] += 1
         if roster is not None and self._reply_counts[name] <= MAX_REPLIES_PER_ROUND:
-            earlier_rosters = (item for item in lineage.rosters.values() if item.version < roster.version)
+            earlier_rosters = (item for item in lineage.rosters.values() if item.version <= roster.version)
             if any(item.find_index(name) is not None for item in earlier_rosters):
-                self._send_frame(name, encode(RosterProof(roster.document.decision or roster.document)))
+                decision = None if fetch.needs_document else roster.document.decision
+                self._send_frame(name, encode(RosterProof(decision or roster.document)))
 
     def _add_proof(self, proof: RosterDecision | RosterDocument) -> None:
         lineage = self._lineage

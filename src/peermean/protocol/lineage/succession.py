@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 
+from peermean.decoding import decode_peer_data
 from peermean.membership.roster import Roster
 
 MAX_RESERVED_COUNT = 16_384
@@ -49,6 +50,9 @@ class _ValuePrefix(msgspec.Struct, array_like=True, frozen=True):
     succession: Succession
 
 
+_prefix_decoder = msgspec.msgpack.Decoder(_ValuePrefix)
+
+
 def can_continue_chain(previous: Roster, roster: Roster) -> bool:
     """Return whether the engine of `previous` can run the sessions of `roster`."""
     return _describe_voters(previous) == _describe_voters(roster)
@@ -62,7 +66,7 @@ def starts_chain(roster: Roster) -> bool:
 
 @lru_cache(maxsize=4096)
 def _is_sealed(value: bytes) -> bool:
-    return msgspec.msgpack.decode(value, type=_ValuePrefix).succession.seal is not None
+    return decode_peer_data(value, _prefix_decoder, "roster decision").succession.seal is not None
 
 
 def _describe_voters(roster: Roster) -> object:

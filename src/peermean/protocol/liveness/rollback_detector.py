@@ -143,6 +143,8 @@ class RollbackDetector:
 
         Their writes commit atomically with that event.
         """
+        self.is_key_replaced = False
+        """Whether the member lacks the key that the roster lists. It then has no witnesses, and abstains."""
         self._roster = roster
         self._identity = identity
         self._own_index = roster.get_index(identity.name)
@@ -183,7 +185,7 @@ class RollbackDetector:
 
     @property
     def is_storage_intact(self) -> bool:
-        return self.is_ready and self.loss_cause is None and not self.is_unconfirmed
+        return self.is_ready and self.loss_cause is None and not (self.is_unconfirmed or self.is_key_replaced)
 
     @property
     def is_unconfirmed(self) -> bool:
@@ -239,6 +241,9 @@ class RollbackDetector:
     def may_have_handed_over(self) -> bool:
         return self._progress.may_have_handed_over
 
+    def mark_key_replaced(self) -> None:
+        self.is_key_replaced = self.is_ready = True
+
     def record_handover(self, on_witnessed: Callback) -> None:
         self._progress.may_have_handed_over = True
         self.record_action(on_witnessed)
@@ -253,7 +258,7 @@ class RollbackDetector:
 
     def is_state_lost(self, slot_number: int) -> bool:
         """Return whether the disk may lack an action that this member took in that slot."""
-        return slot_number <= self._progress.lost_slot_number
+        return self.is_key_replaced or slot_number <= self._progress.lost_slot_number
 
     def handle_witnessed_entry(self, slot_number: int) -> None:
         """End `is_disk_replaced` if the entry is from this disk, and from after its replacement."""
@@ -277,12 +282,16 @@ class RollbackDetector:
 
     def record_action(self, on_witnessed: Callback | None) -> None:
         """Expose every disk without the writes so far as old. That is certain once `on_witnessed` runs."""
+        if self.is_key_replaced:
+            return
         if self.is_ready:
             self._advance_counter(on_witnessed)
         else:
             self._startup_actions.append(on_witnessed)
 
     def handle_link_restored(self, peer: int) -> None:
+        if self.is_key_replaced:
+            return
         if not self.is_checked or self._is_verdict_awaited(peer):
             self._host.send_frame(peer, encode(WitnessQuery(self._epoch.value, self._group_index)))
         elif self._store_frame is not None:

@@ -16,6 +16,7 @@ from peermean.protocol.core.frames import BaseFrame, encode
 from peermean.protocol.core.timeouts import INVENTORY_INTERVAL_SECONDS
 from peermean.protocol.entry.context import EntryContext
 from peermean.protocol.entry.header import Header, compute_issuer_statement, verify_header
+from peermean.protocol.lineage.lineage import Lineage
 
 MAX_REPORT_BYTES = 2**21
 """Every member stores it, and a cheater can accuse itself. A larger proof only recovers its share."""
@@ -57,7 +58,7 @@ class FraudReports:
         """Store and offer a dealer's first `report`. Raise ProtocolViolationError if it is invalid."""
         if report.dealer in self._dealers or len(data := encode(report)) > MAX_REPORT_BYTES:
             return
-        verify_report(self._services.roster, report)
+        verify_report(self._services.roster, report, self._services.lineage)
         self._dealers.add(report.dealer)
         self._services.host.write(_get_key(report.dealer), data)
         self._services.counters["repair_fraud_reports"] += 1
@@ -99,10 +100,10 @@ class FraudReports:
             raise ProtocolViolationError(f"member {peer} exchanges fraud reports but is not a neighbor")
 
 
-def verify_report(roster: Roster, report: FraudReport) -> None:
+def verify_report(roster: Roster, report: FraudReport, lineage: Lineage | None = None) -> None:
     """Raise ProtocolViolationError unless the dealer has signed a sharing with a false share."""
     header = report.header
-    verify_header(roster, header)
+    verify_header(roster, header, lineage)
     sharing = header.create_sharing(roster, report.role, report.commitment)
     if report.role is Role.MASK and not verify_signature(
         sharing.context.dealer, compute_issuer_statement(sharing.digest), header.issuer_signature

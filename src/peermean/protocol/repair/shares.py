@@ -51,7 +51,9 @@ class ShareRepair:
         self._entry = entry
         self._exchange = exchange
         self._requirements: defaultdict[bytes, list[_Requirement]] = defaultdict(list)
-        self._get_register_shard = cache(partial(create_register_shard, services.roster))
+        self._get_register_shard = cache(
+            partial(create_register_shard, services.roster, lineage=services.lineage)
+        )
         exchange.add_provider(Kind.ENTRY, Provider(Entry, self._serve_entry, self._consume_entry))
         exchange.add_provider(
             Kind.LANE_MASK, Provider(LaneMask, self._serve_lane_mask, self._consume_lane_mask)

@@ -15,6 +15,7 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import Close
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.lineage.lineage import Lineage
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.validation import check_combination, validate_spec, verify_encoded_spec
@@ -85,9 +86,12 @@ def sign_close(identity: Identity, unsigned: Close) -> Close:
     return replace(unsigned, signature=identity.sign(unsigned.compute_statement()))
 
 
-def verify_close(roster: Roster, organizer: int, close: Close) -> None:
+def verify_close(roster: Roster, organizer: int, close: Close, lineage: Lineage | None = None) -> None:
+    """With `lineage`, the organizer's keys in later versions are valid too."""
     signing_key = roster.members[organizer].signing_key
-    is_signed = verify_signature(signing_key, close.compute_statement(), close.signature)
+    later_keys = lineage.list_later_keys(roster, organizer).values() if lineage else ()
+    statement = close.compute_statement()
+    is_signed = any(verify_signature(key, statement, close.signature) for key in (signing_key, *later_keys))
     if not is_signed and not _is_converted_cancellation(signing_key, close):
         raise ProtocolViolationError("the close is not signed by the organizer")
     if close.denial:

@@ -64,7 +64,7 @@ class CountedVersions(Component):
         self._submissions = submissions
         self._placements = services.roster.shard_assignment.placements
         home_shard_index = self._placements[services.own_index].home_shard_index
-        self._home_shard = create_register_shard(services.roster, home_shard_index)
+        self._home_shard = create_register_shard(services.roster, home_shard_index, services.lineage)
         for key in host.list_lost_keys(COUNTED_VERSIONS_PREFIX):
             host.delete_prefix(key)
         self._list_keys = {key.rpartition("/")[2]: key for key in sorted(host.list_keys(_LIST_PREFIX))}

@@ -10,6 +10,8 @@ from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.lineage.roster_exchange import RosterExchange
 from peermean.protocol.lineage.succession import starts_chain
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
+from peermean.protocol.sharded.engine import ShardedEngine
+from peermean.protocol.sharded.writer_engine import WriterEngine
 
 STARTED_KEY = "node/started"
 """Present in the namespace of each version that has run on this disk. Releases up to 0.3.0 left it empty."""
@@ -19,7 +21,7 @@ class EngineSet(ABC):
     """A node and the simulator each subclass it. They call `lineage.set_rosters`, then `start_engines`."""
 
     def __init__(self, identity: Identity, engine_class: type[BaseEngine]) -> None:
-        self.lineage = Lineage(self._store_roster)
+        self.lineage = Lineage(identity, self._store_roster)
         self.roster_exchange = RosterExchange(identity.name, self.lineage, self._send_roster_frame)
         self.engines: list[BaseEngine] = []
         """Oldest first."""
@@ -30,7 +32,7 @@ class EngineSet(ABC):
 
     @abstractmethod
     def _store_roster(self, roster: Roster) -> None:
-        """Make the certified `roster` durable, and call `start_engines` in a later job."""
+        """Make the verified `roster` durable, and call `start_engines` in a later job."""
 
     @abstractmethod
     def _send_roster_frame(self, name: str, frame: bytes) -> None: ...
@@ -50,12 +52,25 @@ class EngineSet(ABC):
         next_version = self.lineage.find_next_chain_version(self.engines[-1].services.roster.version)
         return self.engines[-1] if next_version is None or next_version > self.latest_roster.version else None
 
+    @property
+    def has_skipped_version(self) -> bool:
+        """Whether an earlier version was missing when the engines started. Only a restart runs it."""
+        latest_version = self.latest_roster.version if self.latest_roster else 0
+        running_versions = {engine.services.roster.version for engine in self.engines}
+        return any(
+            version < latest_version and version not in running_versions and self._find_identity(roster)
+            for version, roster in self.lineage.rosters.items()
+        )
+
     def _find_identity(self, roster: Roster) -> Identity | None:
         """Return the current or retired keys with which this member runs the chain that `roster` starts."""
         index = roster.find_index(self._identity.name)
         if index is None or not starts_chain(roster):
             return None
-        return self._identity.find_identity(roster.members[index].signing_key)
+        if identity := self._identity.find_identity(roster.members[index].signing_key):
+            return identity
+        has_later_key = self._identity.signing_key in self.lineage.list_later_keys(roster, index).values()
+        return self._identity if has_later_key and issubclass(self._engine_class, ShardedEngine) else None
 
     def start_engines(self, is_new_member: bool) -> None:
         """Start the chains of the versions after `latest_roster`. A new member has used none of them."""
@@ -79,14 +94,15 @@ class EngineSet(ABC):
         host, previous = self._create_host(roster), self.engines[-1] if self.engines else None
         # A replaced disk may hide a use of `roster`, until it has taken part in the previous version.
         is_current = previous is not None and not previous.services.rollback_detector.is_disk_replaced
-        is_first_run = (is_new_member or is_current) and host.read(STARTED_KEY) is None
+        is_writer = roster.members[roster.get_index(identity.name)].signing_key != identity.signing_key
+        is_first_run = (is_new_member or is_current) and not is_writer and host.read(STARTED_KEY) is None
         host.write(STARTED_KEY, b"1")
         if is_first_run:
             for key, value in GENESIS_RECORDS.items():
                 host.write(key, value)
             if previous is not None:  # Its check then exposes a disk from before this start.
                 previous.services.rollback_detector.record_action(None)
-        engine = self._engine_class(roster, identity, host, self.lineage)
+        engine = (WriterEngine if is_writer else self._engine_class)(roster, identity, host, self.lineage)
         if previous is not None:
             engine.lifecycle.outcomes.previous_store = previous.lifecycle.outcomes
             next_version = self.lineage.find_next_chain_version(previous.services.roster.version)
