@@ -33,7 +33,7 @@ class RotatingTransport(Transport):
         members = [
             self._members[name] for name in names if name in self._members and not self.is_connected(name)
         ]
-        if self._other_key != other_identity.signing_key:
+        if self._other_transport is None or self._other_key != other_identity.signing_key:
             if self._other_transport is not None:
                 self._closing_tasks.append(asyncio.create_task(self._other_transport.close()))
             self._other_key = other_identity.signing_key

@@ -11,7 +11,7 @@ from peermean.api.config import NodeConfig
 from peermean.api.documents import Health, NodeInfo, RosterInfo
 from peermean.errors import PeermeanError
 from peermean.membership.identity import Identity
-from peermean.membership.key_files import adopt_next_key
+from peermean.membership.key_files import adopt_next_key, load_next_identity
 from peermean.network.tls import VERSION_MISMATCH_MESSAGE
 from peermean.node.archive.archiver import Archiver
 from peermean.node.automation.export_store import ExportStore
@@ -185,11 +185,11 @@ class Node:
         watcher = self._roster_watcher
         watcher.refresh()
         self._roster_copies.synchronize_watcher(watcher)
-        if watcher.rosters[-1] is not self.engines.latest_roster:
-            try:
-                adopt_next_key(self.config.key_file, watcher.rosters[-1])
-            except (OSError, PeermeanError) as error:
-                logger.error("cannot switch to the rotated key", extra={"error": str(error)})
+        try:
+            adopt_next_key(self.config.key_file, watcher.rosters[-1])
+            self.engines.admission.next_identity = load_next_identity(self.config.key_file)
+        except (OSError, PeermeanError) as error:
+            logger.error("cannot switch to the rotated key", extra={"error": str(error)})
         self.engines.set_installed_rosters(watcher.rosters, watcher.install_times)
         await self.engines.install_rosters(watcher.rosters)
 
