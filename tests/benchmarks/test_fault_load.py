@@ -193,6 +193,23 @@ def test_forgotten_session_is_excused_only_by_a_disk_loss(records):
     assert list_failed_checks(records) == ["progress"]
 
 
+@pytest.mark.sharded_only
+def test_acknowledged_input_is_required_although_its_disk_is_lost(records):
+    replay = Replay(records)
+    session_id, member = next(
+        (key, member)
+        for key, result in replay.results.items()
+        for member in replay.history.honest_members
+        if result["excluded"].get(replay.plan.get_name(member)) == "no input"
+    )
+    request, reply = (
+        record.SubmissionRequest(member, session_id, 0),
+        record.SubmissionReply(member, session_id, 200, None),
+    )
+    append_events(records, request, reply, record.DiskLoss(member))
+    assert "request" in list_failed_checks(records)
+
+
 def test_acknowledged_correction_after_the_result_is_reported(records):
     request = record.SubmissionRequest(0, get_organizer_result(records).session_id, LATE_VERSION)
     append_events(records, request, record.SubmissionReply(0, request.session_id, 200, None))
