@@ -58,7 +58,7 @@ from peermean.testing.reference import NO_ROWS, Rows, extract_rows
 
 NO_INPUT_REASON = "no input"
 ACCUSATION_PREFIX = "invalid contribution"
-OPTIMISTIC_STRATEGIES = ("false-offsets", "false-repairs", "equivocating-versions", "request-flood")
+OPTIMISTIC_STRATEGIES = ("false-offsets", "false-repairs", "equivocating-versions", "request-flood", "flood")
 """Their nodes acknowledge a request at once, so any of their submissions may count."""
 MAX_INPUT_COMBINATIONS = 20_000
 SessionMap = Callable[[Callable[[str], list[Failure]], Collection[str]], Iterable[list[Failure]]]

@@ -8,7 +8,7 @@ from functools import partial
 import msgspec
 
 from peermean.protocol.core.frames import Direct, Finished, OutcomeReply, encode
-from peermean.testing.cheaters.sharded._engine import BaseCheater, record_attack
+from peermean.testing.cheaters.sharded._engine import BaseCheater, OptimisticOwnerApi, record_attack
 
 INTERVAL_SECONDS = 0.02
 LINGER_INTERVAL_COUNT = 100
@@ -24,6 +24,8 @@ FRAMES = (
 
 
 class CheatingEngine(BaseCheater):
+    owner_class = OptimisticOwnerApi
+
     def start(self) -> None:
         super().start()
         self._flood_neighbors(0)
