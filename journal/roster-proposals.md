@@ -75,6 +75,8 @@ and one reply (`network/guests.py`). An open port for join requests would have a
 
 [Performance](../docs/performance.md#roster-changes) has the current figures: a delta is 900 times smaller than the roster, and a year takes 27 MB instead of 1.6 GB.
 In the simulator, with links of up to 5 ms, all of 1,000 members had the amendment 0.4 s after the last approval.
+On 20 node processes, 20 approved proposals for light members applied at 0.19 to 0.24 s each (three runs). With 3 of 24 nodes down, 16 mixed ones took 2 s each,
+probably because the first set of seed signers was often incomplete.
 
 Loading a history was worse than expected. Each version kept its table of vote keys, so a version took 1.8 MB; keeping 16 tables made that 0.65 MB.
 The 0.12 s per version has no single cause: a third is the graph and the shards, and the rest is passes over 10,000 records.

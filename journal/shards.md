@@ -32,9 +32,9 @@ The selection takes 16 ms at 1,000 members and 0.66 s at 10,000.
   That saves little: a group with one new member gains its sixth colluder with about 3/4 of the chance of a whole new draw, and repaired groups drift toward overlap and outbound-only holders.
   225 replacements among 900 members, one at a time, changed 208 groups and left the shards disjoint. So over such a year, the chance that 5% random colluders ever hold a certificate is about 7e-5.
 - **The shard count has hysteresis.** Otherwise one member that joins and leaves at 720 would move a fifth of the members each time, and every move adds exposure.
+- **The roster document carries the assignment** in [format 2](roster-proposals.md#format-2), because `update_shards` depends on the previous version, which a later member may lack.
+  A roster of format 1 derives its shards from its own ID.
 
 ## Open
 
 - A quarter absent leaves 15% of the submissions of a large roster `pending`, since a write quorum tolerates 19 absent indexes. A pending version normally counts at the close.
-- `update_shards` depends on the previous version, which a later member may lack. So the roster document must carry the assignment, as it carries the graph, and that needs roster format 2.
-  A roster of format 1 derives its shards from its own ID.
