@@ -20,6 +20,7 @@ from peermean.crypto.sharing.key_exchange import KEY_SIZE, ExchangeKey, OneTimeK
 from peermean.crypto.sharing.layout import BatchCircuit
 from peermean.crypto.sharing.shamir import interpolate_rows, list_secret_points
 from peermean.protocol.core.frames import encode
+from peermean.protocol.delivery.tunnel import Tunnel
 from peermean.protocol.entry.channel import EncryptedChannel
 from peermean.protocol.entry.distribution import Distribution
 from peermean.protocol.entry.header import SharingId
@@ -103,7 +104,7 @@ class Recording:
         self.summands = defaultdict(set)
         """By session, each list of sharings whose sum a holder has been told to open."""
         self.frames = defaultdict(list)
-        """The TLS plaintext by link."""
+        """The plaintext by link, without TLS or a tunnel's encryption."""
         self.encrypted_frames = defaultdict(list)
         """By link, the plaintext within the channel, with the sender's channel key."""
         for module in (entry, lane_masks):
@@ -111,6 +112,7 @@ class Recording:
         observe_calls(monkeypatch, Dealer, "_compute_offsets", self._record_dealing)
         observe_calls(monkeypatch, Distribution, "__init__", self._record_distribution)
         observe_calls(monkeypatch, EncryptedChannel, "send_encrypted", self._record_encrypted_frame)
+        observe_calls(monkeypatch, Tunnel, "send_frame", self._record_tunneled_frame)
         observe_calls(monkeypatch, SummationComponent, "_set_summands", self._record_summands)
         self.simulation = Simulation(member_count, seed, engine_class=ShardedEngine, **options)
         self.simulation.frame_listeners.append(lambda *item: self.frames[item[:2]].append(item[2]))
@@ -179,6 +181,9 @@ class Recording:
         self.encrypted_frames[channel._services.own_index, peer].append(
             (channel._key.public_key, encode(frame))
         )
+
+    def _record_tunneled_frame(self, _, tunnel, peer, data):
+        self.frames[tunnel._own_index, peer].append(data)
 
     def _record_summands(self, _, component, session_id, key, sharing_ids):
         self.summands[session_id].add(tuple(sharing_ids))
