@@ -17,7 +17,7 @@ The last slots lie 1, 4, 16 and so on up to 4^9 slots ahead, or up to twice that
 | No dealer can name a key that its holder lacks (rule 12) | A receipt shows that the holder had it. For each other index, the verifier gets the bundle with the offset |
 | No holder can frame a dealer | A fraud proof uses the committed key. One of small order gives a public stream, and has no proof of equal logarithms |
 | An absent holder gets its share | Every full member stores all bundles, and the later prekeys last |
-| A lost disk blocks nothing | The holder is absent from sessions under its lost keys. It begins a new *generation*, and verifiers refuse the older ones after 120 s. An immediate refusal would let a cheating holder fail honest dealers |
+| A lost disk blocks nothing | The holder is absent from sessions under its lost keys. It begins a new *generation*, and verifiers refuse the older ones in sessions that are admitted 120 s later. An immediate refusal would let a cheating holder fail honest dealers |
 | No cheater can force the roster key | A dealer waits until it has every holder's bundle, or 36 indexes' and the directories of 3 neighbors |
 | A member without state | One `PrekeyQuery` to any full member returns all bundles, 140 KB at 1,000 members |
 | No work per session | A holder publishes again after an hour or 1,024 slots, and only if the chain has advanced |
@@ -34,6 +34,8 @@ Safe deletion depends on slots alone. Time decides only when a bundle is replace
 | One key that lasts until it is replaced | A holder could delete it only by trusting that every verifier has heard of its successor |
 | Keys in the commitment | 2 KB in each of 128 `Share` frames, a quarter of an entry's bytes |
 | Seeds for live holders, and ciphertexts only for absent ones | A verifier can claim that any receipt is false, and the network can make 28 holders look absent |
+
+*Wrong guess:* a revocation could apply to all sessions after its delay. A lane-mask dealing that had waited through an outage would then be refused forever.
 
 ## Cost
 
@@ -56,5 +58,5 @@ A backup has no prekey secret, so its restore begins a generation. It keeps the 
 - **A holder without a valid bundle gets its stream under its roster key.** That is one which has not run since the last change of members or keys, or has been absent for 4^9 slots. Its key file then counts as a cheater's for those sharings, forever.
   Giving it no share would need the verifiers to agree on who has a bundle.
 - A prekey serves several sessions. If its bundle was `d` slots old at an admission, it expires at most `8 * d` slots after the bundle. The first session after a rotation has a prekey of its own.
-- For 120 s after a holder returns without its secrets, or after a verifier's restart, a cheating dealer can still use a lost prekey. That holder is then absent from the session's opening.
+- In sessions that are admitted up to 120 s after a holder returns without its secrets, or after a verifier's restart, a cheating dealer can still use a lost prekey. That holder is then absent from the session's opening.
 - A member without neighbors must ask 3 members of one group, and merge the answers. Light members do not deal yet.

@@ -215,11 +215,12 @@ def test_holder_revokes_lost_prekeys_and_holds_the_next_session(disk_state, monk
         ("expired key", "no bundle has"),
         ("forged bundle", "lacks the signature"),
         ("revoked bundle", "revoked"),
+        ("bundle revoked after the admission", None),
         ("superseded bundle", None),
     ],
 )
 def test_verifiers_accept_only_a_prekey_that_its_holder_keeps(attack, reason):
-    """Otherwise the holder could neither derive its share nor prove fraud."""
+    """Otherwise the holder could not derive its share. A dealing that precedes a revocation stays valid."""
     network = EntryNetwork(MEMBER_COUNT)
     holder, simulation = select_holder(network), network.simulation
     for _ in range(2):  # The first prekey of a bundle covers the slots 0 and 1.
@@ -232,7 +233,9 @@ def test_verifiers_accept_only_a_prekey_that_its_holder_keeps(attack, reason):
             false_key, sign_bundle(network, replace(bundle, public_keys=false_key * PREKEY_COUNT), OWNER)
         ),
     }.get(attack, Prekey(bundle.select_key(2), bundle))
-    if attack == "revoked bundle":
+    if "revoked" in attack:
+        for member in range(MEMBER_COUNT):
+            set_position(network, member, 3 if "after" in attack else 2, 0)
         replace_disk(network, holder, {})
     elif attack == "superseded bundle":
         set_position(network, holder, ROTATION_SLOT_COUNT, 2)
@@ -250,7 +253,7 @@ def test_verifiers_accept_only_a_prekey_that_its_holder_keeps(attack, reason):
     request = network.submit_input(OWNER, session_id)
     if reason is None:
         network.check_committed(request)
-        simulation.run_until(lambda: has_input_share(network, holder, session_id))
+        simulation.run_until(lambda: "revoked" in attack or has_input_share(network, holder, session_id))
     else:
         simulation.run_for(5)
         assert WriteResult.COMMITTED not in request.results
@@ -270,7 +273,6 @@ def test_holder_with_two_false_bundles_delays_and_frames_nobody(key):
     for member in range(MEMBER_COUNT):
         generation = bundles[cheater].generation + (1 if member == OWNER else 2)
         bundle = sign_bundle(network, PrekeyBundle(cheater, generation, 0, keys))
-        network.get_component(member).context.prekey_directory._generation_times[cheater] = 0
         get_bundles(network, member)[cheater] = bundle
     drop_type(network, cheater, frames.Receipt)
     network.check_committed(network.submit_input(OWNER, session_id))

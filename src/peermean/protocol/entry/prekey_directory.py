@@ -4,6 +4,7 @@ The honest members are connected, so no cheater can withhold a bundle. Bundles a
 holder cannot send its own again.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 
@@ -26,7 +27,7 @@ WINDOW_SECONDS = 10.0
 MAX_UPDATES_PER_WINDOW = 3
 """Per holder. Of further bundles, only the greatest is forwarded, at the window's end."""
 REVOCATION_DELAY_SECONDS = OUTAGE_SECONDS
-"""By then every connected dealer knows the new generation, so a cheating holder cannot make one fail."""
+"""A revocation applies to the sessions that are admitted this long after it. Their honest dealers know it."""
 _BUNDLE_PREFIX = "prekeys/bundle/"
 _SYNCHRONIZED_KEY = "prekeys/synchronized"
 
@@ -56,7 +57,9 @@ class PrekeyDirectory:
         self._holders = frozenset(holder for shard in shards for holder in shard.share_indexes)
         self._window_started_at_seconds = services.clock.get_seconds()
         self._generation_times = dict.fromkeys(self.bundles, self._window_started_at_seconds)
-        """Per holder, since when this process knows its current generation."""
+        """Per holder, since when this process knows its current generation, until that revokes the others."""
+        self._revocation_slot_numbers: dict[int, int] = {}
+        """Per holder, the first slot for whose sessions only the current generation is valid."""
         self._update_counts: Counter[int] = Counter()
         self._unsent_holders: defaultdict[int, set[int]] = defaultdict(set)
         """Per neighbor."""
@@ -96,7 +99,7 @@ class PrekeyDirectory:
                 raise ProtocolViolationError(f"no bundle has the prekey of share index {index} for this slot")
             if bundle != self.bundles.get(bundle.holder):
                 self._verify_bundle(bundle)
-                if self._is_revoked(bundle):
+                if self._is_revoked(bundle, slot_number):
                     raise ProtocolViolationError(f"the holder has revoked the prekey of share index {index}")
 
     def add_bundle(self, bundle: PrekeyBundle) -> None:
@@ -104,12 +107,19 @@ class PrekeyDirectory:
         holder, current = bundle.holder, self.bundles.get(bundle.holder)
         if current is None or current.generation != bundle.generation:
             self._generation_times[holder] = self._services.clock.get_seconds()
+            self._revocation_slot_numbers.pop(holder, None)
         self.bundles[holder] = bundle
         self._services.host.write(f"{_BUNDLE_PREFIX}{holder}/", encode(bundle))
         self._update_counts[holder] += 1
         for neighbor in self._services.neighbors:
             self._unsent_holders[neighbor].add(holder)
         self._schedule_forwarding()
+
+    def apply_revocations(self, head_slot_number: int) -> None:
+        for holder, known_at_seconds in list(self._generation_times.items()):
+            if self._services.clock.get_seconds() - known_at_seconds > REVOCATION_DELAY_SECONDS:
+                del self._generation_times[holder]
+                self._revocation_slot_numbers[holder] = head_slot_number
 
     def handle_query(self, peer: int, query: PrekeyQuery) -> None:
         """Any member may ask, so one without neighbors or state needs one request. It gets one per round."""
@@ -195,12 +205,10 @@ class PrekeyDirectory:
         roster = self._services.roster
         bundle.verify_signature(roster.roster_id, roster.members[bundle.holder].signing_key)
 
-    def _is_revoked(self, bundle: PrekeyBundle) -> bool:
-        current = self.bundles.get(bundle.holder)
-        if current is None or bundle.generation >= current.generation:
+    def _is_revoked(self, bundle: PrekeyBundle, slot_number: int) -> bool:
+        if slot_number < self._revocation_slot_numbers.get(bundle.holder, math.inf):
             return False
-        known_seconds = self._services.clock.get_seconds() - self._generation_times[bundle.holder]
-        return known_seconds > REVOCATION_DELAY_SECONDS
+        return bundle.generation < self.bundles[bundle.holder].generation
 
     def _compute_digest(self) -> bytes:
         return compute_digest("prekey directory", sorted(self.bundles.values()))

@@ -80,6 +80,7 @@ class PrekeyStore:
         self._checked_at_seconds = now_seconds
         self._uptime_check_count += 1
         position = self.get_chain_position()
+        self._directory.apply_revocations(position.head_slot_number)
         self._oldest_slot_numbers.append(position.oldest_slot_number)
         self._delete_keys(min(self._oldest_slot_numbers))
         slot_count = position.head_slot_number - publication.slot_number
