@@ -7,7 +7,7 @@ from peermean.protocol.entry.debouncer import MAX_HOLD_SECONDS
 from peermean.protocol.entry.lane_masks import LANE_MASK_COUNT
 from peermean.protocol.register.versions import Rank
 from peermean.testing.entry_network import EntryNetwork
-from tests.protocol.entry.support import OWNER, list_issuers, open_ready_session, record_type
+from tests.protocol.entry.support import OWNER, drop_type, list_issuers, open_ready_session, record_type
 
 
 @pytest.fixture
@@ -77,3 +77,19 @@ def test_dealer_waits_longer_for_a_late_holder_if_its_offsets_are_large(session_
     network.simulation.delay_frames(lambda source, destination, data: source == late_holder, 0.1)
     network.check_committed(*requests)
     assert any(frame.evidence.offsets for _, frame in evidence) == expects_offsets
+
+
+def test_long_lane_masks_on_slow_uplinks_get_few_further_dealers():
+    network = EntryNetwork(9, lane_count=50_000, uplink_bits_per_second=20e6)
+    open_sessions(network, 1)
+    assert network.sum_counter("entry_dealt_lane_masks") <= (LANE_MASK_COUNT + 1) * len(
+        network.assignment.shards
+    )
+
+
+def test_further_dealers_of_long_lane_masks_do_not_wait_for_a_slow_upload_on_fast_links():
+    network = EntryNetwork(9, lane_count=50_000)
+    for member in (0, 1):
+        drop_type(network, member, frames.Share)
+    session_id = network.open_session()
+    network.simulation.run_until(lambda: network.has_lane_masks(session_id), timeout_seconds=10)

@@ -2,12 +2,13 @@
 
 A shard needs three from one group, of which one is then honest. The first three holders deal at once. A
 holder that lacks three asks other holders for theirs, and deals itself after a time that grows with its
-first share index. Lane masks have no register, so a freeze does not affect them.
+first share index, and with the time that the first lane mask took. Lane masks have no register, so a freeze
+does not affect them.
 """
 
 from collections import defaultdict
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
 
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.parameters import GROUP_SIZE, GROUP_THRESHOLD, ROW_COUNT
@@ -35,6 +36,8 @@ class _ShardState:
     backoff: Backoff
     incomplete_sessions: dict[bytes, float]
     """Those without a selection, each with the round trip count by which its first dealers have begun."""
+    first_mask_round_trips: dict[bytes, float] = field(default_factory=dict)
+    """Per session, the time from its opening to its first lane mask. It shows how slow the uplinks are."""
     query_count: int = 0
     dealing: LaneDealing | None = None
 
@@ -94,6 +97,7 @@ class LaneMasks:
         for shard_index, state in self._shards.items():
             self._masks.pop((session_id, shard_index), None)
             state.incomplete_sessions.pop(session_id, None)
+            state.first_mask_round_trips.pop(session_id, None)
             if state.dealing and session_id in state.dealing.header.scope.session_ids:
                 self._end_dealing(state)
 
@@ -155,28 +159,27 @@ class LaneMasks:
         scope = lane_mask.header.scope
         shard_index = scope.get_verifier_shard_index(self._context.roster)
         self._masks[session_id, shard_index][scope.owner] = lane_mask
-        incomplete_sessions = self._shards[shard_index].incomplete_sessions
-        if session_id in incomplete_sessions and self.find_selection(session_id, shard_index):
-            del incomplete_sessions[session_id]
+        state = self._shards[shard_index]
+        if session_id not in state.incomplete_sessions:
+            return
+        elapsed = self._services.clock.count_round_trips() - state.incomplete_sessions[session_id]
+        state.first_mask_round_trips.setdefault(session_id, max(elapsed, 0))
+        if self.find_selection(session_id, shard_index):
+            del state.incomplete_sessions[session_id]
             for listener in self.listeners:
                 listener(session_id, shard_index)
 
     def _begin_dealings(self) -> None:
-        if self._debouncer.is_holding:
+        own_index = self._services.own_index
+        if self._debouncer.is_holding or own_index in self._context.fraudulent_dealers:
             return
-        own_index, now = self._services.own_index, self._services.clock.count_round_trips()
         for shard_index, state in self._shards.items():
-            if (
-                state.dealing
-                or not state.incomplete_sessions
-                or own_index in self._context.fraudulent_dealers
-            ):
+            if state.dealing or not state.incomplete_sessions or self._is_uploading():
                 continue
-            delay = self._compute_delay_round_trips(state)
             due_ids = [
-                session_id
-                for session_id, opened_at in state.incomplete_sessions.items()
-                if max(now - opened_at, 0) >= delay and own_index not in self._masks[session_id, shard_index]
+                key
+                for key in self._list_due_sessions(state)
+                if own_index not in self._masks[key, shard_index]
             ]
             if session_ids := self._context.select_batch(due_ids, MAX_BATCH_LENGTH // ROW_COUNT):
                 scope = self._context.create_scope(session_ids, own_index, 1, shard_index)
@@ -186,14 +189,39 @@ class LaneMasks:
                 self._services.counters["entry_dealt_lane_masks"] += 1
                 self._services.clock.set_active(True)
 
-    def _compute_delay_round_trips(self, state: _ShardState) -> float:
-        """The fourth dealer starts soon. Each later one also waits for a slow upload of its predecessor."""
+    def _list_due_sessions(self, state: _ShardState) -> list[bytes]:
+        """Each further dealer also allows for one upload: as slow as the first one, or else the slowest."""
         dealers = [holder for holder in state.holders if holder not in self._context.fraudulent_dealers]
-        turn = dealers.index(self._services.own_index) - LANE_MASK_COUNT
-        if turn < 0:
-            return 0.0
-        length = (1 + ROW_COUNT) * sum(map(self._context.get_aligned_length, state.incomplete_sessions))
-        return (turn + 2) * TURN_ROUND_TRIPS + turn * self._context.estimate_upload_round_trips(length)
+        turn = dealers.index(self._services.own_index) - LANE_MASK_COUNT + 1
+        if turn <= 0:
+            return list(state.incomplete_sessions)
+        now, watch_peer = self._services.clock.count_round_trips(), self._services.failure_detector.watch_peer
+        waits = {
+            key: now - opened_at - (turn + 1) * TURN_ROUND_TRIPS
+            for key, opened_at in state.incomplete_sessions.items()
+        }
+        if max(waits.values()) < 0:
+            return []
+        is_anybody_dealing = not all(watch_peer(dealer).is_down for dealer in dealers[:LANE_MASK_COUNT])
+        max_upload = is_anybody_dealing * len(self._shards) * self._estimate_upload_round_trips(waits)
+        return [
+            key
+            for key, wait in waits.items()
+            if wait >= turn * min(max_upload, 2 * state.first_mask_round_trips.get(key, max_upload))
+        ]
+
+    def _is_uploading(self) -> bool:
+        """Return whether a long dealing may still fill the uplink. Its evidence would wait behind another."""
+        for dealing in filter(None, (state.dealing for state in self._shards.values())):
+            upload_round_trips = self._estimate_upload_round_trips(dealing.header.scope.session_ids)
+            is_long = upload_round_trips > TURN_ROUND_TRIPS
+            if is_long and dealing.backoff.elapsed_round_trips < upload_round_trips + TURN_ROUND_TRIPS:
+                return True
+        return False
+
+    def _estimate_upload_round_trips(self, session_ids: Iterable[bytes]) -> float:
+        length = (1 + ROW_COUNT) * sum(map(self._context.get_aligned_length, session_ids))
+        return self._context.estimate_upload_round_trips(length)
 
     def _end_dealing(self, state: _ShardState) -> None:
         if state.dealing is not None:
