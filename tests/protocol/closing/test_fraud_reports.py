@@ -84,7 +84,7 @@ def test_owner_cannot_accuse_its_issuer_of_a_mask_that_the_issuer_did_not_sign(m
     """The owner signs the header itself, so only the issuer's signature binds the issuer."""
     network, _, _, report = commit_false_sharing(Role.MASK)
     verify_report(network.roster, report)
-    monkeypatch.setattr("peermean.protocol.repair.fraud_reports.verify_header", lambda roster, header: None)
+    monkeypatch.setattr("peermean.protocol.repair.fraud_reports.verify_header", lambda *_: None)
     forged = replace(report, header=replace(report.header, issuer_signature=bytes(64)))
     with pytest.raises(ProtocolViolationError, match="lacks the issuer's signature"):
         verify_report(network.roster, forged)
