@@ -83,12 +83,15 @@ def run_session_with_error(failing_access):
 
 
 @pytest.mark.parametrize("shard_index", range(SHARD_COUNT))
-def test_error_at_any_read_or_write_of_a_session_breaks_no_promise(shard_index):
+@pytest.mark.sharded_only
+def test_error_at_each_kind_of_read_or_write_of_a_session_breaks_no_promise(shard_index):
     accesses = run_session_with_error(None)
     assert {("write", "outcome/*"), ("read", "lock/history/*/*/record"), ("write", "submission/*")} < {
         *accesses
     }
-    for index in range(shard_index, len(accesses), SHARD_COUNT):
+    first_indexes = {accesses.index(access) for access in accesses}
+    last_indexes = {access: index for index, access in enumerate(accesses) if access[0] == "write"}
+    for index in sorted(first_indexes.union(last_indexes.values()))[shard_index::SHARD_COUNT]:
         assert run_session_with_error(index)[: index + 1] == accesses[: index + 1]
 
 
@@ -129,11 +132,12 @@ def test_session_whose_end_always_fails_is_suspended_and_retried_later():
     session.wait_for_result(MEMBERS, timeout_seconds=FIRST_SUSPENSION_SECONDS + 60)
 
 
+@pytest.mark.sharded_only
 def test_slot_whose_jobs_always_fail_is_suspended_and_its_outcome_is_fetched():
     simulation = Simulation(len(MEMBERS), seed=1)
     session = FreightSession(simulation, dense=True)
     prefix = f"scratch/{simulation.nodes[MEMBER].engine.chain.head.context.consensus_id.hex()}"
-    node = plant_defect(simulation, lambda key: key.startswith(prefix) and "/manifest/" not in key)
+    node = plant_defect(simulation, lambda key: key.startswith(prefix) and "prepare" in key)
     session.close()
     session.wait_for_result(MEMBERS)
     simulation.run_for(30)

@@ -213,13 +213,18 @@ def _check_statistics(spec: SessionSpec) -> None:
         )
 
 
-def _check_group_count(spec: SessionSpec, member_count: int) -> None:
+def count_sums(spec: SessionSpec, member_count: int) -> int:
+    """Return how many sums the session opens separately. Its vector has a few elements for each."""
     slot_count = 1
     if spec.needs_buckets:
         slot_count += int(list_edge_elements(spec, member_count)[-1]) + 1
     if spec.objective is not None and spec.objective.is_tabulated:
         slot_count += spec.objective.grid_size
-    group_count = spec.lane_count * slot_count
+    return spec.lane_count * slot_count
+
+
+def _check_group_count(spec: SessionSpec, member_count: int) -> None:
+    group_count = count_sums(spec, member_count)
     if group_count > MAX_GROUP_COUNT:
         raise LimitExceededError(
             f"{spec.lane_count} lanes with these statistics have {group_count} separately opened sums, "
