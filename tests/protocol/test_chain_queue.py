@@ -36,12 +36,12 @@ def test_organizer_with_many_sessions_does_not_starve_another(simulation, monkey
     sessions = [
         FreightSession(simulation, number, dense=True, organizer=2 * (number == 8)) for number in range(9)
     ]
-    monkeypatch.setattr(rules, "MAX_SESSION_COUNT", 1)
+    monkeypatch.setattr(rules, "MAX_SESSION_COUNT", 2)
     first_slot_number = simulation.nodes[0].engine.chain.head.number
     for session in sessions:
         session.close()
     assert_all_counted(sessions)
-    assert len(set(map(get_slot_number, sessions))) == len(sessions)
+    assert len(set(map(get_slot_number, sessions))) >= len(sessions) / 2
     assert get_slot_number(sessions[-1]) <= first_slot_number + 2
 
 

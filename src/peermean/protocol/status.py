@@ -57,6 +57,8 @@ class SessionStatus(msgspec.Struct, frozen=True):
         msgspec.UNSET
     )
     """Only an engine that shares an input at its submission sets it."""
+    early_submitter: str | None = None
+    """The member whose input fixed the history while an earlier session of the topic had no result."""
 
     @property
     def is_final(self) -> bool:

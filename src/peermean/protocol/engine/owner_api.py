@@ -22,7 +22,7 @@ from peermean.protocol.sessions.announcement import prepare_spec, sign_announcem
 from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.protocol.sessions.outcome import StatisticsListener
-from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, SessionRecord
+from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, MAX_UNFINISHED_SUMS, SessionRecord
 from peermean.protocol.status import LossCause, SessionStatus
 from peermean.statistics.contribution import Limit
 from peermean.statistics.contribution_report import ContributionReport
@@ -31,6 +31,7 @@ from peermean.statistics.repeats.differencing import summarize_submission
 from peermean.statistics.repeats.exposure_report import Exposure, ExposureReport
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, validate_structure
+from peermean.statistics.validation import count_sums
 
 _CANNOT_VOTE_REASON = "since its start, this node has reached too few members within two hops to vote"
 _FORK_LIMIT_REASON = (
@@ -177,7 +178,7 @@ class OwnerApi(ABC):
             raise UnavailableError(_NOT_READY_MESSAGE)
         record = self._registry.find_own_session(self._own_index, spec)
         if record is None:
-            self._check_announcement_allowed()
+            self._check_announcement_allowed(spec)
             sequence = self._registry.announcement_counts.get(self._own_index, 0)
             announcement = sign_announcement(self._roster, identity, sequence, encoded_spec)
             record = self._lifecycle.add_announcement(announcement, spec)
@@ -445,7 +446,7 @@ class OwnerApi(ABC):
                 "lacks later protections; ask its organizer to announce it again"
             )
 
-    def _check_announcement_allowed(self) -> None:
+    def _check_announcement_allowed(self, spec: SessionSpec) -> None:
         if not self.accepts_announcements:
             raise ConflictError(f"roster version {self._roster.version} is superseded")
         is_caught_up = self._lifecycle.catch_up.has_all_announcements(self._own_index)
@@ -454,4 +455,10 @@ class OwnerApi(ABC):
         if not self._registry.is_below_session_limit(self._own_index):
             raise LimitExceededError(
                 f"this organizer already has {MAX_UNFINISHED_SESSIONS} unfinished sessions"
+            )
+        sum_count = count_sums(spec, self._roster.member_count)
+        if sum_count > (free_count := self._registry.count_free_sums(self._own_index)):
+            raise LimitExceededError(
+                f"the session has {sum_count} separately opened sums, and this organizer's unfinished "
+                f"sessions leave {free_count} of {MAX_UNFINISHED_SUMS}; close or cancel some first"
             )

@@ -70,6 +70,7 @@ def build_status(
         exclusion_reason=record.exclusion_reason if is_outcome_durable else None,
         age_seconds=age_seconds,
         awaited_members=awaited_names,
+        early_submitter=record.early_submitter,
     )
 
 

@@ -18,12 +18,15 @@ from peermean.protocol.sessions.skipped import SkippedSequences
 from peermean.protocol.status import Observation
 from peermean.statistics.names import normalize_name
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec, is_same_spec
+from peermean.statistics.validation import count_sums
 
 PERIOD_DIGEST_SIZE = 12
 _INVALID_PREFIX = "invalid-announcement/"
 _PERIOD_INDEX_KEY = "own-periods-indexed"
 MAX_UNFINISHED_SESSIONS = 256
 """Per organizer. A member admits twice as many while it lacks a consumed one. Invalid ones count too."""
+MAX_UNFINISHED_SUMS = 2_000_000
+"""Per organizer, so that none can block another. It bounds the shares that each holder stores."""
 MAX_FORKED_SESSIONS = 128
 """Per organizer. One that loses its disk, or cheats, can sign two announcements with one sequence number."""
 
@@ -57,6 +60,10 @@ class SessionRecord(msgspec.Struct):
     """This member's; see `outcome_poll`."""
     is_closed_without_input: bool = False
     """Whether a process that had checked its disk found no input after the submissions had ended."""
+    sum_count: int = 0
+    """Its separately opened sums, or 0 if an earlier release has stored it."""
+    early_submitter: str | None = None
+    """The member whose request had it admitted while an earlier session of its topic had no result."""
     slot_number: int | None = None
     """The slot that consumed it, once its outcome is stored."""
     finished_at: float | None = None
@@ -212,6 +219,10 @@ class Registry:
     def is_below_session_limit(self, organizer: int, is_session_missing: bool = False) -> bool:
         return self.count_free_sessions(organizer, is_session_missing) > 0
 
+    def count_free_sums(self, organizer: int) -> int:
+        records = (record for record in self.unfinished.values() if record.organizer == organizer)
+        return MAX_UNFINISHED_SUMS - sum(record.sum_count for record in records)
+
     def count_free_sessions(self, organizer: int, is_session_missing: bool = False) -> int:
         """Return how many further announcements of `organizer` are within its limit."""
         count = len(self._list_limited_sequences(organizer))
@@ -276,6 +287,7 @@ class Registry:
             spec.period,
             announced_at=self._host.get_unix_seconds(),
             closes_at=spec.closes_at,
+            sum_count=count_sums(spec, self._roster.member_count),
             is_outdated=spec.encoding_version == 1,
             announced_history_id=history_id,
             is_fork=announcement.sequence < self.announcement_counts.get(announcement.organizer, 0),

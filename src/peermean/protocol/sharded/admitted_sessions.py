@@ -218,6 +218,10 @@ class AdmittedSessions:
             spec.objective is not None and session.layout.needs_price_agreement,
             min(spec.grace_seconds, INPUT_CALL_SECONDS),
         )
+        if admission.requester is not None:
+            record = self._registry.unfinished[session_id]
+            record.early_submitter = self._services.roster.members[admission.requester].name
+            self._registry.save_record(record)
         self._pipeline.open_session(session)
         state.session, state.terms = session, terms
         self._apply_event(session_id, SessionEvent.SOURCES_FETCHED)

@@ -18,6 +18,7 @@ from peermean.protocol.sessions.migration import migrate_to_shards
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
+from peermean.protocol.sharded.admission import AdmissionRequests
 from peermean.protocol.sharded.admitted_sessions import AdmittedSessions
 from peermean.protocol.sharded.counted_members import CountedMembers
 from peermean.protocol.sharded.input_migration import InputMigration
@@ -81,6 +82,7 @@ class ShardedChain(BaseChain[ShardedSlot]):
         """Called with each decision that moves the head."""
         self.update_listeners: list[Callable[[], None]] = []
         self.finish_listeners: list[Callable[[bytes], None]] = []
+        self.admission_requests = AdmissionRequests(services, self._awaits_admission, self.queue_update)
         self._submissions = submissions
         self._counted_members = CountedMembers(
             services.roster, registry, outcomes, self._find_value, self._may_have_voted
@@ -163,6 +165,22 @@ class ShardedChain(BaseChain[ShardedSlot]):
             listener(session_id)
         self.queue_update()
 
+    def request_admissions(self) -> None:
+        """Request that of each deferred session to which this member, or the migration, has to write."""
+        needed_ids = {
+            session_id
+            for session_id in filter(self._awaits_admission, self._registry.unfinished)
+            if not self.inputs.is_settled(session_id) or session_id in self.barrier.distances
+        }
+        if needed_ids:
+            for session_id in filter(
+                needed_ids.__contains__, self.head.agreement.rules.list_deferred_sessions()
+            ):
+                self.admission_requests.request_admission(session_id)
+
+    def _awaits_admission(self, session_id: bytes) -> bool:
+        return session_id in self._registry.unfinished and session_id not in self.sessions.states
+
     def _update_slots(self) -> None:
         host = self._services.host
         for session_id in self.sessions.open_sessions():
@@ -171,6 +189,7 @@ class ShardedChain(BaseChain[ShardedSlot]):
         self._update_half_opened_sessions()
         self.migration.update_state()
         self.barrier.update_state()
+        self.request_admissions()
         self.sessions.close_sessions(self.eligibility, self.barrier.distances)
         for session_id, record in self._registry.unfinished.items():
             if record.is_half_opened:
@@ -216,6 +235,7 @@ class ShardedChain(BaseChain[ShardedSlot]):
             self.pool,
             self._counted_members,
             self.others,
+            self.admission_requests,
             self.eligibility,
             self._latest_value,
         )

@@ -3,16 +3,19 @@
 | Agenda item    | Requires                                              | Effect                          |
 |----------------|-------------------------------------------------------|---------------------------------|
 | Admission      | Not admitted or consumed; the topic's newest history  | Holders accept its inputs       |
+|                | and the conditions of `admission`                     |                                 |
 | Cancellation   | Not consumed; the organizer's signature               | Consumed as refused             |
 | Closed session | Admitted earlier; a certified snapshot of every shard | Consumed, as opened or refused  |
 
 `amendment_rules` has the other items.
-A snapshot is final, so a session with too few inputs is refused at once. No item depends on another, except
-that the sessions of one period count each member only in the first that is opened.
+A snapshot is final, so a session with too few inputs is refused at once. The sessions of one period count
+each member only in the first that is opened.
 """
 
+import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Container, Iterator, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -27,11 +30,13 @@ from peermean.protocol.core.quorum import MemberMask, encode_bitmap
 from peermean.protocol.lineage.succession import Succession
 from peermean.protocol.phases.composition.messages import Composition, Participant
 from peermean.protocol.sessions.registry import Registry, SessionRecord
+from peermean.protocol.sharded.admission import AdmissionRequests, OpenSessions
 from peermean.protocol.sharded.admitted_sessions import AdmittedSessions
 from peermean.protocol.sharded.amendment_rules import OVERTAKEN_REASON, AmendmentRules, decode_expelled
 from peermean.protocol.sharded.counted_members import CountedMembers
 from peermean.protocol.sharded.other_chains import OtherChains
 from peermean.protocol.sharded.pool import CertificatePool
+from peermean.protocol.sharded.transitions import SessionStage
 from peermean.protocol.sharded.values import Admission, Agenda, Opening, RepeatConsent, SlotValue
 from peermean.statistics.versions import FORMAT_VERSION
 
@@ -52,6 +57,7 @@ class SlotRules:
         pool: CertificatePool,
         counted_members: CountedMembers,
         others: OtherChains,
+        requests: AdmissionRequests,
         eligibility: Eligibility,
         previous: SlotValue | None,
     ) -> None:
@@ -64,18 +70,34 @@ class SlotRules:
         self._sessions = sessions
         self._pool = pool
         self._counted_members = counted_members
+        self._requests = requests
         self._eligibility = eligibility
 
     def has_ready_session(self) -> bool:
         return any(self._iterate_ready_sessions())
 
     def list_ready_sessions(self) -> list[bytes]:
-        """Return the sessions that this member would admit, cancel or open now. Admitted ones come first."""
-        keys = sorted(
-            self._iterate_ready_sessions(),
-            key=lambda key: (key != ROSTER_CHANGE_ID, key not in self.admissions),
-        )
-        return keys[:MAX_SESSION_COUNT]
+        """Return the sessions that this member would admit, cancel or open now.
+
+        Admitted ones come first, and the organizers take turns.
+        """
+        turn_counters = defaultdict[tuple[bool, int], Iterator[int]](itertools.count)
+
+        def assign_rank(session_id: bytes) -> tuple[bool, int]:
+            if session_id == ROSTER_CHANGE_ID:
+                return False, -1
+            is_new = session_id not in self.admissions
+            return is_new, next(turn_counters[is_new, self._registry.unfinished[session_id].organizer])
+
+        return sorted(self._iterate_ready_sessions(), key=assign_rank)[:MAX_SESSION_COUNT]
+
+    def list_deferred_sessions(self) -> list[bytes]:
+        """Return the sessions that are not admitted unless a member requests that, or another one ends."""
+        records = self._list_admissible_sessions()
+        due_ids = {
+            record.session_id for record in self._select_due_sessions(records, self._requests.requests)
+        }
+        return [record.session_id for record in records if record.session_id not in due_ids]
 
     def list_cancelled_sessions(self) -> list[bytes]:
         return [item.session_id for item in self._eligibility.list_cancellations(self.admissions)]
@@ -95,7 +117,8 @@ class SlotRules:
         certificates = self._pool.list_certificates(closed_ids)
         agenda = Agenda(tuple(participants), tuple(cancellations), tuple(closed_ids), tuple(certificates))
         items = self.amendments.build_items(agenda, other_records, ROSTER_CHANGE_ID in ready_ids, is_retry)
-        return replace(agenda, roster_items=items)
+        requests = filter(None, (self._requests.requests.get(item.session_id) for item in participants))
+        return replace(agenda, roster_items=items, requests=tuple(requests))
 
     def list_exempt_sessions(self, agenda: Agenda) -> tuple[bytes, ...]:
         return self._sessions.list_exempt_sessions(agenda.participants)
@@ -110,7 +133,14 @@ class SlotRules:
         items = agenda.roster_items
         amendment = amendment or self.amendments.find_amendment(items.next_roster_id)
         self._check_structure(agenda)
+        requesters = {item.session_id: item.member for item in agenda.requests}
         if not all(map(self._may_admit, agenda.participants)):
+            return None
+        records = [self._registry.unfinished[item.session_id] for item in agenda.participants]
+        records.sort(
+            key=lambda record: record.session_id in requesters or self._eligibility.is_closed(record)
+        )
+        if self._select_due_sessions(records, requesters) != records:
             return None
         if not self._eligibility.are_cancellations_allowed(self._roster, agenda.cancellations):
             return None
@@ -130,7 +160,11 @@ class SlotRules:
         admissions = [item for key, item in self.admissions.items() if key not in consumed_ids]
         admissions += [
             Admission(
-                item, self._eligibility.slot_number, FORMAT_VERSION, item.session_id in agenda.exempt_ids
+                item,
+                self._eligibility.slot_number,
+                FORMAT_VERSION,
+                item.session_id in agenda.exempt_ids,
+                requesters.get(item.session_id),
             )
             for item in agenda.participants
         ]
@@ -181,12 +215,42 @@ class SlotRules:
             yield ROSTER_CHANGE_ID
         yield from self.list_cancelled_sessions()
         for session_id, record in self._registry.unfinished.items():
-            is_ready = self._may_open if session_id in self.admissions else self._may_propose_admission
-            if record.signed_cancellation is None and (is_ready(record) or self.amendments.has_item(record)):
+            if record.signed_cancellation is None and (
+                (session_id in self.admissions and self._may_open(record)) or self.amendments.has_item(record)
+            ):
                 yield session_id
+        for record in self._select_due_sessions(self._list_admissible_sessions(), self._requests.requests):
+            yield record.session_id
 
-    def _may_propose_admission(self, record: SessionRecord) -> bool:
-        return self._eligibility.may_propose(record) and self.amendments.may_admit(record)
+    def _list_admissible_sessions(self) -> list[SessionRecord]:
+        return [
+            record
+            for session_id, record in self._registry.unfinished.items()
+            if session_id not in self.admissions
+            and record.signed_cancellation is None
+            and self._eligibility.may_propose(record)
+            and self.amendments.may_admit(record)
+            and not self.amendments.has_item(record)
+        ]
+
+    def _select_due_sessions(
+        self, records: Sequence[SessionRecord], requested_ids: Container[bytes]
+    ) -> list[SessionRecord]:
+        """Return those of `records` that one agenda may admit. Each is a predecessor of the later ones."""
+        if not records:
+            return []
+        open_sessions = OpenSessions(
+            self._registry.unfinished[key] for key in self._sessions.list_sessions(*SessionStage)
+        )
+        due_records = []
+        for record in records:
+            is_needed = record.session_id in requested_ids or self._eligibility.is_closed(record)
+            if open_sessions.has_capacity(record) and (
+                is_needed or not open_sessions.has_predecessor(record)
+            ):
+                open_sessions.add_session(record)
+                due_records.append(record)
+        return due_records
 
     def _may_open(self, record: SessionRecord) -> bool:
         return self._pool.is_complete(record.session_id) and self._find_counted_mask(record) is not None
@@ -211,6 +275,11 @@ class SlotRules:
             used_certificates.update(map(id, certificates))
         if len(used_certificates) != len(agenda.certificates):
             raise ProtocolViolationError("the agenda has a snapshot certificate that no session uses")
+        requested_ids = {item.session_id for item in agenda.requests}
+        if len(requested_ids & {item.session_id for item in agenda.participants}) != len(agenda.requests):
+            raise ProtocolViolationError("the agenda has a request that no admission uses")
+        for request in agenda.requests:
+            request.verify(self._roster)
         for certificate in agenda.certificates:
             self._pool.verify_certificate(certificate)
 

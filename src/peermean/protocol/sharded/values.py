@@ -13,6 +13,7 @@ from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import Close
 from peermean.protocol.lineage.succession import MAX_RESERVED_COUNT, Deferral, Succession
 from peermean.protocol.phases.composition.messages import Participant
+from peermean.protocol.sharded.admission import AdmissionRequest
 from peermean.protocol.snapshot.certificates import SnapshotCertificate
 
 _AGENDA_LIMIT = msgspec.Meta(max_length=MAX_SESSION_COUNT)
@@ -25,6 +26,8 @@ class Admission(msgspec.Struct, array_like=True, frozen=True):
     """That of the session's outcome. With the specification and the histories, it determines the layout."""
     is_exempt: bool = False
     """Whether it is one of `Agenda.exempt_ids`."""
+    requester: int | None = None
+    """The member that had it admitted before the result of an earlier session of its topic."""
 
     @property
     def session_id(self) -> bytes:
@@ -58,6 +61,8 @@ class Agenda(msgspec.Struct, array_like=True, frozen=True):
     exempt_ids: Annotated[tuple[bytes, ...], _AGENDA_LIMIT] = ()
     """The `participants` from before release 0.4.0. Without bands, they need only `minimum_inputs`."""
     roster_items: RosterItems = RosterItems()
+    requests: Annotated[tuple[AdmissionRequest, ...], _AGENDA_LIMIT] = ()
+    """For the open `participants` whose topic has an admitted, unfinished session."""
 
     @property
     def session_ids(self) -> list[bytes]:
