@@ -1,0 +1,21 @@
+# Regressions that the released fault tests found in the sharded engine
+
+The tests of earlier bug fixes were run on the [sharded engine](../sharded-engine.md). Each either passed, was ported, or tested only the dealing after the close.
+
+| Fault | Cause | Repair |
+|---|---|---|
+| A restore of all nodes from `node backup` revived a withdrawn input | Restored witnesses let a member vote, and the holders took that as a confirmation of their registers | A holder whose disk is unverified abstains in the sessions that were open in its backup |
+| After a lost disk, a second session of a period acknowledged an input that its manifest would drop | Only an outcome or a decision restored the lock | The period is locked while an unfinished session may count the lost input |
+| An organizer with over 128 closed sessions delayed all others | The agenda took sessions in the order of their announcements | Organizers take turns |
+| Closing a session took 3 to 4 s while announcements crossed a 20 Mbit/s uplink, and 32% of those bytes were sent twice | Chunks were small only during a slot's consensus, which no longer covers the close | They are small while any closed session runs |
+
+## A restore of all nodes
+
+Release 0.4.0 discarded the restored inputs and let members submit again. Holders cannot do the same: if only some of them are restored, erasing their entries silently loses acknowledged inputs.
+So they abstain. The session takes no input and is delayed at its close, until its organizer cancels it and announces it again. A holder that was frozen in its backup has lost nothing, and continues.
+
+## Promises that changed
+
+- `grace_seconds` always delays the freeze, by at most 20 s. No holder can see a request that has not reached it yet.
+- A withdrawal needs a write quorum of holders, instead of 5 neighbors. Without that, its period stays locked until the session ends.
+- Lost disks add up over a session's lifetime. Once 20 of a shard's 64 indexes abstain it takes no input, and with 29 the session must be cancelled.
