@@ -16,7 +16,7 @@ The engine that deals after the close stays the default meanwhile, and the two m
 ## Decisions
 
 **The admission fixes the histories, not the announcement.** An organizer could otherwise choose its bands, and the announcement would need a new format. The coordinator names the topic's newest histories, and voters check them as before.
-The cost: a session that is announced while its predecessor is open gets the history before that one. The old engine chose at the close.
+The old engine chose at the close, so [the admission waits](admission.md) while the topic has an unfinished session.
 
 **Certified snapshots are flooded.** Sending them only to the coordinator is cheaper, but then no voter can tell a silent coordinator from a shard without a quorum, and views would rotate with growing timeouts for as long as a session waits.
 With the flood, a view's timer runs only on a member that could propose itself. The composition phase and retries are gone.
@@ -87,7 +87,6 @@ In the simulator, with the history checker:
 
 ## Known faults
 
-- **A session that is announced before its predecessor's result never gets that history,** even if its inputs come days later. An organizer that announces a series ahead thus freezes the bands, or keeps them off. Admitting a session only when a member first needs it would narrow that.
 - **Beyond an organizer's limit of forks,** a member that has ever lost its disk does not vote for a period with a fork that never ran ([sweep](sharded-sweep.md)).
 
 ## Not built
@@ -95,5 +94,4 @@ In the simulator, with the history checker:
 - **Roster amendments as chain entries** (rules 29 and 32 to 37). Each roster version still has its own engine and chain, and the counted members are indexes of that version. Across versions only the member's own locks apply. Nobody is expelled.
 - **Light members.** `InputRequests` and the entry's submitter need no holder role.
 - **Fraud proofs in the chain.**
-- **A limit on the total length of open sessions.** Only the 256 unfinished sessions per organizer bound it. Nothing limits how many slots sum at once.
 - The cheater strategies of `testing/cheaters` and `benchmarks.fault_sweep` run only the old engine. `ShardedFaultRun` has no cheaters, forks, clock faults or damaged values.

@@ -8,6 +8,7 @@ import pytest
 
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError, InvalidInputError, UnavailableError
+from peermean.protocol.sessions import migration
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.statistics.catalog import LaneSpec
@@ -131,6 +132,7 @@ def test_locks_of_the_first_release_are_normalized_at_the_start(simulation):
         f"lock/{compute_digest('period', 'Van', '2027-01')[:12].hex()}/{session_id}": b"\x92\x01\xc2",
         f"lock/summary/{session_id}/1": blake2s(b"a, 01").digest()[:8] + np.float64(5).tobytes(),
     }
+    del node.disk[migration._MIGRATED_KEY]
     simulation.restart(MEMBER)
     for period, message in (("2027-01 ", "already have a submission"), ("2027-02", "mostly repeats")):
         other_id = simulation.announce(msgspec.structs.replace(spec, period=period))
