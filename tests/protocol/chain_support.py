@@ -1,6 +1,7 @@
 """Frame filters and cheating proposers for the tests of the chain."""
 
 from collections import defaultdict
+from unittest.mock import patch
 
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.quorum import get_leader
@@ -8,6 +9,7 @@ from peermean.protocol.core.slots import compute_rotation_seed
 from peermean.protocol.phases.composition.messages import Composition, Participant
 from peermean.protocol.sessions.history import compute_summary_digest
 from peermean.protocol.sessions.outcome import verify_outcome
+from peermean.protocol.sharded.agreement import AgendaAgreement
 from peermean.protocol.sharded.pipeline import Pipeline
 from peermean.statistics.versions import FORMAT_VERSION
 from peermean.testing.engine_adapter import describe_frame
@@ -43,6 +45,21 @@ def wait_for_manifest(session):
     simulation, session_id = session.simulation, bytes.fromhex(session.id)
     chains = [simulation.nodes[member].engine.chain for member in simulation.list_live_members()]
     simulation.run_until(lambda: any(chain.find_slot(session_id) for chain in chains), 10, 0.0005)
+
+
+def close_in_one_slot(*sessions):
+    """Close `sessions`, and suspend the chain until every member has all their snapshots."""
+    simulation = sessions[0].simulation
+    chains = [node.engine.chain for node in simulation.nodes]
+    with patch.object(AgendaAgreement, "update_state"):
+        for session in sessions:
+            session.close()
+        session_ids = [bytes.fromhex(session.id) for session in sessions]
+        simulation.run_until(
+            lambda: all(item.pool.is_complete(key) for item in chains for key in session_ids)
+        )
+    for node in simulation.nodes:
+        node.execute(node.host, node.engine.chain.queue_update)
 
 
 def record_openings(monkeypatch):

@@ -31,7 +31,17 @@ def get_leader_of_view(role, view):
 
 
 def encode_empty_value():
-    return encode(SlotValue(COORDINATOR, Agenda(), (), (), Checkpoint(), (), ()))
+    return encode(
+        SlotValue(
+            coordinator=COORDINATOR,
+            agenda=Agenda(),
+            openings=(),
+            refusals=(),
+            checkpoint=Checkpoint(),
+            admissions=(),
+            consents=(),
+        )
+    )
 
 
 def sign_quorum(digest, signers=range(MEMBER_COUNT)):

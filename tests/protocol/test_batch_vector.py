@@ -5,14 +5,14 @@ import numpy as np
 import pytest
 
 from peermean.crypto.field import encode_vector
-from peermean.protocol.core.frames import Close
-from peermean.protocol.sessions.announcement import sign_close
 from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.testing.contribution_checks import check_figures
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
-from tests.protocol.chain_support import deliver_frames, get_slot_number, record_openings
+from tests.protocol.chain_support import close_in_one_slot, get_slot_number, record_openings
+
+pytestmark = pytest.mark.sharded_only
 
 MEMBERS = range(12)
 
@@ -22,26 +22,17 @@ def simulation():
     return Simulation(len(MEMBERS), seed=1)
 
 
-def close_sessions(*sessions):
-    """Deliver all closes to each member in one batch of frames, so that the sessions share a slot."""
-    simulation = sessions[0].simulation
-    closes = [sign_close(simulation.identities[0], Close(bytes.fromhex(item.id))) for item in sessions]
-    for member in MEMBERS:
-        deliver_frames(simulation, member, *closes)
-
-
 def read_outcome(simulation, session):
     return simulation.nodes[0].engine.owner.get_outcome(session.id)
 
 
-@pytest.mark.sharded_only
 def test_each_session_of_a_slot_counts_its_own_members(simulation):
     submitters = [MEMBERS[:11], MEMBERS[2:9], MEMBERS[1:11:2]]
     sessions = [
         FreightSession(simulation, index, lane_count, members, dense=True)
         for index, (lane_count, members) in enumerate(zip((6, 6, 40), submitters, strict=True))
     ]
-    close_sessions(*sessions)
+    close_in_one_slot(*sessions)
     for index, session in enumerate(sessions):
         result = session.wait_for_result(MEMBERS)
         assert session.list_counted(result) == list(submitters[index])
@@ -49,12 +40,11 @@ def test_each_session_of_a_slot_counts_its_own_members(simulation):
     assert len(set(map(get_slot_number, sessions))) == 1
 
 
-@pytest.mark.sharded_only
 def test_session_with_too_few_inputs_is_refused_alone_and_is_not_opened(simulation, monkeypatch):
     openings = record_openings(monkeypatch)
     refused = FreightSession(simulation, 0, submitters=range(4), dense=True)
     other = FreightSession(simulation, 1, dense=True)
-    close_sessions(refused, other)
+    close_in_one_slot(refused, other)
     assert len(other.wait_for_result(MEMBERS).counted) == len(MEMBERS)
     progress = decode_outcome(read_outcome(simulation, refused)).progress
     assert (progress.refusal, progress.opening) == ("too few inputs: 4 of the required 5", None)
@@ -62,14 +52,13 @@ def test_session_with_too_few_inputs_is_refused_alone_and_is_not_opened(simulati
     assert openings.keys() == {other.id}
 
 
-@pytest.mark.sharded_only
 def test_modes_mix_in_one_batch(simulation):
     protected = [
         FreightSession(simulation, index, lane_count, dense=True, mode="protected")
         for index, lane_count in enumerate((7, 30))
     ]
     exact = FreightSession(simulation, 2, mode="exact")
-    close_sessions(*protected, exact)
+    close_in_one_slot(*protected, exact)
     exact.wait_for_result(MEMBERS)
     for session in protected:
         simulation.wait_until_final(session.id, MEMBERS)
@@ -93,7 +82,7 @@ def test_outcome_discloses_no_other_session(simulation):
     sessions = [
         FreightSession(simulation, index, submitters=MEMBERS[index:], dense=True) for index in range(2)
     ]
-    close_sessions(*sessions)
+    close_in_one_slot(*sessions)
     for session in sessions:
         session.wait_for_result(MEMBERS)
     own, other = (read_outcome(simulation, session) for session in sessions)

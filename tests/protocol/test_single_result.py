@@ -13,6 +13,7 @@ from peermean.testing.scenario import FreightSession
 from tests.protocol.chain_support import (
     MEMBERS,
     assert_all_counted,
+    close_in_one_slot,
     create_sessions,
     create_simulation,
     deliver_frames,
@@ -48,8 +49,7 @@ def test_restart_after_fetching_one_outcome_of_a_slot_opens_no_other_again(seed,
 
     with monkeypatch.context() as patch:
         filter_frames(simulation, patch, reveals_certificate)
-        fetched.close()
-        hidden.close()
+        close_in_one_slot(fetched, hidden)
         simulation.wait_until_final(fetched.id, MEMBERS)
     collectors = [member for member in MEMBERS if simulation.get_status(member, hidden.id) == "done"]
     assert 1 <= len(collectors) <= 3

@@ -75,8 +75,9 @@ def test_open_session_is_not_reported_as_closed_while_its_fork_runs():
 def test_refusal_in_the_slot_of_a_lost_disk_does_not_lock_the_period():
     simulation = create_simulation()
     session = FreightSession(simulation, dense=True, submitters=[])
-    finish_session(session, "cancel_session")
     second_id = simulation.announce(replace(session.spec, grace_seconds=1))
+    simulation.submit(ORGANIZER, second_id, session.market.get_submission(ORGANIZER))  # It is admitted now.
+    finish_session(session, "cancel_session")
     restart_without_outcome(session, MEMBER)
     assert simulation.get_status(MEMBER, session.id) != "refused"
     simulation.submit(MEMBER, second_id, session.market.get_submission(MEMBER))
