@@ -27,10 +27,11 @@ from benchmarks.fault_load.host import run_host
 from benchmarks.fault_load.record import Start, read_records
 from benchmarks.fault_load.replay import Replay
 from benchmarks.fault_load.report import build_report
-from benchmarks.fault_load.settings import LEADER_ROLES, Settings
+from benchmarks.fault_load.settings import Settings
 from peermean.cluster.plan import PORTS_PER_NODE, allocate_ports
 from peermean.cluster.processes import Cluster, create_cluster
 from peermean.documents import load_document, save_document
+from peermean.testing.cheaters.sharded import COORDINATOR_STRATEGIES
 
 SETTINGS_FILE_NAME = "fault-load.json"
 MAX_PRINTED_VIOLATIONS_PER_CHECK = 10
@@ -39,7 +40,7 @@ SETTING_DESCRIPTIONS = {
     "seed": "determines keys, tokens, data and faults",
     "first_port": "local: ignored, because it allocates free ports",
     "organizers": "those of the burst",
-    "leader_strategies": f"each leads one of the first slots, of {', '.join(LEADER_ROLES)}",
+    "leader_strategies": f"each leads one of the first slots, of {', '.join(COORDINATOR_STRATEGIES)}",
     "cheating_waves": "this many initial waves have sessions of a cheating organizer",
     "mass_fault_delay_seconds": "a mass fault starts within this long after each close",
     "mass_fault_seconds": "its duration",

@@ -4,7 +4,10 @@ import asyncio
 import contextlib
 import copy
 import json
+import os
 import signal
+import subprocess
+import sys
 import time
 
 import pytest
@@ -355,6 +358,13 @@ def test_log_error_is_recorded_before_the_run_ends(tmp_path, monkeypatch):
 
     asyncio.run(run_until_error())
     assert list_errors() == [(3, line)]
+
+
+def test_help_lists_the_leader_strategies():
+    command = [sys.executable, "-m", "benchmarks.fault_load", "--help"]
+    assert "forging-coordinator" in subprocess.check_output(
+        command, env=os.environ | {"COLUMNS": "400"}, text=True
+    )
 
 
 def test_cheating_leaders_lead_early_slots():
