@@ -53,6 +53,7 @@ Quorums count share indexes. † marks a rule that rests on an argument alone. T
 9. † The sessions of one header have one rank. If it is manual, each has a live call that began before the attempt.
 10. Once any attempt of a call has sent `Certify` or signed its withdrawal, the call gets no definite failure: it is pending. "Superseded" needs a higher version with 45 `Registered`.
     † "Closed" needs the signed close, or 17 frozen indexes.
+    † The engine encrypts each verifier's signature for the writer, so the writer's stored certificate takes the place of `Certify` here, as the second signature does in rule 7.
 
 36 receipts suffice although they can miss a pending version. Its 20 honest promises meet every write quorum, so no lower version can be acknowledged afterwards. Refusing in the first phase only saves work.
 

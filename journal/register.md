@@ -30,7 +30,7 @@ for the proposer and two for the signers.
 - A withdrawal has a second signature, made after 36 promises. Otherwise one holder could report an abandoned withdrawal.
 - The rank precedes the key generation. Otherwise a standing submission under a new key would replace a withdrawal.
 - Certified entries ignore the byte budget, since one missing share makes a holder useless. Their certificates bound them.
-- An input is pending from the moment that a group gets the receipts, not from the certificate's arrival.
+- An input is pending from its certificate's arrival. That needs the verifiers' signatures to reach only the owner. Otherwise it would be pending from `Certify`, and a restart would leave it so.
 
 A model-made review of the first version found these faults. Each has a test.
 

@@ -4,22 +4,22 @@ A model that wrote none of the code attacked [the sharing](sharing.md), [the reg
 It read the code, and ran in-process tests and the seeded simulator, with at most 2 cheaters per group. The review is model-made, and its own two repairs have had no second reader.
 
 **It found no way to shift a sum, to count an invalid input, to omit or revive an acknowledged request, or to frame a member.** One cheater could block a session forever, which is fixed.
-**The design had no forward secrecy against a cheater, which [prekeys](prekeys.md) restore,** and one cheater can still raise an exception in honest verifiers.
+**The design had no forward secrecy against a cheater, which [prekeys](prekeys.md) restore,** and one cheater could raise an exception in honest verifiers.
 
 ## Fixed
 
 | | Attack | Repair | Test in `tests/protocol` |
 |---|---|---|---|
 | 1 | Receipts covered the statement, but holders store a share under the version's digest, which also covers the rank and `allows_repeat`. An owner or a lane-mask dealer changed one of those, and got the new version signed with the old receipts. Nobody had its shares, so a snapshot with it could never open | A receipt covers the version's digest | `entry/test_receipt_reuse.py` |
-| 2 | An issuer withholds its evidence, and the owner's call ends before the issuer's timeout. That dealing never ended, and four of them blocked the owner in all sessions | At the limit, the oldest dealing without a call ends | `entry/test_limits.py` |
+| 2 | An issuer withholds its evidence, and the owner's call ends before the issuer's timeout. That dealing never ended, and four of them blocked the owner in all sessions | A dealing ends with its calls | `entry/test_limits.py` |
 | 3 | A full verifier evicted the evidence of the owner with the most bytes. Cheaters that each kept slightly less pending evicted an honest entry at every arrival | Bytes are weighted by their age. Cheaters must now refill the 48 MB while the honest entry is in transit | `entry/test_evidence_eviction.py`, with a scaled limit |
 | 4 | A dealer pushes false shares of uncertified sharings, up to 80 per role and session. Each began a recovery that could not finish, and kept its offsets in memory | A recovery needs the sharing's certificate. That costs a mask's holder one round trip | `closing/test_uncertified_fraud.py` |
 
 Fault 1 lay between two checked parts: the sharing identifies an entry by its statement, and the models by its version.
 
-## Open
+## Fixed after the review
 
-Each has an expected failure and a passing control in `tests/open_bugs/test_sharded_entry.py`.
+These are the attacks as they were found. [Tunnels and fragments](tunnels.md) repair 6 and 7, and [halving a stalled batch](entry.md#decisions) repairs 8. The lane masks' budget is now 8.
 
 **5. Later key files reveal inputs to a cheater.** A stream depends only on the dealer's one-time key and the holder's long-term exchange key. One verifier can request all 48 offsets of both sharings, and with later key files it computed all 64 shares of each.
 Limiting those requests is no repair: the key files give the 16 stream-only shares, so 4 cheating indexes with offsets in each of the two shards complete the input. And 16 cheating indexes need only one later key per shard to pass the privacy threshold.
@@ -56,7 +56,7 @@ a standing submission to a newer one waits as long as the older one is unfinishe
 |---|---|
 | 3, 5, 6, 7, 9, 10, 14, 17, 18, 19 | Followed |
 | 4 | The order is followed. Key generations and stable member IDs are not built, so a replaced key still writes in the sessions of its version |
-| 8 | A withdrawal is always written. The read of 36 holders is not built |
+| 8 | A withdrawal is always written. The read of 36 holders [was added later](entry.md#reading-the-own-register) |
 | 11, 12 | Followed since repair 1. The retention of old exchange keys was not examined |
 | 13 | Followed, except that the budget has one key generation |
 | 15 | Followed for the freeze. The forwarding of the close is outside these packages, and was not tested |

@@ -72,11 +72,21 @@ Three inventories do not guarantee completeness, which would take 36. Verifiers 
 
 Per peer and round of the clock, replies are limited to 1 MB, fraud proofs to 16, and a shard's snapshot frames to 512 sessions. A signer accepts 4 snapshots per proposer and session.
 
+## Refusing a fraudulent dealer
+
+Without a consequence, a dealer can cause the same recovery in every session. The accuser therefore floods its proof with the signed header. Each member verifies and stores one per dealer, and names that dealer in its observations.
+Holders give it no further receipts, owners skip it as an issuer, and lane-mask dealers take its turn. Its certified entries stay valid and are repaired (rule 23), and it can withdraw.
+
+| Option | Verdict |
+|---|---|
+| A chain entry, as first planned | It needs a new slot value, and the proof's offset in every vote's input. Nothing needs agreement: 29 informed indexes already deny a certificate |
+| **A flood between neighbors, offered again every 15 s** | It also reaches an empty disk. A proof above 2 MiB is not flooded, since every member stores it and a cheater can accuse itself |
+
+The refusal lasts for the sessions of one roster version. A member whose key was stolen, or whose memory was faulty, is accepted again after any amendment, normally the one that replaces its key.
+
 ## Not built
 
-- **A fraud proof does not enter the chain.** The share is recovered, but the dealer is neither named nor refused, and can cause the same work in every session.
 - **A holder that lost its disk** recovers only the shares for which it gave no receipt, since verifiers keep no other offsets. It does not report, and is absent from the opening of those sessions.
 - **The order of proposers does not adapt.** While both of a shard's first two are away, each close costs a timeout of 2 round trips, at least 0.2 s.
-- **No relay between two outbound-only members.** Such a holder needs a signer with an address for each missed share.
 - **A false inventory** causes up to 41 useless requests per item before they end. Its size is bounded, but its sender is not avoided afterwards.
 - Nothing here was measured on node processes, or with full tables. The safety arguments had no second reader.

@@ -71,5 +71,4 @@ Without faults, the mean member sends 44 KB in 39 frames for one session, and 1,
 - Fewer bytes in small rosters. Among 9 members each has about 7 indexes per shard and is a replica of most sessions, so it uploads about 100 V (computed).
 - Another shard of the block as a source. If all 8 groups of one shard fail, each of their subscribers decodes shares.
 - A retry if a share becomes unreadable after its repair. That holder stays silent until it restarts.
-- Relays between outbound-only members. One that reaches neither 6 honest members of a group nor 36 true shares gets no totals.
 - A quota over all peers. Each peer can fetch every published value again after 1.6 s, or after a longer time in a large batch, and after each link loss.
