@@ -22,7 +22,7 @@ The last slots lie 1, 4, 16 and so on up to 4^9 slots ahead, or up to twice that
 | A member without state | One `PrekeyQuery` to any full member returns all bundles, 140 KB at 1,000 members |
 | No work per session | A holder publishes again after an hour or 1,024 slots, and only if the chain has advanced |
 
-Safe deletion depends on slots alone. Time decides only when a bundle is replaced, and when a revocation begins.
+A sealed chain deletes all its prekeys after its last session. Safe deletion depends on the chain alone. Time decides only when a bundle is replaced, and when a revocation begins.
 
 ## Rejected on paper
 
