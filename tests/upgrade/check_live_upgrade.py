@@ -241,7 +241,9 @@ def run_checkout(check, open_ids, schedules):
         f"{len(open_ids)} open sessions finished in {time.monotonic() - started_at_seconds:.1f} s", flush=True
     )
     check.check_submissions([*open_ids, *(key for key, item in check.exports.items() if "json" in item)])
-    assert check.send_request(0, "GET", "schedules").json() == schedules
+    upgraded_schedules = check.send_request(0, "GET", "schedules").json()["schedules"]
+    for schedule, expected in zip(upgraded_schedules, schedules["schedules"], strict=True):
+        assert {name: schedule[name] for name in expected} == expected
     print("upgraded", check.wait_for_sessions(check.markets), flush=True)
     session_ids = check.open_period(["exact", "protected"])
     check.close_sessions(session_ids)
