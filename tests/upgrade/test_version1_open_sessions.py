@@ -8,7 +8,7 @@ import pytest
 
 from peermean.errors import ConflictError
 from peermean.membership.roster import FAULT_BOUND
-from peermean.protocol.core.frames import Inventory, decode_frame, encode
+from peermean.protocol.core.frames import Inventory, encode
 from peermean.statistics.spec import LEGACY_ENCODING_VERSION, decode_encoded_spec, decode_spec, encode_spec
 from peermean.testing.freight import generate_market
 from peermean.testing.simulator import Simulation
@@ -45,6 +45,7 @@ def test_session_takes_inputs_only_if_an_honest_neighbor_had_it_before_the_upgra
 
 def test_first_input_is_accepted_if_the_announcement_precedes_most_inventories():
     simulation, market, session_id = upgrade_with_open_session(MEMBER)
+    decode_frame = simulation.nodes[0].engine.decode_frame
     simulation.delay_frames(
         lambda source, destination, data: (
             source != 0 and destination == MEMBER and isinstance(decode_frame(data), Inventory)
