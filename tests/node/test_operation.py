@@ -11,6 +11,7 @@ from peermean.alliance.approvals import assemble_roster
 from peermean.alliance.drafts import RosterChanges, create_next_draft
 from peermean.alliance.member_directory import MemberDirectory
 from peermean.errors import ForbiddenError
+from peermean.protocol.sharded.slot import EXPELLED_REASON
 from tests.node.support import TIMEOUT_SECONDS, finish_session, open_session, run_cluster, wait_until
 
 AUTOMATION = """
@@ -73,6 +74,7 @@ def test_invalid_roster_file_is_reported_and_ignored(cluster):
     path.unlink()
 
 
+@pytest.mark.sharded_only
 def test_expulsion_and_key_rotation_take_effect_without_a_restart(cluster):
     clients = [node.create_client() for node in cluster.nodes]
     members = [MemberDirectory(Path(node.config_file)) for node in cluster.nodes]
@@ -97,7 +99,7 @@ def test_expulsion_and_key_rotation_take_effect_without_a_restart(cluster):
         clients[-1].create_session(done_market.get_spec_document("expelled", "2027-01"))
 
     old_result = finish_session(clients[:-1], running_id, running_market)
-    assert old_result.counted == [node.name for node in cluster.nodes]
+    assert old_result.excluded == {cluster.nodes[-1].name: EXPELLED_REASON}
     new_id, new_market = open_session(clients[:-1], seed=3)
     assert finish_session(clients[:-1], new_id, new_market).counted == [
         node.name for node in cluster.nodes[:-1]

@@ -30,7 +30,7 @@ def create_session(
     max_volume: Annotated[int | None, typer.Option(help="The cap on a volume.")] = None,
     mode: Annotated[str | None, typer.Option(help="protected or exact.")] = None,
     grace_seconds: Annotated[
-        float | None, typer.Option(help="Count members that are absent this long at the close; default: 0.")
+        float | None, typer.Option(help="Time for pending inputs at the close, up to 20; default: 0.")
     ] = None,
     attributes: Annotated[
         str | None,

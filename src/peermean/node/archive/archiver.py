@@ -53,7 +53,7 @@ VERIFICATION_MIN_UPTIME_SECONDS = 600
 
 _VERIFICATION_TIME_KEY = "node/archive-verified-at"
 _SHARED_PREFIXES = (LOCK_PREFIX, "node/checked-files/", "node/approved-terms/", "webhook/")
-_ROSTER_PREFIXES = ("submission/", "announced-spec/", "period/", "result-count/")
+_ROSTER_PREFIXES = ("submission/", "announced-spec/", "period/", "result-count/", "counted-versions/list/")
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 
 logger = logging.getLogger(__name__)

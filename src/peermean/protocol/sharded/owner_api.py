@@ -33,6 +33,7 @@ UNKNOWN_INPUT_REASON = (
 _DAMAGED_INPUT_REASON = (
     "this node's copy of its submission was damaged on its disk; what was acknowledged still holds"
 )
+_MIGRATION_REASON = "it waits for members to share the inputs that they stored before the upgrade"
 _UNRESOLVED_VERSION_MESSAGE = "this node is asking the holders which of its submissions was counted; retry"
 
 
@@ -156,7 +157,10 @@ class ShardedOwnerApi(OwnerApi):
         """A disk that may be old shows `pending`, until it has read its register from the holders."""
         inputs, reader = self._chain.inputs, self._chain.pipeline.entry.reader
         if record.finished_at is not None:
-            return "committed" if record.is_counted else "none"
+            is_counted = record.is_counted
+            if is_counted is None:  # Releases before 0.3.0 did not store it.
+                is_counted = record.has_input and record.refusal is None
+            return "committed" if is_counted else "none"
         if (
             not inputs.is_settled(record.session_id)
             or record.session_id in self._chain.migration.unshared_ids
@@ -199,6 +203,8 @@ class ShardedOwnerApi(OwnerApi):
                 "agreement",
                 self._describe_missing_snapshots(session_id) or chain.others.describe_wait(record) or reason,
             )
+        elif session_id in chain.barrier.distances:
+            phase, reason = "queued", _MIGRATION_REASON
         else:
             phase = "queued"
         return RunningState(
