@@ -11,6 +11,7 @@ import pytest
 
 from peermean.api.documents import Schedule
 from peermean.node.automation.runner import Automation
+from peermean.node.automation.schedules import ScheduleStore
 from tests.files.support import create_spec
 from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
 from tests.node.test_standing_rules import announce_session, wait_for_input, write_file
@@ -106,7 +107,9 @@ def test_schedule_that_is_deleted_during_another_announcement_is_not_announced()
     engines.scheduler.guard.history.is_suspended.return_value = False
     engines.scheduler.guard.store.is_stopped = False
     config = Mock(recurring_sessions=(), standing_submissions=())
-    automation = Automation(config, engines, sessions, Mock(list_schedules=schedules.copy), Mock())
+    schedule_store = ScheduleStore(Mock(), sessions, "organizer")
+    schedule_store.list_schedules = schedules.copy
+    automation = Automation(config, engines, sessions, schedule_store, Mock())
 
     async def run_pass():
         await automation.run_due_actions(can_announce=True)

@@ -14,7 +14,8 @@ from tests.node.test_store import open_store
 def test_repeated_deletion_waits_for_the_disk(tmp_path):
     sessions = mock.Mock(wait_until_durable=mock.AsyncMock(), get_organizer=lambda _: "organizer")
     sessions.get_session.return_value = mock.Mock(topic="van", id="01")
-    sessions.get_session_policy().min_period_hours = 0
+    sessions.get_session_policy.return_value = mock.Mock(min_period_hours=0, min_data_age_days=0)
+    sessions.find_rows.return_value = []
 
     async def run():
         async with open_store(tmp_path) as store:
