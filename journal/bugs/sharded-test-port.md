@@ -7,7 +7,7 @@ The tests of earlier bug fixes were run on the [sharded engine](../sharded-engin
 | A restore of all nodes from `node backup` revived a withdrawn input | Restored witnesses let a member vote, and the holders took that as a confirmation of their registers | A holder whose disk is unverified abstains in the sessions that were open in its backup |
 | After a lost disk, a second session of a period acknowledged an input that its manifest would drop | Only an outcome or a decision restored the lock | The period is locked while an unfinished session may count the lost input |
 | An organizer with over 128 closed sessions delayed all others | The agenda took sessions in the order of their announcements | Organizers take turns |
-| A close took 3 to 4 s instead of 0.2 s, and announcements were fetched twice, with 9 members on 20 Mbit/s | About 50 lane masks were dealt for an admitted session of 50,000 lanes instead of about 12, 557 MB in all | **Open.** Smaller chunks of announcements during the close, and four times the dealers' upload allowance, did not help |
+| A close took 3 to 4 s instead of 0.2 s, and announcements were fetched twice, with 9 members on 20 Mbit/s | About 50 lane masks were dealt for an admitted session of 50,000 lanes instead of about 12, 557 MB in all | The dealers now wait for slow uploads: 13 dealings and 165 MB. With 40 sessions of 2,000 lanes, announcements are still fetched twice. Smaller chunks during the close did not help |
 
 ## A restore of all nodes
 

@@ -39,6 +39,7 @@ def test_turnout_does_not_show_whether_a_month_has_rows(cluster, period):
     rules.write_file(cluster, "pending", "lane,cost,shipped\nA,1700,2026-12-02\n", rules.EXPORTED_AT)
     session_id = rules.announce_session(cluster, "pending", period)
     wait_until(lambda: has_warning(member, f"session {session_id}: "))
+    wait_until(lambda: member.get_session(session_id).input_state != "pending")
     assert member.get_session(session_id).has_input
 
 
@@ -49,5 +50,6 @@ def test_session_with_four_inputs_that_have_lanes_is_refused(empty_count):
     for member in range(4, 4 + empty_count):
         owner = simulation.nodes[member].engine.owner
         owner.submit_input(session.id, create_empty_submission(session.spec), False, standing=PLACEHOLDER)
+    simulation.run_for(1)
     session.close()
     assert wait_for_status(session).status == "refused"
