@@ -89,11 +89,11 @@ def test_altered_first_file_gives_way_to_its_copy_and_an_altered_copy_to_the_fil
     with run_alliance(tmp_path, late_indexes=[5]) as alliance:
         node, client, directory = alliance.nodes[5], alliance.clients[5], tmp_path / "late-rosters"
         roster = alliance.assemble_amendment("exposure_budget=61")
+        stop_node(node, signal.SIGTERM)
         alliance.install_version(roster, alliance.early_nodes)
         value = {"alliance": "other", "version": 3, "previous_id": bytes(32)}[field]
         altered = Roster(replace(roster.document, draft=replace(roster.draft, **{field: value})))
         get_roster_path(directory, 1).unlink()
-        stop_node(node, signal.SIGTERM)
         for file_roster, expected in (altered, altered), (roster, roster), (altered, roster):
             save_roster(file_roster, get_roster_path(directory, 2))
             with run_node(node):

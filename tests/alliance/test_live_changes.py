@@ -8,6 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 
 from peermean.alliance.approvals import assemble_roster
@@ -74,6 +75,7 @@ def assert_genesis_records(node, version_count):
             assert sum(key.endswith(genesis_key) for key in database.list_keys()) == version_count
 
 
+@pytest.mark.dealing_only
 def test_stalled_network_recovers_after_suspension_and_members_return(tmp_path):
     with run_cluster(tmp_path, node_count=18) as cluster:
         # The graph depends on the ports. The quorum is 12, and a member with 4 live neighbors cannot vote.
@@ -169,13 +171,10 @@ def run_doctor(node, expected_code=ExitCode.SUCCESS):
     return {item["subject"]: item["code"] for item in findings if item["code"] not in ("ok", "disk-low")}
 
 
-def test_doctor_tells_failures_apart(tmp_path):
+@pytest.mark.dealing_only
+def test_doctor_finds_a_running_node_with_a_stale_roster(tmp_path):
     with run_cluster(tmp_path, node_count=12) as cluster:
-        observer, stopped, paused, rekeyed, stale = cluster.nodes[:5]
-        assert run_doctor(observer) == {}
-        output = run_command("doctor", "--config", observer.config_file)
-        assert all(word in output for word in ("ready at", "absence", "integrity"))
-
+        observer, stale = cluster.nodes[0], cluster.nodes[4]
         with run_with_own_rosters(stale):
             others = [node for node in cluster.nodes if node is not stale]
             install_roster(
@@ -185,6 +184,24 @@ def test_doctor_tells_failures_apart(tmp_path):
             wait_for_version(others, 2)
             assert run_doctor(observer) == {stale.name: "stale-peer-roster"}
             assert run_doctor(stale, ExitCode.FAILURE)[observer.name] == "stale-roster"
+
+
+def test_doctor_tells_failures_apart(tmp_path):
+    with run_cluster(tmp_path, node_count=12) as cluster:
+        observer, stopped, paused, rekeyed, stale = cluster.nodes[:5]
+        assert run_doctor(observer) == {}
+        output = run_command("doctor", "--config", observer.config_file)
+        assert all(word in output for word in ("ready at", "absence", "integrity"))
+
+        with run_with_own_rosters(stale):
+            others = [node for node in cluster.nodes if node is not stale]
+        changes = RosterChanges(policy={"minimum_inputs": 6})
+        install_roster(
+            others,
+            adopt_changes(others, changes, [name for name in observer.neighbors if name != stale.name][:3]),
+        )
+        wait_for_version(others, 2)
+        assert run_doctor(stale, ExitCode.FAILURE)[observer.name] == "stale-roster"
 
         kill_nodes([stopped])
         shutil.rmtree(stopped.state_directory)

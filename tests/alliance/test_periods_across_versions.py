@@ -147,7 +147,12 @@ TOO_FEW_REPLIES = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize(
-    "absent_count", [3, *(pytest.param(count, marks=TOO_FEW_REPLIES) for count in (4, 5))]
+    "absent_count",
+    [
+        2,
+        pytest.param(3, marks=pytest.mark.dealing_only),
+        *(pytest.param(count, marks=[TOO_FEW_REPLIES, pytest.mark.dealing_only]) for count in (4, 5)),
+    ],
 )
 def test_member_without_the_first_version_takes_an_input_with_neighbors_down(tmp_path, absent_count):
     with run_alliance(tmp_path, node_count=9, late_indexes=[8]) as alliance:
@@ -255,6 +260,7 @@ def submit_without_neighbors(tmp_path, policy_setting):
             return client.submit_file(session_ids[1], create_file(2100))
 
 
+@pytest.mark.dealing_only
 def test_new_member_takes_an_input_with_all_neighbors_down(tmp_path):
     assert submit_without_neighbors(tmp_path, "share_earlier_results=true")
 
@@ -420,6 +426,7 @@ def test_replaced_key_is_not_counted_twice_after_its_earlier_neighbors_have_left
                 assert_period_locked(owner, session_id, first_id)
 
 
+@pytest.mark.dealing_only
 @pytest.mark.parametrize("lost_count", [7, 8])
 def test_one_neighbor_with_the_newest_roster_keeps_a_period_locked(tmp_path, lost_count):
     with run_alliance(tmp_path, node_count=9, late_indexes=range(lost_count)) as alliance:

@@ -26,8 +26,15 @@ def is_admitted(identity, member):
     return status is ProbeStatus.REACHABLE
 
 
-@pytest.mark.parametrize("removal", ["suspended", "expelled"])
-def test_replaced_key_stays_refused_after_its_member_is_removed(tmp_path, removal):
+@pytest.mark.parametrize(
+    ("removal", "is_counted"),
+    [
+        ("suspended", True),
+        pytest.param("expelled", True, marks=pytest.mark.dealing_only),
+        pytest.param("expelled", False, marks=pytest.mark.sharded_only),
+    ],
+)
+def test_replaced_key_stays_refused_after_its_member_is_removed(tmp_path, removal, is_counted):
     with run_alliance(tmp_path) as alliance:
         owner = alliance.nodes[9]
         old_identity = open_directory(owner).identity
@@ -37,9 +44,10 @@ def test_replaced_key_stays_refused_after_its_member_is_removed(tmp_path, remova
         alliance.install_version(roster := alliance.assemble_amendment(**{removal: [owner.name]}))
         alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
         assert not any(is_admitted(old_identity, member) for member in roster.members)
-        assert owner.name in alliance.finish_session(session_id, index=9).counted
+        assert (owner.name in alliance.finish_session(session_id, index=9).counted) == is_counted
 
 
+@pytest.mark.dealing_only
 def test_expelled_organizer_gets_no_new_input_also_after_a_lost_disk(tmp_path):
     with run_alliance(tmp_path, late_indexes=[0], standing_indexes=range(1, 10)) as alliance:
         clients = alliance.clients
@@ -68,6 +76,7 @@ def test_expelled_organizer_gets_no_new_input_also_after_a_lost_disk(tmp_path):
             alliance.submit_cost(late_id, 9)
 
 
+@pytest.mark.dealing_only
 def test_late_session_gets_no_input_that_the_newest_policy_forbids(tmp_path):
     with run_alliance(tmp_path, late_indexes=[0]) as alliance:
         alliance.install_version(alliance.assemble_amendment("allow_exact=false"), alliance.early_nodes)
@@ -97,6 +106,7 @@ def test_restore_is_reported_when_only_a_superseded_version_shows_it(tmp_path):
         assert (state_loss.cause, state_loss.paused_topics) == ("old-disk", [STANDING_TOPIC])
 
 
+@pytest.mark.dealing_only
 def test_late_session_readmits_the_removed_members(tmp_path):
     with run_alliance(tmp_path, node_count=13, late_indexes=[0]) as alliance:
         removed_nodes = alliance.nodes[9:]
@@ -230,6 +240,7 @@ def test_member_that_is_suspended_with_a_rotation_finishes_its_session(tmp_path)
         assert removed.name in alliance.finish_session(session_id).counted
 
 
+@pytest.mark.dealing_only
 def test_endorsed_session_readmits_the_witnesses_of_a_withdrawal(tmp_path):
     with run_alliance(tmp_path, node_count=13, late_indexes=[0]) as alliance:
         removed_names = alliance.nodes[5].neighbors[-4:]

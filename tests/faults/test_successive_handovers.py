@@ -3,12 +3,12 @@
 from functools import partial
 from unittest.mock import Mock
 
-from peermean.protocol.core.frames import WitnessStore, decode_frame
-from peermean.protocol.engine.engine import Engine
+from peermean.protocol.core.frames import WitnessStore
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
 from peermean.testing.simulated_node import SimulatedNode
 from peermean.testing.simulator import Simulation
 from tests.faults.test_version_handover import restrict_witnesses, start_version
+from tests.protocol.frame_support import decode_frame
 from tests.protocol.test_concurrent_copies import GROUPS, MEMBER, MEMBER_COUNT, request_vote
 
 NEIGHBORS, SUBSTITUTES = GROUPS[0], set().union(*GROUPS[1:])
@@ -16,7 +16,7 @@ NEIGHBORS, SUBSTITUTES = GROUPS[0], set().union(*GROUPS[1:])
 
 def start_process(simulation, disk):
     """Peers now reach the new process. The previous one keeps its memory."""
-    node = simulation.nodes[MEMBER] = SimulatedNode(simulation, MEMBER, Engine, None)
+    node = simulation.nodes[MEMBER] = SimulatedNode(simulation, MEMBER, simulation.engine_class, None)
     node.disk = dict(disk)
     node.start()
     return node

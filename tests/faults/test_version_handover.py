@@ -1,6 +1,6 @@
 """A member that keeps running begins a roster version with 2F + 1 neighbors, and still never votes twice.
 
-Each version is a separate simulation. `start_version` connects them as `EngineGroup` does.
+Each version is a separate simulation. `start_version` connects them as `EngineSet` does.
 """
 
 import random
@@ -14,7 +14,6 @@ from peermean.protocol.core.frames import (
     WitnessAnswer,
     WitnessQuery,
     WitnessStore,
-    decode_frame,
     encode,
 )
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
@@ -24,6 +23,7 @@ from tests.faults.test_recovery import replace_disk
 from tests.faults.test_stale_inputs import MEMBER, change_input
 from tests.open_bugs.support import parametrize_trigger
 from tests.protocol import test_concurrent_copies as copies
+from tests.protocol.frame_support import decode_frame
 from tests.protocol.test_concurrent_copies import request_vote
 
 
@@ -197,6 +197,7 @@ def test_running_copies_get_at_most_one_handover(seed):
     assert sum(successor.accept_handover.called for successor in successors) <= 1
 
 
+@pytest.mark.dealing_only
 def test_substitutes_do_not_confirm_a_disk_that_lacks_a_withdrawal():
     previous, current = create_versions(copies.MEMBER_COUNT)
     neighbors, node, acknowledge = copies.GROUPS[0], current.nodes[copies.MEMBER], Mock()
