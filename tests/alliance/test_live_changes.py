@@ -211,6 +211,7 @@ def test_doctor_tells_failures_apart(tmp_path):
             assert run_doctor(rekeyed, ExitCode.FAILURE)["roster"] == "wrong-certificate"
             findings = run_doctor(stopped, ExitCode.FAILURE)
         findings.pop("neighbors", None)
+        findings.pop("quorum", None)
         assert findings == {
             "node": "node-down",
             "disk": "missing-state",

@@ -22,7 +22,7 @@ def start_process(simulation, disk):
     return node
 
 
-def test_first_process_awaits_its_substitutes_before_the_next_handover():
+def test_first_process_does_not_repeat_the_handover_of_a_copy():
     first, second, third = (Simulation(MEMBER_COUNT, seed) for seed in (3, 4, 5))
     second.crash(MEMBER)
     third.crash(MEMBER)

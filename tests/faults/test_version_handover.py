@@ -5,6 +5,7 @@ Each version is a separate simulation. `start_version` connects them as `EngineS
 
 import random
 from functools import partial
+from itertools import pairwise
 from unittest.mock import Mock
 
 import pytest
@@ -241,4 +242,24 @@ def test_member_votes_after_two_amendments_with_three_absent_neighbors(interval_
     request_vote(third.nodes[MEMBER], send_vote)
     run_versions(first, second)
     run_versions(second, third)
+    assert send_vote.call_count == 1
+
+
+def test_member_with_four_absent_neighbors_votes_once_after_two_amendments():
+    versions = [*create_versions(copies.MEMBER_COUNT), create_versions(copies.MEMBER_COUNT)[1]]
+    members, send_vote = sorted(set(range(copies.MEMBER_COUNT)).difference(copies.GROUPS[0][-4:])), Mock()
+    for previous, current in pairwise(versions):
+        for member in members:
+            start_version(previous, current, member)
+        run_versions(previous, current)
+    node = current.nodes[copies.MEMBER]
+    request_vote(node, send_vote)
+    current.run_for(4)
+    assert send_vote.call_count == 1
+    assert not node.engine.services.rollback_detector.is_ready
+    for member in copies.MEMBER, *copies.GROUPS[0][-4:]:
+        replace_disk(current, member, GENESIS_RECORDS)
+    request_vote(node, send_vote)
+    current.run_for(10)
+    assert node.engine.services.vote_witnesses.can_vote
     assert send_vote.call_count == 1

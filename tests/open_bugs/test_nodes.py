@@ -13,6 +13,8 @@ from tests.alliance.test_periods_across_versions import (
 from tests.open_bugs.test_exposure import is_rejected
 from tests.open_bugs.test_statistics import expect_failure
 
+pytestmark = pytest.mark.dealing_only
+
 
 @expect_failure("no running node has a trace of the newest version")
 def test_period_stays_locked_while_the_only_members_with_the_newest_roster_are_down(tmp_path):

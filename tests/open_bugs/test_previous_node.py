@@ -4,6 +4,7 @@ import itertools
 from contextlib import suppress
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 
 from peermean.api.config import load_config, save_config
@@ -14,6 +15,8 @@ from tests.alliance.test_periods_across_versions import create_node, run_new_nod
 from tests.node.support import TIMEOUT_SECONDS, wait_until
 from tests.open_bugs.support import parametrize_trigger
 from tests.open_bugs.test_statistics import expect_failure
+
+pytestmark = pytest.mark.dealing_only
 
 MEMBER_COUNT = 18
 EARLY_NEIGHBOR_COUNT = 6

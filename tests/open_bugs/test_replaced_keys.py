@@ -7,10 +7,8 @@ from tests.alliance.support import create_file, run_alliance
 from tests.alliance.test_live_changes import kill_nodes
 from tests.alliance.test_periods_across_versions import create_node, run_new_nodes
 from tests.node.support import TIMEOUT_SECONDS, wait_until
-from tests.open_bugs.support import parametrize_trigger
 from tests.open_bugs.test_exposure import is_rejected
 from tests.open_bugs.test_statistics import expect_failure
-from tests.open_bugs.test_stranded_sessions import submit_with_retries
 
 
 @expect_failure("two remaining neighbors of an earlier version need not answer, because both could cheat")
@@ -37,25 +35,3 @@ def test_period_stays_locked_while_the_last_two_earlier_neighbors_are_down(tmp_p
         assert is_rejected(
             (ConflictError, UnavailableError), client.submit_file, session_id, create_file(2000)
         )
-
-
-@parametrize_trigger("absent_count", 0, 1, "all three remaining neighbors of an earlier version must answer")
-def test_member_takes_an_input_with_one_earlier_neighbor_down(tmp_path, absent_count):
-    with run_alliance(tmp_path, node_count=9) as alliance, contextlib.ExitStack() as resources:
-        pairs = [create_node(alliance, tmp_path, f"new-{index}") for index in range(5)]
-        new_nodes, founders = [node for node, _ in pairs], alliance.nodes
-        owner, request = create_node(alliance, tmp_path, founders[-1].name)
-        roster = alliance.assemble_amendment(
-            added=[item for _, item in pairs],
-            updated=[request],
-            suspended=[node.name for node in founders[3:-1]],
-        )
-        kill_nodes(founders[3:])
-        resources.enter_context(run_new_nodes(roster, [owner, *new_nodes], founders[:3]))
-        client = resources.enter_context(owner.create_client())
-        session_ids = [alliance.announce_session(topic, indexes=[0]) for topic in ("van", "reefer")]
-        for session_id in session_ids:
-            client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
-        wait_until(lambda: client.submit_file(session_ids[0], create_file(3000)))
-        kill_nodes(founders[3 - absent_count : 3])
-        assert submit_with_retries(client, session_ids[1])

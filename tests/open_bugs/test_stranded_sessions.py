@@ -13,6 +13,8 @@ from tests.alliance.test_live_changes import kill_nodes, open_directory
 from tests.alliance.test_periods_across_versions import create_node, run_new_nodes
 from tests.node.support import TIMEOUT_SECONDS, wait_until
 
+pytestmark = pytest.mark.dealing_only
+
 RETRY_TIMEOUT_SECONDS = 10
 
 

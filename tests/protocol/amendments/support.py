@@ -118,6 +118,8 @@ class Network(AmendingSimulation):
         return session_ids
 
     def announce_session(self, period, organizer=0, **fields):
+        self.run_until(lambda: not self.get_member(organizer).holds_announcements, step_seconds=0.002)
+        self.run_until(lambda: self.get_member(organizer).current_engine.owner.is_ready)
         session_ids = self.start_announcement(period, organizer, **fields)
         self.run_until(lambda: session_ids, step_seconds=0.002)
         return session_ids[0]
@@ -188,7 +190,9 @@ class Network(AmendingSimulation):
         expected = get_market(session_id).compute_expected(
             [(rows or {}).get(member, member) for member in counted], ()
         )
-        assert [lane.mean for lane in results[0].lanes] == list(map(expected.get_mean, range(3)))
+        is_published = len(counted) >= roster.policy.contributor_threshold
+        for index, lane in enumerate(results[0].lanes):
+            assert lane.mean == (expected.get_mean(index) if is_published else None)
         return results[0]
 
     def finish_session(self, session_id, members=None, organizer=0, rows=None):

@@ -135,6 +135,8 @@ class SessionService:
         deadline = time.monotonic() + PERIOD_CHECK_TIMEOUT_SECONDS
         while not owner.check_own_period(spec) and time.monotonic() < deadline:
             await asyncio.sleep(_PERIOD_POLL_SECONDS)
+        while self._engines.holds_announcements:
+            await asyncio.sleep(_PERIOD_POLL_SECONDS)
         self._check_storage()
         if self._engines.current is not version:
             return await self.announce_session(spec, check_current)

@@ -32,9 +32,12 @@ class Admission:
                 active_rosters.append(services.roster)
             else:
                 lagging_names.update(transition.list_lagging_neighbors())
-        # A removed node keeps dialing during the transition, because a late session may need it.
-        admits_latest = rosters[-1].find_index(self._identity.name) is not None or any(
-            transition and not transition.has_ended for _, transition in versions
+        # A late session may need an expelled node during the transition. A suspended one awaits its return.
+        is_suspended = any(item.name == self._identity.name for item in rosters[-1].draft.suspended)
+        admits_latest = (
+            is_suspended
+            or rosters[-1].find_index(self._identity.name) is not None
+            or any(transition and not transition.has_ended for _, transition in versions)
         )
         state = rosters[-1], active_rosters, lagging_names, admits_latest
         if state != self._applied_state:

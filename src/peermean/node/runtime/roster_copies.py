@@ -2,12 +2,16 @@
 
 import msgspec
 
+from peermean.membership.amendments import apply_decision
+from peermean.membership.decisions import RosterDecision
 from peermean.membership.roster import Roster, RosterDocument
 from peermean.node.runtime.roster_watcher import RosterWatcher
 from peermean.storage.store import Store
 
 SUCCESSOR_PREFIX = "node/roster-successor/"
-"""Per roster ID, the next version."""
+"""Per roster ID, the next version. That of the chain is only its decision, unless it is the first."""
+
+_copy_decoder = msgspec.msgpack.Decoder(RosterDocument | RosterDecision)
 
 
 class RosterCopyStore:
@@ -20,10 +24,19 @@ class RosterCopyStore:
         if not self._stored_ids and (original := self._find_original(watcher.rosters[0])):
             watcher.replace_chain(original)
         while stored := self._read_successor(watcher.rosters[-1].roster_id):
-            watcher.extend_chain(Roster(msgspec.msgpack.decode(stored, type=RosterDocument)))
+            copy = _copy_decoder.decode(stored)
+            watcher.extend_chain(
+                Roster(copy)
+                if isinstance(copy, RosterDocument)
+                else apply_decision(watcher.rosters[-1], copy)
+            )
         for roster in watcher.rosters:
             if roster.version > 1 and roster.roster_id not in self._stored_ids:
-                previous_id, encoded = roster.draft.previous_id, msgspec.msgpack.encode(roster.document)
+                decision = None if roster is watcher.rosters[0] else roster.document.decision
+                previous_id, encoded = (
+                    roster.draft.previous_id,
+                    msgspec.msgpack.encode(decision or roster.document),
+                )
                 if self._read_successor(previous_id) != encoded:
                     self._store.write(SUCCESSOR_PREFIX + previous_id.hex(), encoded)
                 self._stored_ids.add(roster.roster_id)
@@ -35,8 +48,12 @@ class RosterCopyStore:
         """
         signature = first_roster.document.seed_signature
         for key in self._store.list_recent_keys(SUCCESSOR_PREFIX) if first_roster.version > 1 else ():
-            document = msgspec.msgpack.decode(self._store.read(key) or b"", type=RosterDocument)
-            if document.seed_signature == signature and document.draft != first_roster.draft:
+            document = _copy_decoder.decode(self._store.read(key) or b"")
+            if (
+                isinstance(document, RosterDocument)
+                and document.seed_signature == signature
+                and document.draft != first_roster.draft
+            ):
                 copy = Roster(document)
                 if copy.verify_approval(copy.draft, copy.draft.seed_signers, signature):
                     return copy

@@ -29,6 +29,9 @@ class LinkedChain(Protocol):
     def is_retired(self) -> bool:
         """Whether the chain is sealed, and this member has the outcome of each of its sessions."""
 
+    @property
+    def is_about_to_seal(self) -> bool: ...
+
     def queue_update(self) -> None: ...
 
     def list_closed_sessions(self) -> list[ClosedSession]: ...

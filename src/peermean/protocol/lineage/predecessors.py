@@ -9,7 +9,13 @@ from collections.abc import Callable, Sequence
 from peermean.decoding import ProtocolViolationError
 from peermean.errors import InvalidInputError
 from peermean.membership.member import compute_member_id
-from peermean.membership.roster import Roster, RosterDocument, verify_document, verify_succession
+from peermean.membership.roster import (
+    Roster,
+    RosterDocument,
+    compute_roster_id,
+    verify_document,
+    verify_succession,
+)
 from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.lineage.succession import starts_chain
 
@@ -43,6 +49,8 @@ class PredecessorFetcher:
         """Take the answer of `name`, which must be `source_name`."""
         self.source_name = None
         try:
+            if compute_roster_id(document) != self._rosters[-1].draft.previous_id:
+                raise InvalidInputError("its successor names another one")
             verify_succession(roster := verify_document(document), self._rosters[-1])
             self._rosters.append(roster)
             if self._needs_predecessor():

@@ -112,13 +112,16 @@ class RosterExchange:
             self._awaited_names.clear()
             self._request_roster()
         self._predecessors.handle_round([name for name in self._neighbor_names if name in self._statuses])
-        is_due = self._round_count % STATUS_INTERVAL_ROUNDS == 1 or self.is_stale
-        for name in self._neighbor_names if is_due else ():
+        is_due = self._round_count % STATUS_INTERVAL_ROUNDS == 1
+        for name in self._neighbor_names if is_due or self.is_stale else ():
             self._send_status(name)
-        answer_count = len(self._statuses.keys() & self._neighbor_names)
-        if answer_count <= FAULT_BOUND and self._round_count > STATUS_INTERVAL_ROUNDS:
+        if (
+            is_due
+            and self._round_count > 1
+            and len(self._statuses.keys() & self._neighbor_names) <= FAULT_BOUND
+        ):
             members = self._lineage.latest.members  # The neighbors may all have left.
-            self._send_status(members[self._round_count % len(members)].name)
+            self._send_status(members[self._round_count // STATUS_INTERVAL_ROUNDS % len(members)].name)
 
     def handle_link_loss(self, name: str) -> None:
         if self._statuses.pop(name, None) is not None and name in self._neighbor_names:
@@ -235,6 +238,11 @@ class RosterExchange:
             if isinstance(proof, RosterDecision):
                 roster = apply_decision(lineage.latest, proof)
             else:
+                # The approvals come first, since each of a cheater's member records would cost a pairing.
+                if len(proof.approvers) < lineage.latest.quorum or not lineage.latest.verify_approval(
+                    proof.draft, proof.approvers, proof.approval_signature
+                ):
+                    raise InvalidInputError("no quorum has approved it")
                 verify_succession(lineage.latest, roster := verify_document(proof))
         except InvalidInputError as error:
             raise ProtocolViolationError(f"the offered roster version is invalid: {error}") from error

@@ -149,7 +149,7 @@ class RollbackDetector:
         self._identity = identity
         self._own_index = roster.get_index(identity.name)
         self.witnesses = list_witness_groups(roster, self._own_index)[group_index]
-        self._write_count, self._read_count = compute_thresholds(roster, len(self.witnesses))
+        self.write_count, self._read_count = compute_thresholds(roster, len(self.witnesses))
         self._group_index = group_index
         self._own_key = OWN_KEY + get_group_suffix(group_index)
         self._witness = witness
@@ -321,7 +321,7 @@ class RollbackDetector:
         counters = self._acknowledged_counters
         if peer in counters and frame.epoch == self._progress.epoch and not self.is_superseded:
             counters[peer] = max(counters[peer], frame.counter)
-            witnessed_counter = sorted(counters.values())[-self._write_count]
+            witnessed_counter = sorted(counters.values())[-self.write_count]
             self._is_start_witnessed |= witnessed_counter > 0
             while self._recorded_actions and self._recorded_actions[0][0] <= witnessed_counter:
                 self._recorded_actions.popleft()[1]()

@@ -7,9 +7,10 @@ two running copies could each fence the other in a different group.
 Only the neighbors witness dealings and inputs.
 
 **The handover** to the next roster version is witnessed like a vote, and a member casts it once, so at most
-one of its processes ever has it. In the next version, that process is the *first* once 2F + 1 neighbors have
-answered that they have lost no record and seen no other epoch. It then needs no further answer of any group.
-Every other process needs answers of all but F neighbors, so one that is not faulty gets both queries:
+one of its processes ever has it. In the next version, that process is the *first* once a write quorum of any
+group has answered that it has lost no record and seen no other epoch. It then votes and hands over without
+further answers, although only the neighbors can confirm its inputs. Every other process needs a read quorum
+of each group before it votes, so a witness that is not faulty gets both queries:
 
 - It refuses a lower epoch, whose query must have come second. So no such process has acted, or ever will.
 - A higher epoch checks every group as usual, and so finds or prevents each action of the first process.
@@ -52,12 +53,14 @@ class VoteWitnesses:
         self._refresh_at_seconds = host.get_monotonic_seconds()
         self._has_handover = False
         self._initial_epoch = epoch.value
-        self._first_epoch_witnesses: set[int] = set()
+        self._first_epoch_witnesses: list[set[int]] = [set() for _ in detectors]
+        """Per group."""
 
     @property
     def can_vote(self) -> bool:
         is_checked = all(detector.is_checked for detector in self.detectors)
-        return (is_checked or self.detectors[0].is_first_process) and not self.is_superseded
+        is_first = any(detector.is_first_process for detector in self.detectors)
+        return (is_checked or is_first) and not self.is_superseded
 
     @property
     def is_superseded(self) -> bool:
@@ -72,14 +75,14 @@ class VoteWitnesses:
 
     def hand_over(self, successor: "VoteWitnesses") -> None:
         """`successor` is that of the next version, which this process has begun with genesis records."""
+        epoch = self._epoch.value
 
         def handle_witnessed() -> None:
-            if self.can_vote:
+            # In a later epoch, a group's first check may have shown the handover of a copy.
+            if self.can_vote and self._epoch.value == epoch:
                 successor.accept_handover()
 
-        # A first process can vote before its substitutes have shown the handover of a copy.
-        is_unused = all(item.is_checked and not item.may_have_handed_over for item in self.detectors)
-        if self.can_vote and is_unused:
+        if self.can_vote and not any(item.may_have_handed_over for item in self.detectors):
             for detector in self.detectors:
                 detector.record_handover(handle_witnessed)
 
@@ -97,9 +100,8 @@ class VoteWitnesses:
             detector.handle_acknowledgement(peer, frame)
         elif isinstance(frame, WitnessAnswer):
             detector.handle_answer(peer, frame)
-            is_neighbor = not frame.group_index and peer in detector.witnesses
-            if is_neighbor and frame.is_first_epoch and frame.epoch == self._epoch.value:
-                self._first_epoch_witnesses.add(peer)
+            if peer in detector.witnesses and frame.is_first_epoch and frame.epoch == self._epoch.value:
+                self._first_epoch_witnesses[frame.group_index].add(peer)
                 self._check_first_process()
         else:
             detector.handle_conflict(frame)
@@ -139,8 +141,9 @@ class VoteWitnesses:
     def _check_first_process(self) -> None:
         """After a change of the epoch, this process may itself have acted in a lower one."""
         is_eligible = self._has_handover and self._epoch.value == self._initial_epoch
-        if is_eligible and len(self._first_epoch_witnesses) >= RECEIPT_THRESHOLD:
-            self.detectors[0].confirm_first_process()
+        for detector, witnesses in zip(self.detectors, self._first_epoch_witnesses, strict=True):
+            if is_eligible and len(witnesses) >= detector.write_count:
+                detector.confirm_first_process()
 
     def _count_live_neighbors(self) -> int:
         peers = self._failure_detector.peers

@@ -23,7 +23,7 @@ from peermean.membership.amendments import Amendment, apply_amendment
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap
-from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, PROPAGATION_SECONDS
+from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, PROPAGATION_SECONDS, SEAL_TIMEOUT_SECONDS
 from peermean.protocol.lineage.succession import (
     MAX_DEFERRAL_COUNT,
     MAX_RESERVED_COUNT,
@@ -74,6 +74,12 @@ class AmendmentRules:
         if (change := self._find_change()) is None or not self._is_sealing(change):
             return change
         return change if self._others.has_known(self._version, PROPAGATION_SECONDS) else None
+
+    def is_seal_imminent(self) -> bool:
+        """Return whether a new announcement could be overtaken. A chain that fails to seal ends that."""
+        change = self._find_change()
+        is_sealing = self.state.seal is not None or (change is not None and self._is_sealing(change))
+        return is_sealing and not self._others.has_known(self._version, SEAL_TIMEOUT_SECONDS)
 
     def find_amendment(self, roster_id: bytes | None) -> Amendment | None:
         change = self._find_change() if roster_id else None

@@ -67,6 +67,10 @@ class ChainLink(Component):
             self._registry.unfinished or self._overtaken_ids or outcomes.is_incomplete
         )
 
+    @property
+    def is_about_to_seal(self) -> bool:
+        return self._chain.head.agreement.rules.amendments.is_seal_imminent()
+
     def handle_round(self) -> None:
         if self._chain.succession.seal is not None:
             for record in filter(
@@ -140,6 +144,7 @@ class ChainLink(Component):
             return
         if self.is_retired:
             return
+        others.find_expelled_mask()  # It notes since when each expulsion is known.
         stored = others.find_own_summary()
         if self._chain.succession.seal is None and (
             lineage.rosters[next_version].document.decision

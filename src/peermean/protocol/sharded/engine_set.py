@@ -53,6 +53,13 @@ class EngineSet(ABC):
         return self.engines[-1] if next_version is None or next_version > self.latest_roster.version else None
 
     @property
+    def holds_announcements(self) -> bool:
+        """Whether an organizer should wait for the next version, so that no seal overtakes its session."""
+        engine = self.current_engine
+        chain = self.lineage.chains.get(engine.services.roster.version) if engine else None
+        return chain is not None and chain.is_about_to_seal
+
+    @property
     def has_skipped_version(self) -> bool:
         """Whether an earlier version was missing when the engines started. Only a restart runs it."""
         latest_version = self.latest_roster.version if self.latest_roster else 0

@@ -1,5 +1,6 @@
 """What one chain reads from the member's earlier and later chains and roster versions."""
 
+import math
 from collections.abc import Callable, Collection, Iterator, Sequence
 
 import numpy as np
@@ -60,13 +61,17 @@ class OtherChains:
         return any(chain.has_period(record.compute_period_digest()) for _, chain in later_chains)
 
     def find_expelled_mask(self, min_age_seconds: float = 0.0) -> MemberMask:
-        """Return the members that a later version lists neither as active nor as suspended."""
+        """Return the members that a later version lists neither as active nor as suspended.
+
+        `min_age_seconds` does not apply to the version of this chain's seal, which every voter has.
+        """
         now_seconds = self.services.host.get_monotonic_seconds()
         while roster := self._lineage.rosters.get(self._checked_version + 1):
             self._checked_version, names = roster.version, roster.draft.map_records()
+            is_next = roster.version == self._lineage.find_next_chain_version(self._roster.version)
             for index, member in enumerate(self._roster.members):
                 if member.name not in names:
-                    self._expulsion_times.setdefault(index, now_seconds)
+                    self._expulsion_times.setdefault(index, -math.inf if is_next else now_seconds)
         mask = np.zeros(self._roster.member_count, np.bool_)
         for index, known_at_seconds in self._expulsion_times.items():
             mask[index] = now_seconds - known_at_seconds >= min_age_seconds
