@@ -167,22 +167,28 @@ class UpgradeCheck:
             if session_id in session_ids:
                 assert self.send_request(member, "GET", f"sessions/{session_id}/input").json() == expected
 
-    def stop_during_burst(self, command, session_ids):
-        """Stop the nodes as `cluster down` does, whose start would take longer than the burst."""
-        self.close_sessions(session_ids)
-        time.sleep(self.random.uniform(0, 0.5))
-        Cluster(self.directory).stop()
-        subprocess.run([command, "cluster", "down", "--directory", self.directory], check=True)
-
-    def kill_during_burst(self, session_ids, phase):
-        """Kill all but one node once that one has reached `phase`, and it after reading its results."""
-        member, nodes = self.random.randrange(MEMBER_COUNT), Cluster(self.directory).nodes
+    def start_burst(self, session_ids, member, phase):
+        """Close the sessions, and wait until a random one has `phase` on `member`."""
         session_id = self.random.choice(session_ids)
         self.close_sessions(session_ids)
         while True:
             status = self.get_status(member, session_id)
             if status.get("phase") == phase or status["status"] in ("done", "refused"):
-                break
+                return
+
+    def stop_during_burst(self, command, session_ids, phase):
+        """Stop the nodes as `cluster down` does, whose start would take longer than the burst."""
+        cluster = Cluster(self.directory)
+        self.start_burst(session_ids, 0, phase)
+        phases = Counter(self.get_status(0, item).get("phase") for item in session_ids)
+        cluster.stop()
+        print("stopped in", dict(phases), flush=True)
+        subprocess.run([command, "cluster", "down", "--directory", self.directory], check=True)
+
+    def kill_during_burst(self, session_ids, phase):
+        """Kill all but one node once that one has reached `phase`, and it after reading its results."""
+        member, nodes = self.random.randrange(MEMBER_COUNT), Cluster(self.directory).nodes
+        self.start_burst(session_ids, member, phase)
         time.sleep(0 if phase == "done" else self.random.uniform(0, 0.05))
         for node in nodes[:member] + nodes[member + 1 :]:
             node.send_signal(signal.SIGKILL)
@@ -202,10 +208,10 @@ def convert_to_curves(file):
     return "\n".join(["lane,price,cost", *points]).encode()
 
 
-def run_releases(check, commands, kill_phase, amends_roster):
-    """Return the sessions that are still open, and the schedules. Without `kill_phase`, no node is killed."""
+def run_releases(check, options):
+    """Return the sessions that are still open, and the schedules."""
     open_ids, schedules = [], {"schedules": []}
-    for index, command in enumerate(commands):
+    for index, command in enumerate(options.commands):
         check.start_cluster(command, *(() if index else ("up", "--nodes", str(MEMBER_COUNT))))
         is_first_release = check.send_request(0, "GET", "node").json()["version"] == "0.1.0"
         modes = [None] if is_first_release else ["exact", "protected"]
@@ -219,15 +225,16 @@ def run_releases(check, commands, kill_phase, amends_roster):
         print(command, check.wait_for_sessions(session_ids), flush=True)
         open_ids += [check.open_session(kind, modes[-1], f"open {kind}") for kind in TOPIC_FIELDS]
         check.withdraw_input(WITHDRAWING_MEMBER, open_ids[-len(TOPIC_FIELDS)], is_first_release)
-        if amends_roster:
+        if options.amend:
             check.amend_roster(command)
             open_ids.append(check.open_session("mean", modes[0], "open after the amendment"))
         burst_ids = check.open_period(modes)
         check.open_session("mean", modes[-1], "deadline", closes_at=time.time() + 15)
-        if kill_phase:
-            check.kill_during_burst(burst_ids, kill_phase)
+        phase = KILL_PHASES[options.seed % len(KILL_PHASES)]
+        if options.down:
+            check.stop_during_burst(command, burst_ids, phase)
         else:
-            check.stop_during_burst(command, burst_ids)
+            check.kill_during_burst(burst_ids, phase)
     return open_ids, schedules
 
 
@@ -280,8 +287,7 @@ def main():
     check = UpgradeCheck(Path(tempfile.mkdtemp(prefix="peermean-upgrade-")), options.seed)
     print(f"{check.directory} remains if a check fails", flush=True)
     try:
-        kill_phase = None if options.down else KILL_PHASES[options.seed % len(KILL_PHASES)]
-        run_checkout(check, *run_releases(check, options.commands, kill_phase, options.amend))
+        run_checkout(check, *run_releases(check, options))
     finally:
         Cluster(check.directory).stop()
     shutil.rmtree(check.directory)
