@@ -9,6 +9,7 @@ from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
 from tests.protocol.chain_support import (
     MEMBERS,
     assert_all_counted,
+    close_in_one_slot,
     create_sessions,
     create_simulation,
     get_coordinator,
@@ -38,11 +39,10 @@ def test_organizer_with_many_sessions_does_not_starve_another(simulation, monkey
     ]
     monkeypatch.setattr(rules, "MAX_SESSION_COUNT", 2)
     first_slot_number = simulation.nodes[0].engine.chain.head.number
-    for session in sessions:
-        session.close()
+    close_in_one_slot(*sessions)
     assert_all_counted(sessions)
     assert len(set(map(get_slot_number, sessions))) >= len(sessions) / 2
-    assert get_slot_number(sessions[-1]) <= first_slot_number + 2
+    assert get_slot_number(sessions[-1]) == first_slot_number
 
 
 @pytest.mark.sharded_only
