@@ -13,6 +13,7 @@ from typing import NamedTuple
 from tests.model.engine.batch_model import BatchModel, BatchRule
 from tests.model.engine.close_model import FALSE_SUM, HALF_COUNTED, TWO_OPENINGS, CloseModel, CloseRule
 from tests.model.engine.handover_model import HandoverModel, HandoverRule
+from tests.model.engine.linked_model import LinkedModel, LinkRule
 from tests.model.engine.migration_model import MigrationModel, MigrationRule
 from tests.model.engine.period_model import COUNTED_TWICE, STALE_ROSTER, PeriodModel, PeriodRule
 from tests.model.engine.register_model import (
@@ -93,6 +94,8 @@ SAFE_INSTANCES = {
         RepairModel(remove_cheaters(SHARD_OF_64), 16, has_cheating_dealer=True)
     ),
     "period: 3 sessions, 2 amendments": Instance(PeriodModel(3, 2)),
+    "linked: 4 sessions in 3 chains": Instance(LinkedModel((0, 0, 1, 2))),
+    "linked: 4 sessions in 2 chains": Instance(LinkedModel((0, 0, 1, 1))),
     "handover: 4 members, 3 slots": Instance(HandoverModel(3), run_search=check_votes),
     "successor: 4 members, 4 slots": Instance(SuccessorModel(4), run_search=check_votes),
     "migration": Instance(MigrationModel()),
@@ -193,6 +196,7 @@ _MUTATED_MODELS = {
     CloseRule: partial(CloseModel, SHARD_OF_4),
     RepairRule: partial(RepairModel, SHARD_OF_64, 0, has_cheating_dealer=True),
     PeriodRule: partial(PeriodModel, 2, 1),
+    LinkRule: partial(LinkedModel, (0, 1, 1)),
     HandoverRule: partial(HandoverModel, 2),
     SuccessorRule: partial(SuccessorModel, 3),
     MigrationRule: MigrationModel,
@@ -223,6 +227,7 @@ _MUTATION_VIOLATIONS = {
     PeriodRule.MANIFEST_HAS_EVERY_SHARD: LOST_REQUEST,
     PeriodRule.VOTER_RECOMPUTES_THE_DROPPED_MEMBERS: LOST_REQUEST,
     PeriodRule.REFUSAL_RECORDS_NOBODY: LOST_REQUEST,
+    LinkRule: COUNTED_TWICE,
     HandoverRule: OPENED_TWICE,
     SuccessorRule: OPENED_TWICE,
     MigrationRule: LOST_REQUEST,
@@ -234,6 +239,7 @@ RULES = (
     *CloseRule,
     *RepairRule,
     *PeriodRule,
+    *LinkRule,
     *HandoverRule,
     *SuccessorRule,
     *MigrationRule,

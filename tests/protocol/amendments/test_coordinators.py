@@ -64,8 +64,8 @@ def test_seal_needs_a_valid_amendment_and_must_reserve_the_announced_sessions(st
         (agenda, replace(amendment, approvers=bytes(2)), "no quorum"),
         (build_agenda(next_roster_id=bytes(32)), amendment, "not that of the amended roster"),
         (build_agenda(next_roster_id=roster_id, reserved_ids=2 * (session_id,)), amendment, "twice"),
-        (build_agenda(overtaken_ids=(session_id,)), None, "need an earlier seal"),
-        (build_agenda(overtaken_ids=(session_id,)), amendment, "no next_roster_id"),
+        (build_agenda(refused_ids=(session_id,)), None, "need an earlier seal"),
+        (build_agenda(refused_ids=(session_id,)), amendment, "no next_roster_id"),
     ]:
         with pytest.raises(ProtocolViolationError, match=message):
             rules.derive_value(0, forged_agenda, forged_amendment)
@@ -88,9 +88,9 @@ def test_sealed_chain_takes_no_new_session_no_amendment_and_no_unfounded_item(st
     network.run_on_member(0, partial(owner.announce_session, spec, late_ids.append))
     network.run_for(1)
     rules, late_id = get_rules(network), bytes.fromhex(late_ids[0])
-    assert rules.derive_value(0, build_agenda(overtaken_ids=(late_id,))).refusals
+    assert rules.derive_value(0, build_agenda(refused_ids=(late_id,))).refusals
     assert rules.derive_value(0, Agenda((Participant(late_id, b""),))) is None
-    assert rules.derive_value(0, build_agenda(overtaken_ids=(session_id,))) is None
+    assert rules.derive_value(0, build_agenda(refused_ids=(session_id,))) is None
     assert (
         rules.derive_value(0, build_agenda(deferrals=(Deferral(session_id, 2, later_id, bytes(2)),))) is None
     )

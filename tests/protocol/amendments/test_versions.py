@@ -5,9 +5,9 @@ import pytest
 from peermean.membership.identity import Identity
 from peermean.node.runtime.batches import get_roster_tag
 from peermean.node.runtime.host import get_key_prefix
-from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, SEAL_TIMEOUT_SECONDS
+from peermean.protocol.core.timeouts import ABANDONED_SESSION_SECONDS, MAX_LAG_SECONDS, SEAL_TIMEOUT_SECONDS
 from peermean.protocol.entry.prekey_store import SECRET_PREFIX
-from peermean.protocol.sharded.amendment_rules import OVERTAKEN_REASON
+from peermean.protocol.sharded.amendment_rules import ABANDONED_REASON, OVERTAKEN_REASON
 from peermean.protocol.sharded.slot import EXPELLED_REASON
 from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
 
@@ -141,6 +141,25 @@ def test_expelled_member_is_dropped_and_a_suspended_one_is_counted(is_file, earl
     network.submit_inputs(session_id, [11])
     network.close_session(session_id)
     assert network.wait_for_result(session_id, MEMBERS).excluded == {network.get_name(11): EXPELLED_REASON}
+
+
+def test_open_session_of_an_expelled_organizer_is_refused_after_a_week():
+    network = Network()
+    network.submit_inputs(session_id := network.announce_session("1", organizer=1))
+    network.amend_roster(expelled=[network.get_name(1)])
+    network.crash(1)
+    members = network.list_live_members()
+    for skew_seconds, status in (
+        (ABANDONED_SESSION_SECONDS - 60, "open"),
+        (ABANDONED_SESSION_SECONDS, "refused"),
+    ):
+        network.run_for(2)
+        for node in network.nodes:
+            node.clock_skew_seconds = skew_seconds
+        network.run_for(15)
+        assert {network.find_status(member, session_id).status for member in members} == {status}
+    assert network.find_status(0, session_id).reason == ABANDONED_REASON
+    assert all(network.get_member(member).engines[0].is_retired for member in members)
 
 
 def test_member_without_the_newest_version_is_stale():

@@ -5,6 +5,7 @@
 | Next roster       | No seal; a quorum has approved it for this version | Continues or seals the chain    |
 | Reserved session  | A sealing slot; announced, and not admitted        | The sealed chain may admit it   |
 | Overtaken session | A seal that has not reserved it                    | Consumed as refused             |
+| Abandoned session | A seal; its expelled organizer has not closed it   | Consumed as refused             |
 | Deferral          | A seal; a later session of its period is closed    | Its manifest follows that one's |
 | Expelled members  | A seal; a later version has no record of them      | The slot's manifests drop them  |
 """
@@ -40,6 +41,7 @@ OVERTAKEN_REASON = (
     "a roster amendment came between its announcement and its start; "
     "its organizer's node announces it again under the new version"
 )
+ABANDONED_REASON = "its organizer was expelled, and has not closed it"
 
 
 class RosterChange(NamedTuple):
@@ -86,8 +88,8 @@ class AmendmentRules:
         return change.amendment if change and change.roster.roster_id == roster_id else None
 
     def has_item(self, record: SessionRecord) -> bool:
-        """Return whether this member would propose to refuse the session as overtaken, or to defer it."""
-        if self.is_overtaken(record):
+        """Return whether this member would propose to refuse or to defer the session."""
+        if self._must_refuse(record):
             return self._eligibility.may_propose(record)
         return any(self.iterate_deferrals(record))
 
@@ -103,6 +105,11 @@ class AmendmentRules:
             and record.session_id not in self._reserved_ids
             and self._eligibility.find_pending_record(record.session_id) is not None
         )
+
+    def describe_refusal(self, session_id: bytes) -> str:
+        """Return the reason for one of `RosterItems.refused_ids`."""
+        has_started = session_id in self._admitted_ids or session_id in self._reserved_ids
+        return ABANDONED_REASON if has_started else OVERTAKEN_REASON
 
     def iterate_deferrals(self, record: SessionRecord) -> Iterator[Deferral]:
         """Yield the new deferrals of `record` that this member can confirm."""
@@ -132,8 +139,12 @@ class AmendmentRules:
     ) -> RosterItems:
         """`other_records` are the ready sessions that `agenda` lacks. A retry reserves no recent session."""
         change = self.find_ready_change() if has_change else None
-        overtaken_ids = tuple(item.session_id for item in filter(self.is_overtaken, other_records))
-        deferrals = (next(self.iterate_deferrals(record), None) for record in other_records)
+        refused_ids = tuple(item.session_id for item in filter(self._must_refuse, other_records))
+        deferrals = (
+            next(self.iterate_deferrals(record), None)
+            for record in other_records
+            if record.session_id not in refused_ids
+        )
         free_count = MAX_DEFERRAL_COUNT - len(self.state.seal.deferrals if self.state.seal else ())
         expelled = self._others.find_expelled_mask() if self.state.seal and agenda.closed_ids else None
         reserved_ids = []
@@ -142,7 +153,7 @@ class AmendmentRules:
         return RosterItems(
             change.roster.roster_id if change else None,
             tuple(reserved_ids[:MAX_RESERVED_COUNT]),
-            overtaken_ids,
+            refused_ids,
             tuple(filter(None, deferrals))[:free_count],
             encode_bitmap(expelled) if expelled is not None and expelled.any() else b"",
         )
@@ -160,7 +171,7 @@ class AmendmentRules:
         if items.next_roster_id is None and (amendment is not None or items.reserved_ids):
             raise ProtocolViolationError("the agenda has an amendment or reservations, but no next_roster_id")
         if seal is None:
-            if items.overtaken_ids or items.deferrals or items.expelled:
+            if items.refused_ids or items.deferrals or items.expelled:
                 raise ProtocolViolationError("the agenda has items that need an earlier seal")
             return self._apply_change(state, agenda, amendment)
         if items.next_roster_id is not None:
@@ -169,7 +180,11 @@ class AmendmentRules:
             raise ProtocolViolationError(f"the chain would have more than {MAX_DEFERRAL_COUNT} deferrals")
         if not self._can_confirm_items(agenda):
             return None
-        ended_ids = {*agenda.closed_ids, *(item.session_id for item in agenda.cancellations)}
+        ended_ids = {
+            *agenda.closed_ids,
+            *items.refused_ids,
+            *(item.session_id for item in agenda.cancellations),
+        }
         started_ids = ended_ids.union(item.session_id for item in agenda.participants)
         seal = Seal(
             seal.roster_id,
@@ -178,6 +193,11 @@ class AmendmentRules:
             seal.repeaters + tuple((item.session_id, item.members) for item in consents),
         )
         return replace(state, seal=seal)
+
+    def _must_refuse(self, record: SessionRecord) -> bool:
+        if self.state.seal is None or self._eligibility.find_pending_record(record.session_id) is None:
+            return False
+        return self.is_overtaken(record) or self._others.is_abandoned(record)
 
     def _can_confirm_items(self, agenda: Agenda) -> bool:
         """A coordinator may lack an expulsion for `MAX_LAG_SECONDS`."""
@@ -188,7 +208,7 @@ class AmendmentRules:
         if agenda.closed_ids and (self._others.find_expelled_mask(MAX_LAG_SECONDS) & ~expelled).any():
             return False
         return all(
-            key in unfinished and self.is_overtaken(unfinished[key]) for key in items.overtaken_ids
+            key in unfinished and self._must_refuse(unfinished[key]) for key in items.refused_ids
         ) and all(
             item.session_id in unfinished and item in self.iterate_deferrals(unfinished[item.session_id])
             for item in items.deferrals

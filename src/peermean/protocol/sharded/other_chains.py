@@ -8,12 +8,16 @@ import numpy as np
 from peermean.membership.amendments import Amendment
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap
 from peermean.protocol.core.step import Callback
+from peermean.protocol.core.timeouts import ABANDONED_SESSION_SECONDS
 from peermean.protocol.instance.context import Services
 from peermean.protocol.lineage.lineage import ClosedSession
 from peermean.protocol.lineage.succession import Deferral
 from peermean.protocol.lineage.summaries import ChainSummary
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sharded.summary_exchange import SummaryExchange
+
+_EXPELLED_AT_PREFIX = "expelled-at/"
+"""Per organizer, the Unix time since which this member knows of its expulsion."""
 
 
 class OtherChains:
@@ -76,6 +80,19 @@ class OtherChains:
         for index, known_at_seconds in self._expulsion_times.items():
             mask[index] = now_seconds - known_at_seconds >= min_age_seconds
         return mask
+
+    def is_abandoned(self, record: SessionRecord) -> bool:
+        """Return whether only the session's organizer could end it, and has long been expelled."""
+        if (
+            not record.is_open
+            or record.closes_at is not None
+            or not self.find_expelled_mask()[record.organizer]
+        ):
+            return False
+        host, key = self.services.host, f"{_EXPELLED_AT_PREFIX}{record.organizer}"
+        if (stored := host.read(key)) is None:
+            host.write(key, stored := b"%d" % host.get_unix_seconds())
+        return host.get_unix_seconds() - int(stored) > ABANDONED_SESSION_SECONDS
 
     def iterate_waiting_sessions(self, record: SessionRecord) -> Iterator[tuple[int, ClosedSession]]:
         """Yield the closed sessions of later chains with the period of `record`, and their versions."""

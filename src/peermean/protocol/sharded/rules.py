@@ -32,7 +32,7 @@ from peermean.protocol.phases.composition.messages import Composition, Participa
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sharded.admission import AdmissionRequests, OpenSessions
 from peermean.protocol.sharded.admitted_sessions import AdmittedSessions
-from peermean.protocol.sharded.amendment_rules import OVERTAKEN_REASON, AmendmentRules, decode_expelled
+from peermean.protocol.sharded.amendment_rules import AmendmentRules, decode_expelled
 from peermean.protocol.sharded.counted_members import CountedMembers
 from peermean.protocol.sharded.other_chains import OtherChains
 from peermean.protocol.sharded.pool import CertificatePool
@@ -151,7 +151,7 @@ class SlotRules:
         succession = self.amendments.derive_state(agenda, amendment, len(openings), consents)
         if succession is None:
             return None
-        refusals |= dict.fromkeys(items.overtaken_ids, OVERTAKEN_REASON)
+        refusals |= {key: self.amendments.describe_refusal(key) for key in items.refused_ids}
         refusals |= {item.session_id: describe_cancellation(item) for item in agenda.cancellations}
         consumed_ids = [*(opening.admission.session_id for opening in openings), *refusals]
         checkpoint = self._eligibility.checkpoint.consume_sessions(

@@ -43,7 +43,8 @@ class RosterItems(msgspec.Struct, array_like=True, frozen=True):
 
     next_roster_id: bytes | None = None
     reserved_ids: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=MAX_RESERVED_COUNT)] = ()
-    overtaken_ids: Annotated[tuple[bytes, ...], _AGENDA_LIMIT] = ()
+    refused_ids: Annotated[tuple[bytes, ...], _AGENDA_LIMIT] = ()
+    """Overtaken and abandoned sessions."""
     deferrals: Annotated[tuple[Deferral, ...], _AGENDA_LIMIT] = ()
     expelled: bytes = b""
     """A bitmap over the members, or empty."""
@@ -67,7 +68,7 @@ class Agenda(msgspec.Struct, array_like=True, frozen=True):
     @property
     def session_ids(self) -> list[bytes]:
         admitted_ids, items = [item.session_id for item in self.participants], self.roster_items
-        other_ids = [*items.overtaken_ids, *(item.session_id for item in items.deferrals)]
+        other_ids = [*items.refused_ids, *(item.session_id for item in items.deferrals)]
         return [
             *admitted_ids,
             *(item.session_id for item in self.cancellations),
