@@ -43,6 +43,7 @@ Each was written by the release itself; `tests/upgrade/generate_*.py` has the co
 | `version4` | 110 certified results of every statistic, mode and objective, with histories and reports; a refusal; omission proofs |
 | `version4-slots` | All disks at 10 stages of 3 slots: linked curves with merged histories, a batch that opens in stages, and a refusal |
 | `version4-sessions` | All disks of 12 members, one of them behind, with 4 unfinished sessions, a withdrawal, a correction and a repeat; earlier copies of those disks |
+| `version4-rosters` | 12 stopped nodes with open sessions in three roster versions, of which the last suspends a member |
 | `version4-cluster` | 12 stopped nodes with 8 results, archived on every second node, and 4 open sessions; a backup; exports |
 | `version{2,3,4}-derivations` | 472, 231 and 310 unsigned sessions with random parameters, and digests of what the release derived |
 

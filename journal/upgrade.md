@@ -130,3 +130,22 @@ A new session is never delayed, unless three neighbors report it.
 
 The first version ended the barrier as soon as all live members were done, also for an open session. A member that upgraded a minute later then lost its input if the session was closed as soon as its node was ready.
 Starting the count at the close would fix that, but costs 32 hops, and 30 s for a member that has just switched off. So the distances stop 1 below their limit until the close.
+
+### Checks
+
+`python -m tests.upgrade.check_live_upgrade` with 12 node processes, on a busy host, one run per row. The open sessions are closed as soon as the nodes are ready. Each counted exactly its stored submissions, without the withdrawn one.
+Every earlier result was unchanged, also after archiving, two restored backups and a lost disk.
+
+| From | Stop | Open sessions | Seconds until all were final, as polled on every node | Sessions of the burst that were refused as interrupted |
+|---|---|---|---|---|
+| 0.1.0 | `--down` | 6 | 10.6 | 2 of 6 |
+| 0.2.0 | `--down` | 6 | 8.1 | 6 of 12 |
+| 0.3.0 | `--down` | 6 | 6.1 | 6 of 12 |
+| 0.4.0 | `--down` | 6 | 6.4 | 6 of 12 |
+| 0.3.0 | Killed | 6 | 6.0 | 6 of 12 |
+| All four in turn, with `--amend`: five roster versions | Killed | 28 | 17.6 | 18 of 42 |
+
+The stop is aimed at a running slot, and no release finishes that before it exits. The stalled alliance and the blocked organizer of 0.3.0 continue too.
+
+In the simulator, 56 seeds on disks of 0.4.0 had staggered starts and up to 12 crashes, pauses or partitions of 1, 3 or all members, with every session closed from the start. None lost a request.
+The barrier has run with at most 48 members, in the simulator. No test migrates the input of an outbound-only member.
