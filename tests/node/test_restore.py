@@ -56,7 +56,7 @@ def test_restored_backup_revives_neither_a_withdrawn_nor_a_corrected_input(clust
     state_loss = client.get_node().state_loss
     assert (state_loss.cause, state_loss.discarded_sessions) == ("old-disk", session_ids)
     assert has_warning(client, "lost state: its store is an old copy")
-    assert "node lost state; submit again to open sessions" in read_log_events(node)
+    assert "node lost state; check the inputs of open sessions" in read_log_events(node)
     client.submit_file(corrected_id, create_file(2100))
     assert client.get_node().state_loss.discarded_sessions == [withdrawn_id]
     for session_id in session_ids:

@@ -48,7 +48,7 @@ class StateLossTracker:
             self.handle_loss("unverified-disk")
 
     def handle_loss(self, cause: LossCause, roster_versions: Iterable[int] = ()) -> None:
-        logger.warning("node lost state; submit again to open sessions", extra={"cause": cause})
+        logger.warning("node lost state; check the inputs of open sessions", extra={"cause": cause})
         self._is_detected_since_start = True
         self._record = _LossRecord(time.time(), cause, announcement_counts=dict.fromkeys(roster_versions))
         self._store.write(_KEY, msgspec.json.encode(self._record))
@@ -103,9 +103,9 @@ def list_loss_warnings(loss: StateLoss | None) -> list[str]:
     detection_time = datetime.fromtimestamp(loss.detected_at, UTC)
     return [
         f"this node {_CAUSE_DESCRIPTIONS[loss.cause]} (detected {detection_time:%Y-%m-%d %H:%M} UTC); "
-        "submit again to every open session",
+        "acknowledged submissions and withdrawals still hold, so check input_state of each open session",
         *(
-            f"the submission to session {session_id} was discarded because it may be stale; submit again"
+            f"its copy of the submission to session {session_id} was discarded because it may be stale"
             for session_id in loss.discarded_sessions
         ),
         *(

@@ -15,7 +15,7 @@ def list_store_warnings(directory: Path, database: Database, store: Store) -> li
     if quarantine_directory.exists():
         warnings.append(
             "the store was damaged beyond repair and has been rebuilt from peers without its submissions: "
-            f"submit again to open sessions, check the disk, and delete {quarantine_directory}"
+            f"check the disk and the input of each open session, and delete {quarantine_directory}"
         )
     if database.repair_count:
         warnings.append(
@@ -34,7 +34,7 @@ def list_store_warnings(directory: Path, database: Database, store: Store) -> li
     for key in store.list_lost_keys(""):
         match key.split("/")[-2:]:
             case ["submission", session_id]:
-                warnings.append(f"the submission to session {session_id} is damaged; submit it again")
+                warnings.append(f"the submission to session {session_id} is damaged on this node")
             case ["outcome", session_id]:
                 warnings.append(f"the outcome of session {session_id} is damaged and is being fetched again")
     return warnings
