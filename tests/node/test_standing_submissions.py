@@ -93,7 +93,9 @@ def test_owner_keeps_half_of_the_budget_when_an_organizer_floods_a_topic(cluster
     file = write_cost_file(cluster, 2, "flooded", {"X": 1000, "Y": 2000, "Z": 3000})
     session_ids = [announce_session(clients[:3], "flooded", period, "XYZ") for period in range(35)]
     wait_until(lambda: has_warning(client, f"{session_ids[-1]}: standing submissions have sent"))
-    assert sum(client.get_session(session_id).has_input for session_id in session_ids) == 30
+    assert (
+        sum(client.wait_for_input(session_id, TIMEOUT_SECONDS).has_input for session_id in session_ids) == 30
+    )
 
     price_id = announce_session(clients[:3], "prices", 0, "XYZ", objective={"type": "quadratic"})
     assert client.preview_file(price_id, file).exposure.remaining_count == 29
