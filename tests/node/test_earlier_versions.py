@@ -20,7 +20,7 @@ def test_timeouts_do_not_end_the_membership_check(monkeypatch, declining_count, 
     previous, engines = Simulation(10, seed=1).roster, MagicMock()
     draft = replace(previous.draft, version=2, previous_id=previous.roster_id)
     engines.installed_rosters = [Roster(replace(previous.document, draft=draft))]
-    engines.versions = [MagicMock(roster=engines.installed_rosters[0])]
+    engines.versions = [MagicMock(roster=engines.installed_rosters[0], is_key_replaced=False)]
     engines.own_name, engines.is_membership_unchecked = previous.members[-1].name, True
     engines.store.read = {UNCHECKED_MEMBERSHIP_KEY: b""}.get
     replies = {member.name: None for member in previous.members[:declining_count]}

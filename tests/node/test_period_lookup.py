@@ -110,7 +110,7 @@ def test_roster_without_approvals_proves_no_later_version():
 
 def restore_locks(reply, has_input=False, mode="protected", earlier_engine=None, **options):
     """Return the neighbors whose request timed out, on a node with a lost disk. Neighbor `7` is silent."""
-    engines, version, timed_out_names = MagicMock(), MagicMock(), []
+    engines, version, timed_out_names = MagicMock(own_name="member"), MagicMock(), []
     engines.versions, engines.installed_rosters, version.roster.version = [version], [version.roster], 2
     version.list_live_neighbors.return_value = set("01234567")
     version.engine.chain.is_session_closed.return_value = False
@@ -119,7 +119,7 @@ def restore_locks(reply, has_input=False, mode="protected", earlier_engine=None,
     version.engine.lifecycle.registry.unfinished = {b"\1": record}
     if earlier_engine is not None:  # Its unfinished sessions have the same topic and period.
         earlier_version = MagicMock(engine=earlier_engine, list_live_neighbors=version.list_live_neighbors)
-        earlier_version.roster.version = 1
+        earlier_version.roster.version, earlier_version.is_key_replaced = 1, False
         engines.versions = [earlier_version, version]
         earlier_record = next(iter(earlier_engine.lifecycle.registry.unfinished.values()))
         record.compute_period_digest = earlier_record.compute_period_digest
@@ -154,6 +154,7 @@ def test_only_an_exact_repeat_overrides_an_open_session_of_a_previous_key(mode, 
 
 
 @pytest.mark.parametrize("has_input", [False, True])
+@pytest.mark.dealing_only
 def test_first_input_awaits_the_guest_check_of_an_earlier_version(has_input):
     """The earlier session has counted the member as a guest, but its neighbors report it as open."""
     session, _, _ = lose_guest_dealing(is_disk_empty=True)
