@@ -7,7 +7,7 @@ from peermean.protocol.engine.base import BaseEngine
 
 ENGINE_VARIABLE = "PEERMEAN_TEST_ENGINE"
 """Names another class, so that tests and benchmarks can compare designs."""
-DEFAULT_ENGINE = "peermean.protocol.engine.engine:Engine"
+DEFAULT_ENGINE = "peermean.protocol.sharded.engine:ShardedEngine"
 
 
 def load_engine_class() -> type[BaseEngine]:
