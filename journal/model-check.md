@@ -85,18 +85,20 @@ Quorums count share indexes. † marks a rule that rests on an argument alone. T
 26. A holder opens only after the manifest is final.
 27. It adds exactly the snapshot's versions, not its own entries, and sends nothing while it lacks one share.
 
-### Chain and amendments (`period_model`, `handover_model`)
+### Chain and amendments (`period_model`, `linked_model`, `handover_model`)
 
-28. Each voter fetches the counted record and recomputes the dropped members. † A dropped member leaves the mask lists too, and the minimum turnout applies afterwards.
+The engine has [linked chains](amendments.md) in place of the single log of `period_model`. `handover_model` checks a stricter offline amendment than was built.
+
+28. Each voter has the counted record, with a summary of every earlier chain, and recomputes the dropped members. It waits for a pending session of the period, unless that is deferred behind its own. † A dropped member leaves the mask lists too, and the minimum turnout applies afterwards.
 29. The record uses stable member IDs, survives amendments, and applies between the sessions of one manifest. A refused session records nobody.
 30. The record starts with the members that earlier releases counted.
 31. **The chain admits an announcement before any holder gives a receipt for it.** This replaces the last sequence numbers in an amendment.
-32. Only an announcement under the current roster version is admitted. One that an amendment overtakes is void, and has no inputs.
+32. A sealed chain admits only the sessions that its seal has reserved. Any other is void, and has no inputs.
 33. A session keeps the home shards of its version.
 34. A session's manifest comes in a later slot than its admission.
-35. An offline amendment names a *base*, a decided checkpoint of the old chain. An approver requires that it includes every slot before the last one that the approver joined, which its witnesses know.
-36. A member approves one amendment per version, has that witnessed, and never votes in the old chain again. † An approval without this, such as one made with only the key file, counts as a cheater's.
-37. The new chain inherits the base's counted record, opens no session of the old chain, and locks the period of each one that is unfinished in the base.
+35. † After an offline amendment, a member that has no seal summarizes the old chain itself, with every unfinished session as pending.
+36. † It then admits no session there that a later chain may have overlooked. The quorums of the two chains must share an honest member with an intact disk.
+37. The new chain opens no session of the old one, and the period of each pending one waits.
 
 ### Upgrade (`successor_model`, `migration_model`)
 
@@ -120,7 +122,7 @@ Quorums count share indexes. † marks a rule that rests on an argument alone. T
 
 - **36 live holders do not always suffice.** A holder without a receipt needs one of the entry's signers, of which only 4 may be honest. If the dealer cheated, 20 of the 36 that gave receipts must be live and honest until the repair has run.
   So an opening survives 28 absent or cheating indexes with honest dealers, but only 16 otherwise. Beyond that the session waits.
-- **An acknowledged input is not counted** if its session is refused or abandoned by an offline amendment, or if its member is expelled or already counted for the period.
+- **An acknowledged input is not counted** if its session is refused, or its version never regains a quorum, or if its member is expelled or already counted for the period.
 - **An abandoned call blocks lower versions.** A pending one then stays pending until the outcome, and standing submissions to that session are refused.
 - **After a start of everybody,** a holder needs 6 of its 8 neighbors for the disk check. With a quarter absent, about 33 of 64 indexes then report (computed), which is too few. Votes have [the same limit](fencing.md#a-start-of-everybody).
 
@@ -147,11 +149,12 @@ In each, a read and a write share exactly one honest index. All of these searche
 | `close_model` | 4 indexes: 31,252 | 5 indexes: 1,636,107 |
 | `repair_model`, at 64 indexes | 16 cheaters, 12 failures: 1,508<br>28 failures: 3,364<br>cheating dealer, 16 cheaters: 1,740<br>cheating dealer, 16 failures: 29,580 |  |
 | `period_model` | 3 sessions, 2 amendments: 51,369 |  |
+| `linked_model` | 4 sessions in 3 chains: 84,209<br>4 sessions in 2 chains: 15,194 |  |
 | `handover_model` | 4 members, 3 slots: 11,621 | 5 members, 4 slots: 231,545 |
 | `successor_model` | 4 members, 4 slots: 10,556 | 5 members, 5 slots: 204,156 |
 | `migration_model` | 82 |  |
 
-Each of 75 mutations removes one rule and gives the expected violation. So do 14 exceeded bounds: each quorum one smaller, one cheater more, one rollback more and one failure more.
+Each of 84 mutations removes one rule and gives the expected violation. So do 14 exceeded bounds: each quorum one smaller, one cheater more, one rollback more and one failure more.
 
 ## Abstractions, and what is not covered
 

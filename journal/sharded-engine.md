@@ -91,7 +91,6 @@ In the simulator, with the history checker:
 
 ## Not built
 
-- **Roster amendments as chain entries** (rules 29 and 32 to 37). Each roster version still has its own engine and chain, and the counted members are indexes of that version. Across versions only the member's own locks apply. Nobody is expelled.
 - **Light members.** `InputRequests` and the entry's submitter need no holder role.
 - **Fraud proofs in the chain.**
 - The cheater strategies of `testing/cheaters` and `benchmarks.fault_sweep` run only the old engine. `ShardedFaultRun` has no cheaters, forks, clock faults or damaged values.

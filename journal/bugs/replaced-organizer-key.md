@@ -6,6 +6,5 @@
 - **Rejected.** Closing such sessions at the installation opens sums that the organizer may have meant to cancel, at a time that differs per node.
 - **Failed attempt.** In a simulated prototype, members with the amendment accepted a cancellation by the new key, 0.1 s before two sessions closed. With 11 of 12 such members it worked, and with 3 it was ignored.
   With 6, both sessions were still `delayed` after 120 s, because one half required the cancellation in the manifest and the other rejected it.
-- **Open.** A sound close must carry the chain of rosters, which changes the peer protocol. The new node also needs a way to send it and to learn its outcome.
-- **Cost.** None, because the product is unchanged.
-- **Test.** `test_organizer_with_a_replaced_key_cancels_its_open_session` in `tests/open_bugs/test_stranded_sessions.py`.
+- **Fix.** [Versions now spread by themselves](../amendments.md), so every voter soon knows the new key and accepts its close. The new node follows the earlier version with a `WriterEngine`.
+- **Tests.** `tests/protocol/amendments/test_replaced_keys.py` and `tests/alliance/test_chain_amendments.py`.

@@ -4,7 +4,7 @@
 - **Symptom.** If no neighborhood has a majority of clocks at `closes_at`, no member stores that it has no input. One that restarts without the witnesses of that version then answers 503 for the period under later versions.
 - **Cause.** The mark needs a signed close or a proposal, and both need that majority.
 - **Failed attempt.** Storing the close on a majority of clocks, under a superseded version, gained nothing. With 6 of 15 members down, including the organizer, all others already had the mark in 12 of 12 seeds.
-- **Open.** A member's own clock must not end its inputs for good, so the mark would have to be revocable. A restored copy could then hold a revoked mark, and count the member twice.
+- **Rejected.** A member's own clock must not end its inputs for good, so the mark would have to be revocable. A restored copy could then hold a revoked mark, and count the member twice.
   A later version's witnesses would expose the copy only if every submission to an older version waited for them.
-- **Test.** `test_member_with_too_few_clocks_records_that_it_has_no_input` in `tests/open_bugs/test_stranded_sessions.py`.
-- **Cost.** None, because the product is unchanged.
+- **Fix.** The sharded engine needs no mark, because [its manifests drop counted members](../amendments.md).
+- **Test.** `tests/alliance/test_departed_neighbors.py`.

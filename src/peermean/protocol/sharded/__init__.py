@@ -11,5 +11,6 @@ A cancellation replaces the manifest. The safety argument of `chain` holds for t
 
 - No coordinator can omit an input. A manifest needs a certified snapshot of every shard, and each of those
   has every committed version or a later one. The coordinator chooses only among such snapshots.
-- No member is counted twice for a topic and period without its consent; see `counted_members`.
+- No member is counted twice for a topic and period without its consent; see `counted_members`, and
+  `lineage` for the chains of other roster versions.
 """
