@@ -45,6 +45,7 @@ from peermean.api.documents import (
     SubmissionReceipt,
     Turnout,
 )
+from peermean.api.monitoring import Alert, AlertList
 from peermean.api.proposals import CreatedInvitation, ProposalInfo, ProposalList, ProposalRequest
 from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError, PeermeanError, UnavailableError
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
@@ -391,6 +392,10 @@ class Client:
             return msgspec.json.decode(response.content, type=Health)
         except msgspec.DecodeError:
             raise UnavailableError(f"the server at {self.api_url} is not a peermean node") from None
+
+    def list_alerts(self) -> list[Alert]:
+        """Return the conditions of sessions that need the operator now."""
+        return self._get_document("/v1/alerts", AlertList).alerts
 
     def get_report(self, session_count: int = 20) -> ParticipationReport:
         """Return the members that were absent or accused in the last `session_count` finished sessions."""

@@ -98,7 +98,7 @@ def test_automatic_action_that_always_fails_after_a_write_is_suspended_and_other
         async with open_engines(tmp_path) as (store, engines):
             engines.scheduler.guard.history, other_action = history, mock.AsyncMock()
             automation = Automation(
-                mock.Mock(standing_submissions=()), engines, mock.Mock(), mock.Mock(), mock.Mock()
+                mock.Mock(standing_submissions=()), engines, *(mock.Mock() for _ in range(5))
             )
             await automation._run_action("failing", submit_half(store))
             await automation._run_action("other", other_action())

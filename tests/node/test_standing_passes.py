@@ -55,8 +55,9 @@ class Node:
         engines = Mock(versions=[])
         engines.scheduler.guard.history.is_suspended.return_value = False
         engines.scheduler.guard.store.is_stopped = False
+        clock = Mock(describe_wrong_clock=lambda: None)
         self.automation = Automation(
-            config, engines, self.sessions, Mock(list_schedules=list), ExportStore(store)
+            config, engines, self.sessions, Mock(list_schedules=list), ExportStore(store), Mock(), clock
         )
 
     def write_file(self, data, modified_at):

@@ -109,7 +109,8 @@ def test_schedule_that_is_deleted_during_another_announcement_is_not_announced()
     config = Mock(recurring_sessions=(), standing_submissions=())
     schedule_store = ScheduleStore(Mock(), sessions, "organizer")
     schedule_store.list_schedules = schedules.copy
-    automation = Automation(config, engines, sessions, schedule_store, Mock())
+    clock = Mock(describe_wrong_clock=lambda: None)
+    automation = Automation(config, engines, sessions, schedule_store, Mock(), Mock(), clock)
 
     async def run_pass():
         await automation.run_due_actions(can_announce=True)

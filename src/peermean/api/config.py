@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from peermean.addresses import parse_address
+from peermean.api.monitoring import AlertKind
 from peermean.documents import write_file_atomically
 from peermean.errors import InvalidInputError
 from peermean.files.options import ReadOptions
@@ -73,12 +74,14 @@ class StandingSubmission(
 
 
 class Webhook(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    """A server of the owner that is told of open and finished sessions."""
+    """A server of the owner that is told of open and finished sessions, and of the alerts in `events`."""
 
     url: str
     secret: Annotated[str, msgspec.Meta(min_length=MINIMUM_TOKEN_LENGTH)] | None = None
     """The HMAC-SHA256 key that signs each request body."""
-    events: tuple[Literal["open", "done", "refused"], ...] = ("open", "done", "refused")
+    events: tuple[Literal["open", "done", "refused"] | AlertKind, ...] = ("open", "done", "refused")
+    """Alerts are off, because an existing receiver expects only these. Add them for one that notifies an
+    operator (journal/alerts.md)."""
 
     def __post_init__(self) -> None:
         parts = urlsplit(self.url)
@@ -106,6 +109,8 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     recurring_sessions: tuple[RecurringSession, ...] = ()
     standing_submissions: tuple[StandingSubmission, ...] = ()
     webhooks: tuple[Webhook, ...] = ()
+    closing_alert_hours: Annotated[float, msgspec.Meta(ge=0, le=MAX_OPEN_HOURS)] = 24.0
+    """A session without this member's input has an alert from this long before `closes_at`."""
 
     def __post_init__(self) -> None:
         for address in (self.listen_address, self.api_address):

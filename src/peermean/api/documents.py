@@ -8,6 +8,7 @@ from msgspec import Meta
 
 from peermean import errors
 from peermean.api.config import PeriodOffset
+from peermean.api.monitoring import AlertKind
 from peermean.files.previews import ReadReport, SubmittedLane
 from peermean.protocol.status import LossCause, SessionStatus, Status
 from peermean.statistics.repeats.exposure_report import Exposure
@@ -111,7 +112,7 @@ class WebhookEvent(msgspec.Struct, frozen=True, kw_only=True):
     """The body of a webhook request. A repeated delivery has the same `id`."""
 
     id: str
-    event: Status
+    event: Status | AlertKind
     member: str
     session: str
     topic: str

@@ -42,9 +42,10 @@ def show_status(
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
     as_json: JsonOption = False,
 ) -> None:
-    """Show the node's readiness, roster, warnings and neighbors."""
+    """Show the node's readiness, roster, warnings, alerts and neighbors."""
     with Client.from_config(config_file) as client:
         node, health = client.get_node(own_costs), client.get_health()
+        alerts = client.list_alerts() if node.ready else []
     if as_json:
         print_json(node)
         return
@@ -55,6 +56,8 @@ def show_status(
     print(f"Inputs:  {_describe_pending_inputs(node.pending_inputs)}")
     for warning in filter(None, (node.storage_error, *node.warnings)):
         print(f"Warning: {escape_text(warning)}")
+    for alert in alerts:
+        print(escape_text(f"Alert:   {alert.kind}: {alert.topic} {alert.period}: {alert.reason}"))
     print()
     print_table(("neighbor", "health"), node.neighbors.items())
 

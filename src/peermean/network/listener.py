@@ -22,13 +22,14 @@ class Listener:
         authenticator: Authenticator,
         environment: PeerEnvironment,
         on_link: Callable[[Member, Link], None],
+        encode_probe_response: Callable[[], bytes],
     ) -> None:
-        self.probe_response = b""
         self.guests = GuestServer()
         self._authenticator = authenticator
         self._environment = environment
         self._limits = environment.limits
         self._on_link = on_link
+        self._encode_probe_response = encode_probe_response
         self._server: asyncio.Server | None = None
         self._pending_links: dict[Link, float] = {}
         """Handshakes and probes in progress with their start times, oldest first."""
@@ -67,7 +68,7 @@ class Listener:
             self._environment.counters.failed_handshakes += 1
             self._environment.refuse_protocol_version(member.name, link)
         elif protocol == PROBE_PROTOCOL:
-            link.send_frames([self.probe_response])
+            link.send_frames([self._encode_probe_response()])
             link.start_close()
 
     def handle_control_frame(self, link: Link, frame_type: int) -> None:

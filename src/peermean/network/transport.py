@@ -28,7 +28,7 @@ from peermean.network.limits import TransportLimits, reserve_descriptors
 from peermean.network.link import Link
 from peermean.network.listener import Listener
 from peermean.network.peer import Peer, PeerEnvironment
-from peermean.network.probe import RosterSummary
+from peermean.network.probe import ProbeResponse, RosterSummary
 from peermean.network.rate_limiter import RateLimiter
 from peermean.network.tls import Authenticator, create_client_context
 
@@ -46,6 +46,10 @@ class Transport:
         on_progress: Callable[[str], None] = lambda _: None,
     ) -> None:
         self.listen_port: int | None = None
+        self.release = ""
+        self.is_node_ready: Callable[[], bool] = lambda: True
+        """Probes report it, and `release`."""
+        self._roster_summary: RosterSummary | None = None
         self._name = identity.name
         self._listen_address = listen_address
         self._limits = limits or TransportLimits()
@@ -65,7 +69,9 @@ class Transport:
         self._environment.max_connections = reserve_descriptors(self._limits.max_connections)
         self.counters = self._environment.counters
         self._authenticator = Authenticator(identity)
-        self._listener = Listener(self._authenticator, self._environment, self._adopt_inbound_link)
+        self._listener = Listener(
+            self._authenticator, self._environment, self._adopt_inbound_link, self.encode_probe_response
+        )
         self._members: dict[str, Member] = {}
         self._pinned_names: frozenset[str] = frozenset()
         self._standby_names: frozenset[str] = frozenset()
@@ -101,6 +107,10 @@ class Transport:
         """Return the admitted members whose latest handshake showed another protocol version."""
         return sorted(self._environment.incompatible_names & self._members.keys())
 
+    def encode_probe_response(self) -> bytes:
+        response = ProbeResponse(self._roster_summary, self.release, time.time(), self.is_node_ready())
+        return msgspec.msgpack.encode(response)
+
     def set_members(
         self,
         members: Iterable[Member],
@@ -114,8 +124,7 @@ class Transport:
         self._standby_names = frozenset(standby_names)
         self._authenticator.set_members(self._members.values())
         if latest_roster is not None:
-            summary = RosterSummary(latest_roster.version, latest_roster.roster_id)
-            self._listener.probe_response = msgspec.msgpack.encode(summary)
+            self._roster_summary = RosterSummary(latest_roster.version, latest_roster.roster_id)
         for name, peer in list(self._peers.items()):
             member = self._members.get(name)
             if member is None:

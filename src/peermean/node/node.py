@@ -18,6 +18,8 @@ from peermean.node.automation.export_store import ExportStore
 from peermean.node.automation.runner import Automation
 from peermean.node.automation.schedules import ScheduleStore
 from peermean.node.automation.webhooks import WebhookSender
+from peermean.node.monitoring.alerts import AlertMonitor
+from peermean.node.monitoring.clock_monitor import ClockMonitor
 from peermean.node.owner.earlier_results import EarlierResultExchange
 from peermean.node.owner.private_text import render_message
 from peermean.node.owner.proposals import list_veto_warnings
@@ -68,8 +70,12 @@ class Node:
         self.earlier_results = EarlierResultExchange(
             self.engines, self.sessions, identity.name, lambda: roster_watcher.rosters
         )
+        self.engines.transport.release = SOFTWARE_VERSION
+        self.engines.transport.is_node_ready = lambda: self.get_health().status == "ready"
+        self.clock = ClockMonitor(self.engines)
+        self.alerts = AlertMonitor(self.engines, self.sessions, self.clock, config.closing_alert_hours)
         self.webhooks = [
-            WebhookSender(webhook, identity.name, self.sessions, self.store, self.engines)
+            WebhookSender(webhook, identity.name, self.sessions, self.store, self.engines, self.alerts)
             for webhook in config.webhooks
         ]
         self._database = database
@@ -78,7 +84,13 @@ class Node:
         self._roster_event = asyncio.Event()
         self.engines.roster_listeners += [roster_watcher.add_roster, lambda _: self._roster_event.set()]
         self._automation = Automation(
-            config, self.engines, self.sessions, self.schedules, ExportStore(self.store)
+            config,
+            self.engines,
+            self.sessions,
+            self.schedules,
+            ExportStore(self.store),
+            self.alerts,
+            self.clock,
         )
         self._archiver = Archiver(self.store)
         self._reclaimer = InstanceReclaimer()
@@ -153,6 +165,7 @@ class Node:
             f"two nodes have run with the key of {name} in the last minute" for name in duplicate_names
         ]
         errors = [self._archiver.error, *(webhook.error for webhook in self.webhooks)]
+        errors.append(self.clock.describe_wrong_clock())
         failures = [render_message(text, shows_own_costs) for text in self._automation.errors.values()]
         failures += filter(None, errors)
         state_loss = self.sessions.describe_state_loss(

@@ -204,6 +204,7 @@ class _Supervisor:
             "maintenance": node.run_maintenance,
             "roster installer": node.run_roster_installer,
             "archiver": node.run_archiver,
+            "clock monitor": node.clock.run,
             "earlier roster versions": node.sessions.periods.earlier_versions.run,
             "removal of fetched copies": partial(_remove_own_copies, node),
             "repair of earlier results": partial(_fetch_lost_results, node),

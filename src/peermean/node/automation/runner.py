@@ -5,6 +5,7 @@ Both are derived from the node's sessions on every run, so a restart neither rep
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable, Coroutine, Iterable
 from datetime import UTC, datetime
 from functools import partial
@@ -14,15 +15,21 @@ from typing import Any
 import msgspec
 
 from peermean.api.config import NodeConfig, RecurringSession
-from peermean.api.documents import Schedule
+from peermean.api.documents import Schedule, SessionInfo
 from peermean.errors import ConflictError, PeermeanError
 from peermean.node.automation.export_store import ExportStore
 from peermean.node.automation.schedules import ScheduleStore, check_period
-from peermean.node.automation.standing import StandingSubmitter, get_action_name
+from peermean.node.automation.standing import MissingExportError, StandingSubmitter, get_action_name
+from peermean.node.monitoring.alerts import STANDING_FAILURE_REASON, AlertMonitor
+from peermean.node.monitoring.clock_monitor import ClockMonitor
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import EngineGroup
 from peermean.node.runtime.guarded_tasks import run_guarded
 from peermean.statistics.spec import LEGACY_ENCODING_VERSION, SessionSpec, decode_spec
+
+_FAST_CLOCK_MESSAGE = (
+    "it is skipped, because closes_at has passed on this node's clock, which is fast; synchronize the clock"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -40,12 +47,16 @@ class Automation:
         sessions: SessionService,
         schedules: ScheduleStore,
         exports: ExportStore,
+        alerts: AlertMonitor,
+        clock: ClockMonitor,
     ) -> None:
         self.errors: dict[str, str] = {}
         self._config = config
         self._engines = engines
         self._sessions = sessions
         self._schedules = schedules
+        self._alerts = alerts
+        self._clock = clock
         self._previous_errors: dict[str, str] = {}
         self._standing = StandingSubmitter(config.standing_submissions, sessions, exports)
         self._announcement_task: asyncio.Task[None] | None = None
@@ -79,12 +90,35 @@ class Automation:
         self.errors |= self._standing.list_notices()
         if actions and (self._announcement_task is None or self._announcement_task.done()):
             self._announcement_task = asyncio.create_task(self._run_actions(actions.items()))
-        await self._run_actions(self._standing.schedule_actions(sessions))
+        for session in self._list_skipped_sessions():
+            name = get_action_name(session.id)
+            self.errors[name] = f"{name}: {_FAST_CLOCK_MESSAGE}"
+            self._alerts.record_failure(session.id, STANDING_FAILURE_REASON)
+        for session_id, action in self._standing.schedule_actions(sessions):
+            error = await self._run_action(get_action_name(session_id), action())
+            if error is None or isinstance(error, MissingExportError):
+                self._alerts.clear_failure(session_id, STANDING_FAILURE_REASON)
+            else:
+                self._alerts.record_failure(session_id, STANDING_FAILURE_REASON)
         self.errors |= self._standing.list_notices()
 
     def stop(self) -> None:
         if self._announcement_task is not None:
             self._announcement_task.cancel()
+
+    def _list_skipped_sessions(self) -> list[SessionInfo]:
+        """Return the sessions that would follow a file, but are closed only by this node's fast clock."""
+        if self._clock.describe_wrong_clock() is None:
+            return []
+        topics = {rule.topic for rule in self._config.standing_submissions}
+        alliance_time, own_time = self._clock.get_alliance_time(), time.time()
+        return [
+            session
+            for session in self._sessions.list_unfinished_sessions()
+            if session.topic in topics
+            and alliance_time < (self._sessions.get_spec(session.id).closes_at or 0) <= own_time
+            and self._sessions.accepts_automatic_input(session.id)
+        ]
 
     async def _run_actions(
         self, actions: Iterable[tuple[str, Callable[[], Coroutine[Any, Any, None]]]]
@@ -92,7 +126,8 @@ class Automation:
         for name, action in actions:
             await self._run_action(name, action())
 
-    async def _run_action(self, name: str, action: Coroutine[Any, Any, None]) -> None:
+    async def _run_action(self, name: str, action: Coroutine[Any, Any, None]) -> Exception | None:
+        """Return the error of a failed `action`."""
         try:
             await run_guarded(self._engines.scheduler.guard, action, ("action", name))
             self.errors.pop(name, None)
@@ -101,10 +136,13 @@ class Automation:
             if self._previous_errors.get(name) != self.errors[name]:
                 # The message can quote a cost, so it goes to the API and not to the log.
                 logger.warning("automatic action failed; see `peermean node status`", extra={"action": name})
-        except Exception:  # The other actions must still run.
+            return error
+        except Exception as error:  # The other actions must still run.
             self.errors[name] = f"{name}: internal error; see the node's log"
             if self._previous_errors.get(name) != self.errors[name]:
                 logger.exception("automatic action failed", extra={"action": name})
+            return error
+        return None
 
     async def _announce_period(
         self, rule: RecurringSession | Schedule, read_spec: Callable[[], SessionSpec]

@@ -71,6 +71,10 @@ _REJECTIONS = {
 }
 
 
+class MissingExportError(FileNotFoundError):
+    """The period's own file does not exist. That is normal until its export runs, so it raises no alert."""
+
+
 def get_source_file(source: StandingSubmission, period: str) -> Path:
     """Return the file to submit. The organizer chooses `period`, so it must not name another directory."""
     if "{period}" in source.file.name and not _SAFE_PERIOD.fullmatch(period):
@@ -165,14 +169,14 @@ class StandingSubmitter:
     def schedule_actions(
         self, sessions: Sequence[SessionInfo]
     ) -> Iterator[tuple[str, Callable[[], Coroutine[Any, Any, None]]]]:
-        """Yield the named actions of one pass, least recently tried first. Run each before the next."""
+        """Yield each session's ID and action, least recently tried first. Run each before the next."""
         elapsed_seconds: dict[tuple[str, str], float] = defaultdict(float)
         followers = (self._followers[session.id] for session in sessions)
         for follower in sorted(followers, key=lambda item: item.attempted_seconds):
             queue = self._sessions.get_organizer(follower.session_id), follower.rule.topic
             if elapsed_seconds[queue] < MAX_QUEUE_SECONDS:
                 follower.attempted_seconds = time.monotonic()
-                yield get_action_name(follower.session_id), partial(self._follow_file, follower)
+                yield follower.session_id, partial(self._follow_file, follower)
                 elapsed_seconds[queue] += time.monotonic() - follower.attempted_seconds
 
     def list_notices(self) -> dict[str, str]:
@@ -201,7 +205,7 @@ class StandingSubmitter:
         follower.settled_seconds = time.monotonic()
         await self._submit_pending_rows(follower)
         # An OSError after a write in the same step would count as an incomplete job, so the read comes first.
-        file = self._watcher.read_export(get_source_file(follower.rule, follower.period))
+        file = self._read_export(follower)
         if file is None or file.version == follower.applied_version:
             return
         if file.is_truncated_at_block():
@@ -232,6 +236,14 @@ class StandingSubmitter:
             raise type(error)(f"the input has no lanes until this is resolved: {error}") from error
         if not self._sessions.has_automatic_call(session_id):  # Otherwise a later pass checks the result.
             follower.applied_version = file.version
+
+    def _read_export(self, follower: _Follower) -> ExportFile | None:
+        try:
+            return self._watcher.read_export(get_source_file(follower.rule, follower.period))
+        except FileNotFoundError as error:
+            if follower.selects_file:
+                raise MissingExportError(error.errno, error.strerror, error.filename) from error
+            raise
 
     async def _select_terms(self, follower: _Follower) -> SessionSpec:
         await self._sessions.request_endorsement(follower.session_id)

@@ -1,7 +1,7 @@
-"""Tells the owner's servers of open and finished sessions. An event holds no cost and no result.
+"""Tells the owner's servers of open and finished sessions, and of alerts. An event holds no cost or result.
 
-Events are derived from the sessions, and a delivery is recorded after its 2xx response. Each event therefore
-arrives at least once, also across restarts.
+Events are derived from the sessions and the alerts, and a delivery is recorded after its 2xx response. Each
+event therefore arrives at least once while it holds, also across restarts.
 """
 
 import asyncio
@@ -16,14 +16,18 @@ import msgspec
 
 from peermean.api.config import Webhook
 from peermean.api.documents import SessionInfo, WebhookEvent
+from peermean.api.monitoring import ALERT_KINDS, Alert
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import UnavailableError
+from peermean.node.automation.webhook_alerts import AlertDebouncer
 from peermean.node.automation.webhook_baseline import WebhookBaseline, is_open_at_neighbors
+from peermean.node.monitoring.alerts import AlertMonitor
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import EngineGroup
 from peermean.storage.store import Store
 
 REQUEST_TIMEOUT_SECONDS = 10.0
+ALERT_POLL_SECONDS = 2.0
 FIRST_RETRY_SECONDS = 1.0
 MAX_RETRY_SECONDS = 600.0
 MAX_CONCURRENT_REQUESTS = 16
@@ -50,7 +54,13 @@ class WebhookSender:
     """Each event has its own backoff. A session has one request at a time, so its events stay in order."""
 
     def __init__(
-        self, webhook: Webhook, member_name: str, sessions: SessionService, store: Store, engines: EngineGroup
+        self,
+        webhook: Webhook,
+        member_name: str,
+        sessions: SessionService,
+        store: Store,
+        engines: EngineGroup,
+        alerts: AlertMonitor,
     ) -> None:
         self._webhook = webhook
         self._member_name = member_name
@@ -58,6 +68,10 @@ class WebhookSender:
         self._store = store
         self._engines = engines
         self._key_prefix = f"webhook/{compute_digest('webhook', webhook.url)[:12].hex()}/"
+        self._alerts = alerts
+        self._has_alert_events = not set(ALERT_KINDS).isdisjoint(webhook.events)
+        self._debouncer = AlertDebouncer(store, f"{self._key_prefix}number/")
+        self._alerts_due_seconds = 0.0
         self._baseline: WebhookBaseline | None = None
         self._created_seconds = time.time()
         self._delivered_until_seconds = 0.0
@@ -85,8 +99,11 @@ class WebhookSender:
                 if self._needs_update:
                     with contextlib.suppress(UnavailableError):
                         self._needs_update = not self._update_deliveries()
+                if self._has_alert_events and time.monotonic() >= self._alerts_due_seconds:
+                    with contextlib.suppress(UnavailableError):
+                        self._update_alert_deliveries()
                 self._start_due_requests()
-                is_idle = not self._needs_update and not self._deliveries
+                is_idle = not (self._needs_update or self._deliveries or self._has_alert_events)
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._wakeup.wait(), None if is_idle else FIRST_RETRY_SECONDS)
         finally:
@@ -160,10 +177,31 @@ class WebhookSender:
                 is_settled = False
             else:
                 deliveries[event_id] = _Delivery(self._create_event(self._sessions.get_session(session_id)))
-        self._deliveries = deliveries
+        self._deliveries = deliveries | {
+            key: item for key, item in self._deliveries.items() if item.event.event in ALERT_KINDS
+        }
         if is_settled and not deliveries:
             self._delivered_until_seconds = now_seconds - MAX_CLOCK_STEP_SECONDS
         return is_settled
+
+    def _update_alert_deliveries(self) -> None:
+        """An alert that has ended is no longer retried."""
+        self._alerts_due_seconds = time.monotonic() + ALERT_POLL_SECONDS
+        alerts = self._debouncer.select_lasting_alerts(
+            alert for alert in self._alerts.list_alerts() if alert.kind in self._webhook.events
+        )
+        self._deliveries = {
+            key: item
+            for key, item in self._deliveries.items()
+            if key in alerts or item.event.event not in ALERT_KINDS
+        }
+        for event_id, alert in alerts.items():
+            if event_id not in self._deliveries and not self._store.read(self._key_prefix + event_id):
+                self._deliveries[event_id] = _Delivery(self._create_alert_event(event_id, alert))
+
+    def _create_alert_event(self, event_id: str, alert: Alert) -> WebhookEvent:
+        event = self._create_event(self._sessions.get_session(alert.session))
+        return msgspec.structs.replace(event, id=event_id, event=alert.kind, reason=alert.reason)
 
     def _create_event(self, session: SessionInfo) -> WebhookEvent:
         return WebhookEvent(

@@ -32,6 +32,7 @@ from peermean.api.documents import (
     TemplateQuery,
     TopicQuery,
 )
+from peermean.api.monitoring import AlertList
 from peermean.api.proposals import InvitationQuery, ProposalList, ProposalQuery
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError, LimitExceededError
@@ -126,6 +127,9 @@ class _Handlers:
     async def get_node(self, request: web.Request) -> web.Response:
         return _encode_response(self._node.describe(_parse_query(request, NodeQuery).own_costs))
 
+    async def list_alerts(self, request: web.Request) -> web.Response:
+        return _encode_response(AlertList(self._node.alerts.list_alerts()))
+
     async def get_report(self, request: web.Request) -> web.Response:
         session_count = _parse_query(request, ReportQuery).sessions
         return _encode_response(await build_participation_report(self._sessions, session_count))
@@ -174,6 +178,10 @@ class _Handlers:
         return _encode_response(preview)
 
     async def submit_input(self, request: web.Request) -> web.Response:
+        with self._node.alerts.watch_request(request.match_info["id"]):
+            return await self._submit_upload(request)
+
+    async def _submit_upload(self, request: web.Request) -> web.Response:
         input_request = _create_input_request(request)
         options, allow_repeat = _parse_submission_query(request)
         session_id = request.match_info["id"]
@@ -189,7 +197,8 @@ class _Handlers:
         return _encode_response(receipt)
 
     async def withdraw_input(self, request: web.Request) -> web.Response:
-        await self._sessions.withdraw_input(request.match_info["id"], _create_input_request(request))
+        with self._node.alerts.watch_request(request.match_info["id"]):
+            await self._sessions.withdraw_input(request.match_info["id"], _create_input_request(request))
         return _encode_response(self._sessions.get_session(request.match_info["id"]))
 
     async def get_input(self, request: web.Request) -> web.Response:

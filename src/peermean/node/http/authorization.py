@@ -27,6 +27,7 @@ _VIEWER_OPERATIONS = {
     "get_session",
     "get_spec",
     "get_template",
+    "list_alerts",
     "list_proposals",
     "list_schedules",
     "list_sessions",

@@ -10,6 +10,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from peermean.api.monitoring import ALERT_KINDS
 from peermean.node.node import Node
 
 PSS_INTERVAL_SECONDS = 60
@@ -28,6 +29,7 @@ class _NodeCollector(Collector):
         yield from _collect_process_metrics()
         node = self._node
         yield from _collect_progress_metrics(node)
+        yield from _collect_alert_metrics(node)
         transport, store = node.engines.transport, node.store
         for name, description, count in (
             ("peer_bytes_sent", "Bytes sent to peers, including TLS.", transport.bytes_sent),
@@ -90,6 +92,17 @@ def _collect_progress_metrics(node: Node) -> Iterator[Metric]:
     )
     awaited_names = {name for session in sessions for name in session.awaited_members}
     yield GaugeMetricFamily("peermean_awaited_members", "Members that sessions await.", len(awaited_names))
+
+
+def _collect_alert_metrics(node: Node) -> Iterator[Metric]:
+    counts = Counter(alert.kind for alert in node.alerts.list_alerts())
+    yield _add_samples(
+        GaugeMetricFamily("peermean_alerts", "Sessions that need the operator.", labels=["kind"]),
+        {kind: counts[kind] for kind in ALERT_KINDS},
+    )
+    if (offset_seconds := node.clock.get_offset_seconds()) is not None:
+        description = "How far this node's clock is ahead of its neighbors' median."
+        yield GaugeMetricFamily("peermean_clock_offset_seconds", description, offset_seconds)
 
 
 def _add_samples(family: CounterMetricFamily | GaugeMetricFamily, counts: Mapping[str, int]) -> Metric:

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from peermean.api import documents, proposals
+from peermean.api.monitoring import AlertList
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.files.reports.comparisons import Comparison
@@ -54,6 +55,7 @@ ENDPOINTS = (
         (documents.NodeInfo,),
         queries=(documents.NodeQuery,),
     ),
+    Endpoint("GET", "/v1/alerts", "list_alerts", "The sessions that need the operator now.", (AlertList,)),
     Endpoint(
         "GET",
         "/v1/report",

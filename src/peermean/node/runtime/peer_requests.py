@@ -60,6 +60,10 @@ class EndorsementRequest(_Message, tag=5, frozen=True):
     session_id: str
 
 
+class StatusRequest(_Message, tag=6, frozen=True):
+    """The reply is a `ProbeResponse`."""
+
+
 Request = (
     SubmissionRequest
     | RosterRequest
@@ -67,6 +71,7 @@ Request = (
     | ResultRequest
     | PeriodSessionsRequest
     | EndorsementRequest
+    | StatusRequest
 )
 
 

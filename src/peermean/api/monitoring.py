@@ -1,0 +1,35 @@
+"""The documents with which a node tells its operator what needs attention. They contain no costs."""
+
+from typing import Literal, get_args
+
+import msgspec
+
+AlertKind = Literal[
+    "delayed", "submission_failed", "submission_pending", "not_counted", "closing_without_input"
+]
+ALERT_KINDS: tuple[AlertKind, ...] = get_args(AlertKind)
+MAX_CLOCK_OFFSET_SECONDS = 60.0
+"""A clock that differs from the other members' by more is reported as wrong."""
+
+
+class Alert(msgspec.Struct, frozen=True):
+    """A condition of one session that holds now. `reason` quotes no file."""
+
+    kind: AlertKind
+    session: str
+    topic: str
+    period: str
+    reason: str
+
+
+class AlertList(msgspec.Struct, frozen=True):
+    """The alerts that hold now."""
+
+    alerts: list[Alert]
+
+
+def describe_clock_offset(offset_seconds: float) -> str:
+    """`offset_seconds` is positive for a fast clock."""
+    size = abs(offset_seconds)
+    duration = f"{size / 3600:,.1f} h" if size >= 3600 else f"{size:,.0f} s"
+    return f"{duration} {'fast' if offset_seconds > 0 else 'slow'}"

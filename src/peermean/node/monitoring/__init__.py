@@ -1,0 +1,1 @@
+"""What needs the attention of the operator: alerts, the offset of the clock, and slow members."""

@@ -1,0 +1,112 @@
+"""The conditions that need the operator. The API, the metrics and the webhooks all derive them from here.
+
+A reason is a fixed text or a session's public reason, because an error about a file can quote a cost.
+"""
+
+import contextlib
+import time
+from collections.abc import Iterator
+
+from peermean.api.documents import SessionInfo
+from peermean.api.monitoring import Alert, AlertKind
+from peermean.errors import NotFoundError, PeermeanError
+from peermean.node.monitoring.clock_monitor import ClockMonitor
+from peermean.node.owner.sessions import SessionService
+from peermean.node.runtime.engines import EngineGroup
+
+NOT_COUNTED_ALERT_SECONDS = 86_400
+"""How long after its result a session keeps the alert `not_counted`."""
+SCAN_OVERLAP_SECONDS = 60
+MAX_FAILURE_COUNT = 4096
+STANDING_FAILURE_REASON = "the standing submission has failed; `peermean node status` shows why"
+_REQUEST_FAILURE_REASON = "the latest submission or withdrawal has failed; its response had the cause"
+_PENDING_REASON = "too few members have confirmed the latest submission or withdrawal; keep the node running"
+
+
+class AlertMonitor:
+    """It does no work between calls. Failures are in memory, and a standing one recurs after a restart."""
+
+    def __init__(
+        self, engines: EngineGroup, sessions: SessionService, clock: ClockMonitor, closing_alert_hours: float
+    ) -> None:
+        self._engines = engines
+        self._sessions = sessions
+        self._clock = clock
+        self._closing_alert_seconds = 3600 * closing_alert_hours
+        self._failure_reasons: dict[str, str] = {}
+        """By session ID, oldest first."""
+        self._uncounted_sessions: dict[str, SessionInfo] = {}
+        self._scanned_until_seconds = 0.0
+
+    def record_failure(self, session_id: str, reason: str) -> None:
+        self._failure_reasons[session_id] = reason
+        if len(self._failure_reasons) > MAX_FAILURE_COUNT:
+            del self._failure_reasons[next(iter(self._failure_reasons))]
+
+    def clear_failure(self, session_id: str, reason: str) -> None:
+        if self._failure_reasons.get(session_id) == reason:
+            del self._failure_reasons[session_id]
+
+    @contextlib.contextmanager
+    def watch_request(self, session_id: str) -> Iterator[None]:
+        """Record whether the owner's submission or withdrawal succeeds."""
+        try:
+            yield
+        except NotFoundError:
+            raise
+        except PeermeanError:
+            self.record_failure(session_id[:64], _REQUEST_FAILURE_REASON)
+            raise
+        self._failure_reasons.pop(session_id, None)
+
+    def list_alerts(self) -> list[Alert]:
+        """Raise UnavailableError until the node has loaded its sessions."""
+        alerts = [
+            _create_alert(session, kind, reason)
+            for session in self._sessions.list_unfinished_sessions()
+            for kind, reason in self._list_conditions(session)
+        ]
+        return alerts + [
+            _create_alert(session, "not_counted", f"the result omits this member: {session.exclusion_reason}")
+            for session in self._list_uncounted_sessions()
+        ]
+
+    def _list_conditions(self, session: SessionInfo) -> Iterator[tuple[AlertKind, str]]:
+        if session.status == "delayed":
+            yield "delayed", session.reason or ""
+        if session.input_state == "pending":
+            yield "submission_pending", _PENDING_REASON
+        elif reason := self._failure_reasons.get(session.id):
+            yield "submission_failed", reason
+        if not session.has_input and session.input_state != "committed" and self._is_closing(session):
+            yield "closing_without_input", "the session closes soon, and this member has no input"
+
+    def _is_closing(self, session: SessionInfo) -> bool:
+        """A withdrawal is a decision, so it needs no reminder."""
+        engines = {version.roster.version: version.engine for version in self._engines.versions}
+        engine = engines[session.roster_version]
+        record = engine.lifecycle.registry.read_required_record(bytes.fromhex(session.id))
+        if not record.is_open or record.closes_at is None or engine.owner.is_withdrawn(session.id):
+            return False
+        return 0 < record.closes_at - self._clock.get_alliance_time() <= self._closing_alert_seconds
+
+    def _list_uncounted_sessions(self) -> list[SessionInfo]:
+        """Return the recent results that omit an input which the member has, or has tried to submit."""
+        now_seconds = time.time()
+        oldest_seconds = now_seconds - NOT_COUNTED_ALERT_SECONDS
+        since_seconds = min(self._scanned_until_seconds, now_seconds) - SCAN_OVERLAP_SECONDS
+        for row in self._sessions.find_finished_rows(max(oldest_seconds, since_seconds)):
+            session = self._sessions.get_session(row.id.hex())
+            if session.is_counted is False and (session.has_input or session.id in self._failure_reasons):
+                self._uncounted_sessions[session.id] = session
+        self._scanned_until_seconds = now_seconds
+        self._uncounted_sessions = {
+            key: session
+            for key, session in self._uncounted_sessions.items()
+            if (session.finished_at or 0) >= oldest_seconds
+        }
+        return list(self._uncounted_sessions.values())
+
+
+def _create_alert(session: SessionInfo, kind: AlertKind, reason: str) -> Alert:
+    return Alert(kind, session.id, session.topic, session.period, reason)
