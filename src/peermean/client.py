@@ -148,9 +148,10 @@ class Client:
 
     def create_session_from_file(self, file: FileSource, query: AnnouncementQuery) -> str:
         """Like `create_session`, from a CSV or xlsx file of lanes, or from a JSON session document."""
-        body = self._request_bytes(
-            "POST", "/v1/sessions", _read_source(file), query=msgspec.to_builtins(query)
-        )
+        data = _read_source(file)
+        if not data and not isinstance(file, bytes):  # With `copy_from`, an empty body keeps the lanes.
+            raise InvalidInputError(f"the file {file} is empty")
+        body = self._request_bytes("POST", "/v1/sessions", data, query=msgspec.to_builtins(query))
         return msgspec.json.decode(body, type=CreatedSession).id
 
     def copy_session(self, session_id: str, period: str) -> str:

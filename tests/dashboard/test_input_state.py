@@ -27,3 +27,45 @@ def test_submission_is_pending_until_the_holders_confirm_it(page, cluster, clien
     click_button(page, "Withdraw")
     expect(link).to_contain_text("not submitted")
     expect(state).to_be_empty()
+
+
+def test_unconfirmed_withdrawal_does_not_look_final_after_a_reload(page, cluster, clients):
+    session_id = clients[0].create_session(create_spec("unconfirmed", "1"))
+    clients[0].submit_file(session_id, b"lane,cost\nDAL-LAX,1900\n")
+    show_session(page, session_id)
+    card = page.get_by_role("region", name="Your submission")
+    expect(card).to_contain_text("1,900.00")
+    page.once("dialog", lambda dialog: dialog.accept())
+    with pause_nodes(cluster.nodes[1:]):
+        click_button(page, "Withdraw")
+        expect(card).to_contain_text("Pending.")
+        page.reload()
+        expect(card.get_by_text("Your withdrawal is not confirmed")).to_be_visible()
+        expect(card.get_by_text("You have submitted nothing")).to_be_hidden()
+    expect(card.get_by_text("You have submitted nothing")).to_be_visible()
+    expect(card.get_by_text("Your withdrawal is not confirmed")).to_be_hidden()
+
+
+@pytest.mark.parametrize("client_name", ["dashboard", "script"])
+def test_error_of_a_withdrawal_ends_with_the_next_submission(page, clients, client_name):
+    def fail_withdrawal(route):
+        if route.request.method != "DELETE":
+            return route.fallback()
+        return route.fulfill(status=503, json={"error": "too few members answered; retry"})
+
+    session_id = clients[0].create_session(create_spec(client_name, "1"))
+    text = f"lane,cost\nDAL-LAX,{100 * len(client_name) + 2000}\n"
+    clients[0].submit_file(session_id, text.encode())
+    show_session(page, session_id)
+    card = page.get_by_role("region", name="Your submission")
+    expect(card).to_contain_text("DAL-LAX")
+    page.once("dialog", lambda dialog: dialog.accept())
+    page.route("**/input*", fail_withdrawal)
+    click_button(page, "Withdraw")
+    expect(card).to_contain_text("Too few members answered")
+    if client_name == "script":
+        clients[0].submit_file(session_id, b"lane,cost\nDAL-LAX,4400\n")
+    else:
+        select_file(page, text)
+        click_button(page, "Submit")
+    expect(card).not_to_contain_text("Too few members answered")

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from peermean.api.config import StandingSubmission, Webhook, load_config, save_config
 from peermean.api.monitoring import ALERT_KINDS
-from peermean.errors import InvalidInputError, UnavailableError
+from peermean.errors import InvalidInputError
 from tests.cli.support import run_command
 from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
 from tests.node.test_acknowledged_inputs import pause_nodes
@@ -26,7 +26,7 @@ pytestmark = pytest.mark.sharded_only
 
 RULES_FILE = Path(__file__).parents[2] / "deploy" / "prometheus-alerts.yml"
 MEMBER_INDEX = 1
-REJECTED_COST = "987654.25"
+REJECTED_COST = "987654.25x"
 CLOCK_OFFSET_SECONDS = 8 * 3600
 
 
@@ -55,6 +55,7 @@ def cluster(tmp_path_factory, server):
         )
         webhooks = Webhook(url=f"{url}/default"), Webhook(url=f"{url}/alerts", events=ALERT_KINDS)
         files = {"rejected": "rejected.csv", "awaited": "{period}.csv", "clock": "valid.csv"}
+        files["pending"] = "pending-{period}.csv"
         rules = tuple(StandingSubmission(topic=topic, file=Path(name)) for topic, name in files.items())
         config_file.with_name("rejected.csv").write_text(f"lane,cost\nA,{REJECTED_COST}\n")
         config_file.with_name("valid.csv").write_text("lane,cost\nA,1873.25\n")
@@ -175,25 +176,23 @@ def test_failed_missing_and_uncounted_inputs(cluster, clients, server, tmp_path)
     assert not [body for _, body in server.requests if b"987654" in body or b"987,654" in body]
 
 
-def test_delayed_session_and_pending_withdrawal(cluster, clients, server, tmp_path):
-    node, client = cluster.nodes[2], clients[MEMBER_INDEX]
+def test_delayed_session_and_pending_submission(cluster, clients, server, tmp_path):
+    node, client = cluster.nodes[MEMBER_INDEX], clients[MEMBER_INDEX]
     delayed_id, pending_id = (announce_session(clients, topic) for topic in ("delayed", "pending"))
     for item in clients:
         submit_cost(item, delayed_id)
-    submit_cost(client, pending_id)
+    expected = {("delayed", "delayed"), ("pending", "submission_pending")}
     with pause_nodes(cluster.nodes[5:]):
+        Path(node.config_file).with_name("pending-1.csv").write_text("lane,cost\nA,4321\n")
         clients[0].close_session(delayed_id)
-        with pytest.raises(UnavailableError):
-            client.withdraw_input(pending_id)
-        wait_until(lambda: ("delayed", "delayed") in list_alerts(client))
-        wait_for_events(server, {("delayed", "delayed")})
-        check_firing_rules(node, tmp_path, ["SessionDelayed", "NeighborsDown"])
+        wait_for_events(server, expected)
+        assert expected <= list_alerts(client)
+        names = ["SessionDelayed", "SubmissionPending", "NeighborsDown"]
+        has_uncounted_input = ("rejected", "not_counted") in list_alerts(client)
+        check_firing_rules(node, tmp_path, names + ["InputNotCounted"] * has_uncounted_input)
     client.wait_for_result(delayed_id, TIMEOUT_SECONDS)
-    client.withdraw_input(pending_id)
-    assert not {topic for topic, _ in list_alerts(client)} & {"delayed", "pending"}
-    assert ("pending", "submission_pending") in {
-        (item["topic"], item["event"]) for item in list_events(server)
-    }
+    wait_until(lambda: client.get_session(pending_id).input_state == "committed")
+    wait_until(lambda: not {topic for topic, _ in list_alerts(client)} & {"delayed", "pending"})
 
 
 def test_fast_clock_is_reported_with_the_standing_submission_that_it_skips(cluster, clients, tmp_path):

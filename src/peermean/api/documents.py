@@ -9,6 +9,7 @@ from msgspec import Meta
 from peermean import errors
 from peermean.api.config import PeriodOffset
 from peermean.api.monitoring import AlertKind
+from peermean.api.tokens import Role
 from peermean.files.previews import ReadReport, SubmittedLane
 from peermean.protocol.status import LossCause, SessionStatus, Status
 from peermean.statistics.repeats.exposure_report import Exposure
@@ -182,6 +183,7 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
     duplicate_keys: list[str] = []
     silent_links: list[str] = []
     pending_inputs: list[str] = []
+    token_role: Annotated[Role, Meta(description="The role of the token of this request.")] = "admin"
 
 
 class MemberRecord(msgspec.Struct, frozen=True, kw_only=True):

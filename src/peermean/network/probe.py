@@ -1,6 +1,7 @@
 """A diagnostic handshake that tells why a member cannot be reached, without disturbing the node's links."""
 
 import asyncio
+import socket
 import time
 from dataclasses import dataclass
 from enum import StrEnum
@@ -18,7 +19,6 @@ from peermean.network.tls import PROBE_NAME_PREFIX, PROBE_PROTOCOL, create_clien
 
 MAX_RESPONSE_SIZE = 256
 MAX_UNIX_SECONDS = 1e12
-HAPPY_EYEBALLS_DELAY_SECONDS = 0.25
 
 
 class RosterSummary(msgspec.Struct, array_like=True, frozen=True):
@@ -83,27 +83,24 @@ class Prober:
         if member.address is None:
             return ProbeResult(ProbeStatus.OUTBOUND_ONLY)
         try:
-            async with asyncio.timeout(self._timeout_seconds):
-                reader, writer = await asyncio.open_connection(
-                    *parse_address(member.address), happy_eyeballs_delay=HAPPY_EYEBALLS_DELAY_SECONDS
-                )
+            connection = await asyncio.to_thread(
+                socket.create_connection, parse_address(member.address), self._timeout_seconds
+            )
         except (OSError, UnicodeError) as error:
-            return ProbeResult(ProbeStatus.UNREACHABLE, str(error) or "timed out")
+            return ProbeResult(ProbeStatus.UNREACHABLE, str(error))
         try:
             async with asyncio.timeout(self._timeout_seconds):
-                return await self._request_response(member, reader, writer)
+                return await self._request_response(member, connection)
         except TimeoutError:
             return ProbeResult(ProbeStatus.UNRESPONSIVE, f"no answer within {self._timeout_seconds:g} s")
         except (OSError, ProtocolViolationError) as error:
             return ProbeResult(ProbeStatus.WRONG_PROTOCOL, str(error) or "connection closed")
-        finally:
-            writer.transport.abort()
 
-    async def _request_response(
-        self, member: Member, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> ProbeResult:
+    async def _request_response(self, member: Member, connection: socket.socket) -> ProbeResult:
         sent_at = time.time()
-        await writer.start_tls(self._context, server_hostname=self._server_name)
+        reader, writer = await asyncio.open_connection(
+            sock=connection, ssl=self._context, server_hostname=self._server_name
+        )
         try:
             tls = writer.get_extra_info("ssl_object")
             if tls.getpeercert(binary_form=True) != get_certificate(member):
@@ -114,6 +111,8 @@ class Prober:
             data = await reader.readexactly(min(length, MAX_RESPONSE_SIZE))
         except (OSError, EOFError):
             return ProbeResult(ProbeStatus.REJECTED)
+        finally:
+            writer.transport.abort()
         response = decode_probe_response(data)
         offset_seconds = response.compute_clock_offset(sent_at, time.time())
         return ProbeResult(ProbeStatus.REACHABLE, response=response, clock_offset_seconds=offset_seconds)

@@ -43,7 +43,7 @@ from peermean.files.reports.export import MEDIA_TYPES
 from peermean.files.reports.templates import export_template
 from peermean.node.dashboard.routes import mount_dashboard
 from peermean.node.http.announcements import read_announcement
-from peermean.node.http.authorization import run_authorized
+from peermean.node.http.authorization import TOKEN_KEY, run_authorized
 from peermean.node.http.comparisons import ComparisonService
 from peermean.node.http.metrics import render_metrics
 from peermean.node.http.middleware import create_authentication, translate_errors
@@ -125,7 +125,8 @@ class _Handlers:
         return _encode_response(build_openapi_document(SOFTWARE_VERSION))
 
     async def get_node(self, request: web.Request) -> web.Response:
-        return _encode_response(self._node.describe(_parse_query(request, NodeQuery).own_costs))
+        node = self._node.describe(_parse_query(request, NodeQuery).own_costs)
+        return _encode_response(msgspec.structs.replace(node, token_role=request[TOKEN_KEY].role))
 
     async def list_alerts(self, request: web.Request) -> web.Response:
         return _encode_response(AlertList(self._node.alerts.list_alerts()))

@@ -99,6 +99,8 @@ async function createAnnouncementCard(sourceId) {
     const query = { ...form.readQuery(), ...(sourceId && { copy_from: sourceId }) };
     if (filledAttributes) query.attributes ??= ""; // The organizer has removed all of them.
     const body = sourceId && fileInput.files.length === 0 ? "" : await readSelectedFile(fileInput);
+    // The node takes an empty body for the request to keep the copied lanes.
+    if (body.byteLength === 0) throw new Error("The file is empty. Choose one that lists the lanes.");
     const existing = await findActiveSession(query);
     if (existing) {
       const link = createElement("a", { href: SESSION_ROUTE + existing.id }, formatSessionLabel(existing));

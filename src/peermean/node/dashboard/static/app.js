@@ -11,6 +11,7 @@ import { createConnectionGuidance, registerSessions, translateError } from "./gu
 import { createMembersView } from "./members.js";
 import { createNavigation } from "./navigation.js";
 import { ANNOUNCEMENT_ROUTE, COPY_ROUTE, getRouteSessionId, MEMBERS_ROUTE, SESSION_ROUTE } from "./routes.js";
+import { fetchSessionPage } from "./session-search.js";
 import { createSessionView } from "./session.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1000;
@@ -21,7 +22,6 @@ const signOutButton = document.querySelector("#sign-out");
 const alerts = document.querySelector("#alerts");
 const navigation = createNavigation(refreshState);
 
-let mayReadCosts = true;
 let state = null;
 let pollError = null;
 let lastContactTime = null;
@@ -33,7 +33,7 @@ function createStartView() {
   function update({ node, page: { sessions } }) {
     if (sessions.length > 0) return location.replace(SESSION_ROUTE + sessions.at(-1).id);
     if (navigation.getQuery().search) return replaceChildren(element, "No session matches the search.");
-    const nextStep = node.is_organizer
+    const nextStep = node.canAnnounce
       ? createElement("a", { href: ANNOUNCEMENT_ROUTE }, "Announce the first one.")
       : "When an organizer announces one, it appears here and you can submit your costs.";
     replaceChildren(element, "No session has been announced yet. ", nextStep);
@@ -88,22 +88,23 @@ function renderPage() {
   view.update?.(state);
 }
 
-/** A viewer's token may not read the costs that a warning quotes. */
-async function fetchNode() {
-  try {
-    return await requestJson("/node", { ...POLL_OPTIONS, query: { own_costs: mayReadCosts } });
-  } catch (error) {
-    if (error.status !== 403 || !mayReadCosts) throw error;
-    mayReadCosts = false;
-    return fetchNode();
-  }
+/**
+ * Return the node with what the token may do: `canSubmit`, `isAdmin` and `canAnnounce`. Only a token that can
+ * submit may read the costs that a warning quotes, so the first request learns its role.
+ */
+async function fetchNode(mayReadCosts = state?.node.canSubmit ?? false) {
+  const node = await requestJson("/node", { ...POLL_OPTIONS, query: { own_costs: mayReadCosts } });
+  const isAdmin = node.token_role === "admin";
+  const canSubmit = isAdmin || node.token_role === "submitter";
+  if (canSubmit && !mayReadCosts) return fetchNode(true);
+  return { ...node, canSubmit, isAdmin, canAnnounce: isAdmin && node.is_organizer };
 }
 
 async function fetchState() {
   const sessionId = getRouteSessionId(SESSION_ROUTE);
   const [node, page, session] = await Promise.all([
     fetchNode(),
-    requestJson("/sessions", { ...POLL_OPTIONS, query: navigation.getQuery() }),
+    fetchSessionPage(navigation.getQuery(), POLL_OPTIONS),
     sessionId && findSession(sessionId, POLL_OPTIONS),
   ]);
   registerSessions([...page.sessions, session]);
@@ -136,7 +137,6 @@ async function pollState() {
 
 function signOut() {
   clearToken();
-  mayReadCosts = true;
   state = view = pollError = lastContactTime = null;
   for (const element of document.querySelectorAll("#node-summary, #open-session, #notices, #links, main"))
     element.replaceChildren();
@@ -145,6 +145,7 @@ function signOut() {
 
 function handleRouteChange() {
   if (location.hash.startsWith("#token=")) {
+    signOut(); // The new token may have another role.
     setToken(location.hash.slice("#token=".length));
     history.replaceState(null, "", "#/"); // Keeps the token out of the address bar and bookmarks.
   }

@@ -37,8 +37,19 @@ export function formatSessionLabel({ topic, period }) {
   return `${topic} · ${period}`;
 }
 
-export function createSessionBadge({ status, is_cancellation_pending }) {
-  return createBadge(is_cancellation_pending ? "cancelling" : status);
+export function describeStatus({ status, is_cancellation_pending }) {
+  return is_cancellation_pending ? "cancelling" : status;
+}
+
+export function createSessionBadge(session) {
+  return createBadge(describeStatus(session));
+}
+
+/** Return the label of this member's input in the session list, or null if it has none. */
+export function describeParticipation({ status, has_input, input_state, is_counted }) {
+  if (input_state === "pending") return "pending";
+  if (status === "open") return has_input ? "submitted" : "not submitted";
+  return is_counted === false ? "not counted" : null;
 }
 
 export function listSessionIds(message) {
@@ -161,6 +172,6 @@ export function createConnectionGuidance(lastContactTime) {
   const age = lastContactTime ? `This page shows its state at ${lastContactTime.toLocaleTimeString()}. ` : "";
   const text =
     `${age}Start or resume the node (“peermean node run”), or check your tunnel to it. The page reconnects ` +
-    "by itself. Confirmed submissions are saved, but count only if the node runs when the session closes.";
+    "by itself. Committed submissions count even while it is off.";
   return createGuidance("error", "Your node does not answer.", text);
 }

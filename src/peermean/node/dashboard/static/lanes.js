@@ -3,7 +3,7 @@
 import { downloadFile, downloadHistory } from "./api.js";
 import { createActionButton, createCard, createElement, createToolbar } from "./dom.js";
 import { buildRows, createColumns } from "./lane-columns.js";
-import { searchRows } from "./search.js";
+import { describeInexactMatches, searchRows } from "./search.js";
 import { PagedTable } from "./table.js";
 
 const MAX_FILTER_CHOICES = 60;
@@ -59,8 +59,8 @@ export function createLanesCard(session, spec, result, statisticSelect, selectLa
   const ownLanesCheckbox = createElement("input", { type: "checkbox", onchange: applyFilters });
   const boundsCheckbox = createElement("input", { type: "checkbox", onchange: renderTable });
   const attributeFilters = createAttributeFilters(spec.lanes, applyFilters);
-  const tableContainer = createElement("div");
-  let comparison, rows, table;
+  const table = new PagedTable([], [], 15, { hasSearch: false });
+  let comparison, rows;
 
   function applyFilters() {
     const activeFilters = attributeFilters.filter(({ value }) => value !== "");
@@ -68,13 +68,12 @@ export function createLanesCard(session, spec, result, statisticSelect, selectLa
       (!ownLanesCheckbox.checked || row.own_cost != null) &&
       activeFilters.every(({ name, value }) => row.attributes[name] === value);
     const listTexts = ({ lane, attributes }) => [lane, ...Object.values(attributes)];
-    table.setRows(searchRows(rows, searchInput.value, listTexts).filter(isSelected));
+    const matches = searchRows(rows, searchInput.value, listTexts).filter(isSelected);
+    table.setRows(matches, describeInexactMatches(matches, searchInput.value));
   }
 
   function renderTable() {
-    const columns = createColumns(spec, comparison, rows, boundsCheckbox.checked, selectLane);
-    table = new PagedTable(columns, [], 15, { hasSearch: false });
-    tableContainer.replaceChildren(table.element);
+    table.setColumns(createColumns(spec, comparison, rows, boundsCheckbox.checked, selectLane));
     applyFilters();
   }
 
@@ -92,5 +91,5 @@ export function createLanesCard(session, spec, result, statisticSelect, selectLa
     createElement("label", {}, boundsCheckbox, " Show bounds"),
   );
   const downloads = createDownloads(session, () => comparison.statistic);
-  return { element: createCard("Lanes", toolbar, tableContainer, downloads), showComparison };
+  return { element: createCard("Lanes", toolbar, table.element, downloads), showComparison };
 }

@@ -1,15 +1,11 @@
 // The view of the neighbors' health, and of the members that were absent or accused in recent sessions.
 
 import { requestJson } from "./api.js";
-import {
-  createAsyncContainer,
-  createBadge,
-  createCard,
-  createElement,
-  createNote,
-  formatCount,
-} from "./dom.js";
+import { createBadge, createCard, createElement, createNote, formatCount } from "./dom.js";
 import { PagedTable } from "./table.js";
+
+const REPORT_TTL_MILLISECONDS = 60_000;
+const ADVICE = "Only a persistent absence needs action: too many nodes that stay off delay every session.";
 
 const HEALTH_DESCRIPTIONS = {
   up: "Reachable.",
@@ -37,27 +33,55 @@ const REPORT_COLUMNS = [
   { title: "Seen by this node only", key: "observations", isText: true, format: (texts) => texts.join("; ") },
 ];
 
-async function createReport() {
-  const report = await requestJson("/report");
-  const scope = `in the last ${formatCount(report.session_count, "finished session")}`;
-  if (report.members.length === 0) return createNote(`No member was absent or accused ${scope}.`);
-  return [
-    createNote(`Members that were absent or accused ${scope}. Too many absent nodes delay a session.`),
-    new PagedTable(REPORT_COLUMNS, report.members).element,
-  ];
+/** Return the element, and `refresh(sessions)` for every poll. An unchanged report keeps its page. */
+function createReport() {
+  const [summary, table] = [createNote("Loading…"), new PagedTable(REPORT_COLUMNS, [])];
+  table.element.hidden = true;
+  let [requestedKey, requestedAt, isLoading, shownText] = [null, -Infinity, false, null];
+
+  function showReport({ session_count: sessionCount, members }) {
+    const scope = `in the last ${formatCount(sessionCount, "finished session")}`;
+    summary.textContent =
+      members.length === 0
+        ? `No member was absent or accused ${scope}.`
+        : `Members that were absent or accused ${scope}. ${ADVICE}`;
+    table.element.hidden = members.length === 0;
+    if (JSON.stringify(members) !== shownText) table.setRows(members);
+    shownText = JSON.stringify(members);
+  }
+
+  /** A search can hide a newly finished session from `sessions`, so the report also expires. */
+  async function refresh(sessions) {
+    const key = sessions.map(({ finished_at }) => finished_at).join();
+    if (isLoading || (key === requestedKey && performance.now() - requestedAt < REPORT_TTL_MILLISECONDS)) return;
+    [requestedKey, requestedAt, isLoading] = [key, performance.now(), true];
+    try {
+      showReport(await requestJson("/report"));
+    } catch (error) {
+      summary.textContent = error.message;
+      if (error.status === 0 || error.status === 503) requestedKey = null;
+    } finally {
+      isLoading = false;
+    }
+  }
+
+  return { element: createCard("Participation report", summary, table.element), refresh };
 }
 
 export function createMembersView() {
   const neighborTable = new PagedTable(NEIGHBOR_COLUMNS, []);
+  const report = createReport();
+  let sessions = [];
   const element = createElement(
     "div",
     { class: "stack" },
     createCard("Neighbors", neighborTable.element),
-    createCard("Participation report", createAsyncContainer(createReport)),
+    report.element,
   );
   const createRow = ([name, health]) => ({ name, health, description: HEALTH_DESCRIPTIONS[health] });
-  return {
-    element,
-    update: ({ node }) => neighborTable.setRows(Object.entries(node.neighbors).map(createRow)),
-  };
+  function update({ node, page }) {
+    neighborTable.setRows(Object.entries(node.neighbors).map(createRow));
+    report.refresh((sessions = page.sessions));
+  }
+  return { element, update, poll: () => report.refresh(sessions) };
 }

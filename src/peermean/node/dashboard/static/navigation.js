@@ -1,7 +1,7 @@
 // The sidebar: one page of the session list with its search, and the neighbors.
 
 import { createBadge, createElement, createNote, createToolbar, replaceChildren } from "./dom.js";
-import { createSessionBadge, formatSessionLabel } from "./guidance.js";
+import { createSessionBadge, describeParticipation, formatSessionLabel } from "./guidance.js";
 import { ANNOUNCEMENT_ROUTE, MEMBERS_ROUTE, SESSION_ROUTE } from "./routes.js";
 
 const PAGE_SIZE = 50;
@@ -11,14 +11,9 @@ function createLink(href, ...children) {
   return createElement("a", { href, "aria-current": location.hash === href && "page" }, ...children);
 }
 
-function describeParticipation({ status, has_input, input_state, is_counted }) {
-  if (input_state === "pending") return " · pending";
-  if (status === "open") return has_input ? " · submitted" : " · not submitted";
-  return is_counted === false && " · not counted";
-}
-
 function createSessionLink(session) {
-  const details = createElement("small", {}, session.period, describeParticipation(session));
+  const participation = describeParticipation(session);
+  const details = createElement("small", {}, session.period, participation && ` · ${participation}`);
   const label = createElement("span", {}, session.topic, details);
   return createLink(SESSION_ROUTE + session.id, label, createSessionBadge(session));
 }
@@ -79,7 +74,7 @@ export function createNavigation(onQueryChange) {
     );
     replaceChildren(
       links,
-      node.is_organizer && createLink(ANNOUNCEMENT_ROUTE, "+ Announce a session"),
+      node.canAnnounce && createLink(ANNOUNCEMENT_ROUTE, "+ Announce a session"),
       sessionList,
       isPaged && createPager(nextCursor),
       createElement("h2", {}, "Neighbors"),
@@ -91,7 +86,7 @@ export function createNavigation(onQueryChange) {
       createLink(MEMBERS_ROUTE, "Participation report"),
     );
     sessionList.scrollTop = scrollTop;
-    showOpenSession(sessions);
+    showOpenSession(node.canSubmit ? sessions : []);
   }
 
   menuButton.addEventListener("click", () =>

@@ -64,7 +64,7 @@ function createSummary(result, { statistic, periods, lanes }, isCounted) {
   ].filter(Boolean);
 }
 
-export async function createResultCards(session, spec, memberName) {
+export async function createResultCards(session, spec, { name: memberName, canSubmit }) {
   const getComparison = (statistic) =>
     requestJson(`/sessions/${session.id}/comparison`, { query: { statistic } });
   const [result, firstComparison] = await Promise.all([
@@ -125,7 +125,7 @@ export async function createResultCards(session, spec, memberName) {
     createEvidenceCard(session, result.excluded),
   );
   return [
-    createParticipationGuidance(result, memberName, ownLanes.length > 0),
+    createParticipationGuidance(result, memberName, ownLanes.length > 0 || !canSubmit),
     notes.length > 0 && createMessage("info", notes.join(" ")),
     output,
     summary,

@@ -13,6 +13,16 @@ function normalizeText(text) {
     .trim();
 }
 
+/** Return the hint for `matches` of `searchRows` that have only the words of `query`, or else "". */
+export function describeInexactMatches(matches, query) {
+  const phrase = normalizeText(query);
+  if (phrase === "" || matches.length === 0 || normalizedTextsByRow.get(matches[0]).includes(phrase)) return "";
+  return (
+    `Nothing matches “${query.trim()}” exactly. These rows have its words in another order or place, ` +
+    "so a lane may run in the opposite direction."
+  );
+}
+
 /**
  * Return the rows in which one text of `listTexts(row)` contains `query`, so that “RNO PHL” finds one
  * direction of a lane. If no row does, return those that contain all its words in any text and order.

@@ -26,14 +26,15 @@ export function createLaneTable(spec, lanes) {
 }
 
 /**
- * Return the element, `setSession(session)`, `setWarnings(nodeWarnings)`, `poll()`, and `refresh()`, which
- * resolves to whether the node holds a submission, or to undefined if it did not say. `onChange` is called
- * when a submission that the card has shown, or its absence, is outdated.
+ * Return the element, `setSession(session)`, `setWarnings(nodeWarnings)`, `poll()`, `forgetWithdrawal()`, and
+ * `refresh()`, which resolves to whether the node holds a submission, or to undefined if it did not say.
+ * `onChange` is called when a submission that the card has shown, or its absence, is outdated.
  */
 export function createSubmissionCard(session, onChange) {
   const path = `/sessions/${session.id}/input`;
   const subject = formatSessionLabel(session);
-  // The node stops showing a submission before its withdrawal is confirmed, and any tab may retry it.
+  // The node stops showing a submission before its withdrawal is confirmed, and any tab may retry it. The
+  // value under this key is the ETag of the submission that was to be withdrawn.
   const unconfirmedWithdrawalKey = `peermean-withdrawal-${session.id}`;
   const content = createElement("div", {}, createNote("Loading…"));
   const output = createElement("div");
@@ -44,6 +45,11 @@ export function createSubmissionCard(session, onChange) {
   const toolbar = createToolbar(withdrawButton);
   const standingNote = createNote("Your standing submission is pending. Withdraw to stop it for this period.");
   standingNote.hidden = true;
+  const unconfirmedNote = createElement(
+    "p",
+    { hidden: true },
+    "Your withdrawal is not confirmed, so your submission may still count. Click “Withdraw” again.",
+  );
   const inputStateElement = createElement("div", { class: "input-state" });
   let inputState;
   let isStandingPending = false;
@@ -54,13 +60,22 @@ export function createSubmissionCard(session, onChange) {
   async function withdrawSubmission() {
     if (!confirm(`Withdraw your submission to ${subject}? You are not counted unless you submit again.`))
       return;
-    localStorage.setItem(unconfirmedWithdrawalKey, "true");
+    localStorage.setItem(unconfirmedWithdrawalKey, String(etag));
     await requestJson(path, { method: "DELETE" });
     localStorage.removeItem(unconfirmedWithdrawalKey);
     await refresh();
   }
 
+  /** Remove the traces of a failed withdrawal, which a later submission has replaced. */
+  function forgetWithdrawal() {
+    localStorage.removeItem(unconfirmedWithdrawalKey);
+    output.replaceChildren();
+    updateControls();
+  }
+
   function showVersion(newEtag, element) {
+    const withdrawnEtag = localStorage.getItem(unconfirmedWithdrawalKey);
+    if (newEtag !== null && withdrawnEtag !== null && newEtag !== withdrawnEtag) forgetWithdrawal();
     if (etag !== undefined && etag !== newEtag) onChange();
     [etag, showsError] = [newEtag, false];
     updateControls();
@@ -72,6 +87,9 @@ export function createSubmissionCard(session, onChange) {
     // The holders can have an input that this node has lost.
     const mayHaveInput = etag != null || isStandingPending || ["pending", "committed"].includes(inputState);
     withdrawButton.hidden = !mayHaveInput && !isUnconfirmed;
+    unconfirmedNote.hidden = !isUnconfirmed || etag !== null || inputState === "none";
+    // Without a stored submission, a pending input is a withdrawal, or one that this node has lost.
+    content.hidden = etag === null && (inputState === "pending" || !unconfirmedNote.hidden);
     standingNote.hidden = etag !== null || !isStandingPending;
   }
 
@@ -112,6 +130,7 @@ export function createSubmissionCard(session, onChange) {
     updateControls();
   }
 
-  const element = createCard("Your submission", inputStateElement, content, standingNote, toolbar, output);
-  return { element, setSession, setWarnings, poll, refresh };
+  const notes = [unconfirmedNote, standingNote];
+  const element = createCard("Your submission", inputStateElement, content, notes, toolbar, output);
+  return { element, setSession, setWarnings, poll, refresh, forgetWithdrawal };
 }

@@ -1,7 +1,7 @@
 // A sortable table. Only the current page is in the DOM, so rendering does not depend on the row count.
 
 import { createDefinitionList, createElement, createToolbar, formatInteger, replaceChildren } from "./dom.js";
-import { searchRows } from "./search.js";
+import { describeInexactMatches, searchRows } from "./search.js";
 
 const collator = new Intl.Collator(undefined, { numeric: true });
 
@@ -21,6 +21,8 @@ function createLegend(columns) {
 export class PagedTable {
   #columns;
   #page = createElement("div");
+  #legend = createElement("div");
+  #searchHint = createElement("p", { class: "muted search-hint", hidden: true });
   #searchInput = null;
   #pageSize;
   #unsortedRows = [];
@@ -37,16 +39,26 @@ export class PagedTable {
     const oninput = () => this.setRows(this.#unsortedRows);
     if (hasSearch)
       this.#searchInput = createElement("input", { type: "search", placeholder: "Search", oninput });
-    this.element = createElement("div", {}, this.#searchInput, this.#page, createLegend(columns));
-    this.#columns = columns;
+    this.element = createElement("div", {}, this.#searchInput, this.#searchHint, this.#page, this.#legend);
     this.#pageSize = pageSize;
+    this.setColumns(columns);
     this.setRows(rows);
   }
 
-  setRows(rows) {
+  /** Call `setRows` afterwards. The rows keep their order, even by a column that is no longer shown. */
+  setColumns(columns) {
+    this.#columns = columns;
+    this.#sortColumn = columns.find(({ key }) => key === this.#sortColumn?.key) ?? this.#sortColumn;
+    replaceChildren(this.#legend, createLegend(columns));
+  }
+
+  /** For rows that the caller has searched, `searchHint` is the result of `describeInexactMatches`. */
+  setRows(rows, searchHint = "") {
     this.#unsortedRows = rows;
     this.#searchInput?.toggleAttribute("hidden", rows.length <= this.#pageSize && !this.#searchInput.value);
     this.#searchRows();
+    this.#searchHint.textContent = searchHint || describeInexactMatches(this.#rows, this.#searchInput?.value);
+    this.#searchHint.hidden = this.#searchHint.textContent === "";
     this.#sortRows();
     this.#showPage(0);
   }
@@ -71,7 +83,7 @@ export class PagedTable {
   #toggleSort(column) {
     this.#sortDirection = column === this.#sortColumn ? -this.#sortDirection : 1;
     this.#sortColumn = column;
-    this.setRows(this.#unsortedRows);
+    this.setRows(this.#unsortedRows, this.#searchHint.textContent);
     this.element.querySelector("th[aria-sort] button").focus();
   }
 

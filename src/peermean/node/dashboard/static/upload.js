@@ -130,8 +130,7 @@ export async function createUploadCard(session, spec, onSubmit) {
     "Submit your costs",
     createNote(
       "Choose your own CSV or Excel file, or fill in a template. The file goes only to your own node. ",
-      `A new file replaces it until ${spec.closes_at ? formatTime(spec.closes_at) : "the organizer closes the session"}. `,
-      "Your node must be running then.",
+      `A new file replaces it until ${spec.closes_at ? formatTime(spec.closes_at) : "the organizer closes the session"}.`,
     ),
     createToolbar(["xlsx", "csv"].map(createTemplateButton)),
     createToolbar(
