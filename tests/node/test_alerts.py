@@ -22,8 +22,6 @@ from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
 from tests.node.test_acknowledged_inputs import pause_nodes
 from tests.node.test_recovery import stop_node
 
-pytestmark = pytest.mark.sharded_only
-
 RULES_FILE = Path(__file__).parents[2] / "deploy" / "prometheus-alerts.yml"
 MEMBER_INDEX = 1
 REJECTED_COST = "987654.25x"

@@ -153,8 +153,9 @@ class RosterInfo(msgspec.Struct, frozen=True):
 class StateLoss(msgspec.Struct, frozen=True):
     """The node's disk failed its check at a start.
 
-    `discarded_sessions` are open, and need their input again. The standing submissions to `paused_topics`
-    resume once the owner submits to a session of the topic.
+    `discarded_sessions` are open, and the node has discarded its copy of their input; the latest acknowledged
+    request holds. The standing submissions to `paused_topics` resume once the owner submits to a session of
+    the topic.
     """
 
     detected_at: float
@@ -217,7 +218,7 @@ class AnnouncementQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     decimals: Annotated[int | None, Meta(description="Decimal places of a cost.")] = None
     max_volume: Annotated[int | None, Meta(description="The cap on a volume.")] = None
     mode: Annotated[Literal["protected", "exact"] | None, Meta(description="The session's mode.")] = None
-    grace_seconds: Annotated[float | None, Meta(description="The absence at the close to wait for.")] = None
+    grace_seconds: Annotated[float | None, Meta(description="Time for pending inputs at the close.")] = None
     attributes: Annotated[str | None, Meta(description="Comma-separated columns to publish.")] = None
     sheet: Annotated[str | None, Meta(description="Worksheet of an xlsx file.")] = None
     decimal_separator: Annotated[Literal[".", ","] | None, Meta(description="By default inferred.")] = None
