@@ -4,9 +4,10 @@ from collections import defaultdict
 from unittest.mock import patch
 
 from peermean.protocol.core.frames import encode
+from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.quorum import get_leader
 from peermean.protocol.core.slots import compute_rotation_seed
-from peermean.protocol.phases.composition.messages import Composition, Participant
+from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.sessions.history import compute_summary_digest
 from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.protocol.sharded.agreement import AgendaAgreement

@@ -11,7 +11,7 @@ from peermean.protocol.core.frames import (
     HistoryReply,
     HistoryRequest,
 )
-from peermean.protocol.phases.composition.messages import Participant
+from peermean.protocol.core.participant import Participant
 from peermean.protocol.sessions.history import compute_summary_digest
 from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.names import normalize_name

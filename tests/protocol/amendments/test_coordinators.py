@@ -10,11 +10,11 @@ from peermean.membership.amendments import apply_amendment
 from peermean.membership.changes import RosterChanges
 from peermean.membership.proposals import create_proposal
 from peermean.protocol.core.frames import encode
+from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.quorum import encode_bitmap
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS
 from peermean.protocol.lineage.roster_exchange import RosterOffer, RosterProof
 from peermean.protocol.lineage.succession import Deferral
-from peermean.protocol.phases.composition.messages import Participant
 from peermean.protocol.sharded.agreement import AgendaAgreement
 from peermean.protocol.sharded.summary_exchange import SummaryOffers, SummaryReply
 from peermean.protocol.sharded.values import Agenda, RosterItems

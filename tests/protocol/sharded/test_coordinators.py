@@ -5,8 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.protocol.core.frames import Close, HeadQuery, encode
+from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.quorum import encode_bitmap
-from peermean.protocol.phases.composition.messages import Participant
 from peermean.protocol.sharded.pool import CertificateNotice, CertificateQuery
 from peermean.protocol.sharded.values import Agenda
 from peermean.testing.sharded_network import ShardedNetwork

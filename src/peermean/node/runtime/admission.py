@@ -9,8 +9,8 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.network.rotating_transport import RotatingTransport
 from peermean.node.runtime.roster_transition import RosterTransition
-from peermean.protocol.instance.context import Services
 from peermean.protocol.manifest.mixing_graph import list_standing_peers
+from peermean.protocol.services import Services
 
 RunningVersion = tuple[Services, RosterTransition | None]
 """The newest installed version has no transition."""

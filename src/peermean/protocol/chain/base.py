@@ -25,8 +25,9 @@ from peermean.protocol.core.slots import (
 )
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS
-from peermean.protocol.instance.context import SCRATCH_PREFIX, Services
+from peermean.protocol.instance.context import SCRATCH_PREFIX
 from peermean.protocol.instance.session_part import SessionPart
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord

@@ -6,9 +6,10 @@ from peermean.crypto.circuit_merging import compute_merged_proof_size
 from peermean.frozen import LAST_FROZEN_VERSION
 from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
+from peermean.protocol.core.participant import Participant
 from peermean.protocol.instance.results import SessionProgress
 from peermean.protocol.instance.session_part import Batch, InterruptedPart, SessionPart
-from peermean.protocol.phases.composition.messages import Composition, Participant
+from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.sessions.history import (
     HistoryRecord,
     HistoryStore,

@@ -18,6 +18,7 @@ from peermean.protocol.chain.grace import GracePeriod
 from peermean.protocol.chain.parts import PartLoader, can_share_instance, can_share_proof
 from peermean.protocol.chain.rules import MAX_SHORTFALL_COUNT
 from peermean.protocol.core.host import Host
+from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import (
     BATCH_IDLE_SECONDS,
@@ -28,7 +29,7 @@ from peermean.protocol.core.timeouts import (
 )
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.composition.messages import Composition, Participant
+from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.statistics.versions import FORMAT_VERSION
 

@@ -6,7 +6,7 @@ from peermean.protocol.chain.queue import SessionQueue
 from peermean.protocol.chain.slot import FinishCallback, Slot, SlotDecision, SlotEnvironment
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.timeouts import OUTAGE_SECONDS
-from peermean.protocol.instance.context import Services, get_scratch_prefix
+from peermean.protocol.instance.context import get_scratch_prefix
 from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.instance.state_machine import Instance
@@ -14,6 +14,7 @@ from peermean.protocol.instance.transitions import Phase
 from peermean.protocol.manifest.encoding import decode_manifest
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.composition.phase import PROPOSALS_KEY, decode_stored_proposals
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord

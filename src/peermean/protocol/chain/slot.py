@@ -20,7 +20,6 @@ from peermean.protocol.core.timeouts import (
     MAX_TIMEOUT_DOUBLINGS,
     PROPOSAL_ROUND_TRIPS,
 )
-from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.instance.results import SessionProgress
 from peermean.protocol.instance.router import FrameRouter
@@ -32,6 +31,7 @@ from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.phases.certification.phase import Certification
 from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.phases.composition.phase import CompositionExchange
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.guest_waivers import has_guest_waiver
 from peermean.protocol.sessions.registry import Registry
 from peermean.protocol.sessions.submissions import SubmissionStore

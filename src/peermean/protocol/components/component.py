@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 from peermean.protocol.core.frames import BaseFrame
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 
 FrameHandler = Callable[[int, Any], None]
 FrameHandlers = Mapping[type[BaseFrame], FrameHandler]

@@ -18,7 +18,6 @@ from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.delivery.fragments import Fragment, Reassembler
 from peermean.protocol.delivery.relay import Relay
 from peermean.protocol.delivery.tunnel import Tunnel, Tunneled
-from peermean.protocol.instance.context import Services
 from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.liveness.clock import Clock
 from peermean.protocol.liveness.epoch import Epoch
@@ -27,6 +26,7 @@ from peermean.protocol.liveness.record_recovery import RecordRecovery
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.liveness.vote_witnesses import VoteWitnesses
 from peermean.protocol.liveness.witness import Witness, list_witness_groups
+from peermean.protocol.services import Services
 
 MAX_REQUESTS_PER_ROUND = 512
 """Per peer, of the frames that cause a long reply or much work."""

@@ -7,8 +7,8 @@ from peermean.protocol.core.frames import (
 )
 from peermean.protocol.engine.guest_check import GuestCheck
 from peermean.protocol.engine.lifecycle import SessionLifecycle
-from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.state_machine import Instance
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import SessionRecord
 
 

@@ -12,7 +12,7 @@ from peermean.protocol.core.input_secrets import derive_input_secrets
 from peermean.protocol.engine.dealing_lifecycle import DealingLifecycle
 from peermean.protocol.engine.owner_api import ConfirmationCallback, OwnerApi
 from peermean.protocol.engine.progress import describe_session
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.status import SessionStatus
 from peermean.statistics.repeats.exposure_report import Exposure

@@ -26,7 +26,7 @@ from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core.dealers import get_linked_holders, get_parents
 from peermean.protocol.core.frames import HeadAnswer, HeadQuery, encode
 from peermean.protocol.core.step import Callback
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.guest_waivers import (
     delete_other_guest_waivers,
     has_witnessed_guest_waiver,

@@ -27,11 +27,11 @@ from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, PROPAGATION_SECO
 from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.delivery.uploader import Uploader
 from peermean.protocol.engine.repair import StoreRepair
-from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.results import SessionProgress
 from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.phases.certification.messages import ResultCertificate
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.announcement import Announcement, sign_close, verify_close
 from peermean.protocol.sessions.backfill import MIN_SKIPPED_COUNT, Backfill
 from peermean.protocol.sessions.catch_up import CatchUp

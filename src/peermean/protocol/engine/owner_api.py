@@ -17,7 +17,7 @@ from peermean.errors import (
 )
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.status import MAX_AWAITED_MEMBER_COUNT
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.announcement import prepare_spec, sign_announcement
 from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.exposure import StandingRequest

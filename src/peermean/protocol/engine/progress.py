@@ -11,7 +11,7 @@ from peermean.protocol.engine.status import (
     describe_delay,
     describe_missing_clocks,
 )
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.status import SessionStatus
 

@@ -18,7 +18,7 @@ them. A timeout discards nothing.
 import msgspec
 
 from peermean.protocol.core.host import LOCK_PREFIX, Host
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.outcome_store import OUTCOME_PREFIX
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore, set_submission_aside

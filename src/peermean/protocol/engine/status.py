@@ -9,8 +9,8 @@ from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.dealers import get_member
 from peermean.protocol.core.quorum import format_member_names
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, OUTAGE_SECONDS
-from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.endpoint import Endpoint
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.status import SessionStatus, Status
 

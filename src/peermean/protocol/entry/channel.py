@@ -16,7 +16,7 @@ from peermean.decoding import decode_peer_data
 from peermean.protocol.components.component import FrameHandler, FrameHandlers
 from peermean.protocol.core.frames import BaseFrame, encode
 from peermean.protocol.entry.frames import ChannelState, Encrypted, KeyOffer
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 
 MAX_QUEUED_FRAMES_PER_PEER = 16
 QUEUE_TIMEOUT_SECONDS = 30.0

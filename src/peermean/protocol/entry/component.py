@@ -21,10 +21,10 @@ from peermean.protocol.entry.prekey_directory import PrekeyNotice, PrekeyQuery
 from peermean.protocol.entry.registers import Registers
 from peermean.protocol.entry.submitter import Submitter
 from peermean.protocol.entry.verifier import Verifier
-from peermean.protocol.instance.context import Services
 from peermean.protocol.register.attempts import WriteResult
 from peermean.protocol.register.versions import Rank
 from peermean.protocol.register.writer import InputRecord
+from peermean.protocol.services import Services
 
 
 class EntryComponent(Component):

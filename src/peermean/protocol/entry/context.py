@@ -17,8 +17,8 @@ from peermean.protocol.entry.frames import Cause
 from peermean.protocol.entry.header import Scope
 from peermean.protocol.entry.prekey_directory import PrekeyDirectory
 from peermean.protocol.entry.prekey_store import PrekeyStore
-from peermean.protocol.instance.context import Services
 from peermean.protocol.register.versions import MAX_SESSIONS_PER_VERSION
+from peermean.protocol.services import Services
 
 MAX_BATCH_LENGTH = 2**18
 """The elements of a header with several sessions. A dealer then holds 13 MB of offsets."""

@@ -10,7 +10,7 @@ from peermean.decoding import ProtocolViolationError
 from peermean.protocol.components.component import FrameHandler
 from peermean.protocol.entry.context import RefusalError
 from peermean.protocol.entry.frames import Cause, Rejection
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 
 MAX_VIOLATIONS_PER_WINDOW = 32
 """Per peer. An invalid request can cost a joint circuit and a key exchange before its fault is found."""

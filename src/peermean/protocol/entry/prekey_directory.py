@@ -19,7 +19,7 @@ from peermean.membership.roster import FAULT_BOUND
 from peermean.membership.shards import Shard
 from peermean.protocol.core.frames import BaseFrame, encode
 from peermean.protocol.core.timeouts import OUTAGE_SECONDS
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 
 FORWARD_DELAY_SECONDS = 0.002
 """Bundles that arrive within this time share a frame."""

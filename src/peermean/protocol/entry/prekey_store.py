@@ -12,7 +12,7 @@ from peermean.crypto.sharing.prekeys import MAX_NUMBER, PrekeyBundle, list_last_
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import EPHEMERAL_SEGMENT
 from peermean.protocol.entry.prekey_directory import PrekeyDirectory
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 
 SECRET_PREFIX = f"prekeys{EPHEMERAL_SEGMENT}"
 ROTATION_SECONDS = 3600.0

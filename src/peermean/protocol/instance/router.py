@@ -8,8 +8,8 @@ from peermean.protocol.core.frames import Gossip, InstanceFrame, Relayed, Resend
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, INSTANCE_ID_SIZE
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import MIN_ROUND_TRIP_SECONDS
-from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.endpoint import Endpoint
+from peermean.protocol.services import Services
 
 COLLECTOR_PRIORITY = -1
 MAX_QUEUED_BYTES_PER_PEER = 64 * 2**20

@@ -9,8 +9,8 @@ from peermean.frozen.histories import convert_version2_summary, is_version2_hist
 from peermean.frozen.interrupted.slots import InterruptedLayout
 from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import BatchLayout
+from peermean.protocol.core.participant import Participant
 from peermean.protocol.instance.results import SessionOpening, SessionProgress
-from peermean.protocol.phases.composition.messages import Participant
 from peermean.statistics.layout import Layout
 from peermean.statistics.plan import PassTotals, Plan
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec

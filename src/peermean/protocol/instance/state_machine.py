@@ -8,7 +8,7 @@ from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.quorum import encode_bitmap
 from peermean.protocol.core.slots import compute_consensus_id
 from peermean.protocol.core.timeouts import SOURCE_ROUND_TRIPS
-from peermean.protocol.instance.context import InstanceContext, Services
+from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.instance.results import SessionOpening
 from peermean.protocol.instance.session_part import Batch, SessionPart
@@ -25,6 +25,7 @@ from peermean.protocol.phases.lane_opening.phase import LaneOpening
 from peermean.protocol.phases.mixing.phase import Mixing
 from peermean.protocol.phases.opening.phase import Opening
 from peermean.protocol.phases.prices.phase import PriceAgreement
+from peermean.protocol.services import Services
 from peermean.statistics.plan import PassTotals
 from peermean.statistics.submission import Submission
 

@@ -11,11 +11,11 @@ from peermean.membership.changes import RosterChanges
 from peermean.membership.proposals import Authority, Proposal, create_proposal, sign_proposal
 from peermean.membership.roster import Roster
 from peermean.protocol.components.component import Component, FrameHandlers
-from peermean.protocol.instance.context import Services
 from peermean.protocol.proposals.delegation import find_approval_time, has_board_approval
 from peermean.protocol.proposals.frames import Opinion, ProposalInventory, ProposalUpdate, Verdict
 from peermean.protocol.proposals.pool import ProposalPool
 from peermean.protocol.proposals.tally import Tally
+from peermean.protocol.services import Services
 
 SEED_SET_DELAY_ROUND_TRIPS = 20
 """Each further set of seed signers waits this much longer, so that normally only one graph can result."""

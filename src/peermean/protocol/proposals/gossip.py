@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.quorum import decode_bitmap
-from peermean.protocol.instance.context import Services
 from peermean.protocol.proposals.frames import (
     MAX_INVENTORY_LENGTH,
     MAX_OPINIONS_PER_UPDATE,
@@ -22,6 +21,7 @@ from peermean.protocol.proposals.frames import (
     Verdict,
 )
 from peermean.protocol.proposals.tally import Tally
+from peermean.protocol.services import Services
 
 FLUSH_DELAY_SECONDS = 0.05
 MIN_SYNC_INTERVAL_SECONDS = 1.0

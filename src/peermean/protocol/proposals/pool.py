@@ -8,11 +8,11 @@ from peermean.decoding import ProtocolViolationError
 from peermean.membership.amendments import compute_seed_statement, list_seed_sets
 from peermean.membership.proposals import MAX_PROPOSAL_BYTES, Proposal, find_void_reason
 from peermean.protocol.core.quorum import QuorumCertificate, verify_quorum
-from peermean.protocol.instance.context import Services
 from peermean.protocol.proposals.frames import Opinion, ProposalUpdate, Verdict
 from peermean.protocol.proposals.gossip import CERTIFICATE, PROPOSAL, SEED, ProposalGossip
 from peermean.protocol.proposals.storage import ProposalStorage
 from peermean.protocol.proposals.tally import Tally
+from peermean.protocol.services import Services
 
 MAX_CLOCK_SKEW_SECONDS = 600
 MEMBER_QUOTA = 16, 2**18

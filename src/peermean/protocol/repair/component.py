@@ -6,11 +6,11 @@ from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS
 from peermean.protocol.entry.component import EntryComponent
-from peermean.protocol.instance.context import Services
 from peermean.protocol.repair.exchange import Exchange, FetchReply, FetchRequest
 from peermean.protocol.repair.fraud_reports import FraudOffer, FraudQuery, FraudReport
 from peermean.protocol.repair.inventory import Inventory
 from peermean.protocol.repair.shares import ShareRepair
+from peermean.protocol.services import Services
 
 MIN_COMPARISON_INTERVAL_SECONDS = MAX_LAG_SECONDS
 

@@ -28,7 +28,7 @@ from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.frames import AnnouncementRequest, ForkRequest, PeriodReply, PeriodRequest, encode
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery.downloader import Downloader
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.catch_up import ChainView
 from peermean.protocol.sessions.history import HistoryStore, compute_topic_digest
 from peermean.protocol.sessions.registry import (

@@ -40,7 +40,7 @@ from peermean.protocol.core.timeouts import (
 )
 from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.delivery.uploader import Uploader
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.announcement import (
     Announcement,
     InvalidSpecError,

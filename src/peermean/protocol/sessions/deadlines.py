@@ -16,7 +16,7 @@ from collections.abc import Iterable, Mapping
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.frames import Inventory
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 
 MIN_CLOCK_STEP_SECONDS = 1.0

@@ -30,10 +30,10 @@ from peermean.protocol.core.frames import (
     encode,
 )
 from peermean.protocol.core.host import LOCK_PREFIX, Host
+from peermean.protocol.core.participant import MAX_HISTORY_COUNT
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.delivery.uploader import Uploader
-from peermean.protocol.phases.composition.messages import MAX_HISTORY_COUNT
 from peermean.statistics.names import normalize_name
 from peermean.statistics.protected.history_merging import merge_histories
 

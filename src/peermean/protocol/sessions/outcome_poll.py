@@ -20,7 +20,7 @@ from functools import partial
 from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.frames import Finished, MissingOutcome, OutcomeQuery, encode
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.announcement import compute_denial_statement, verify_denial
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 

@@ -11,7 +11,7 @@ from peermean.crypto.hashing import compute_digest
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.host import Host
-from peermean.protocol.instance.context import MAX_OBSERVATIONS
+from peermean.protocol.services import MAX_OBSERVATIONS
 from peermean.protocol.sessions.announcement import Announcement, decode_announcement
 from peermean.protocol.sessions.history import compute_topic_digest
 from peermean.protocol.sessions.skipped import SkippedSequences

@@ -14,7 +14,7 @@ from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.frames import ReplicationAnswer, ReplicationQuery, encode
 from peermean.protocol.core.step import Callback, ProtocolViolationError
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, Registry, SessionRecord
 
 REPLICA_COUNT = FAULT_BOUND + 1

@@ -21,7 +21,7 @@ from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import PROPAGATION_SECONDS
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 from peermean.protocol.sessions import registry
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.statistics.names import normalize_name

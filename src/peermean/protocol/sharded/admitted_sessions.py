@@ -17,12 +17,13 @@ from peermean.protocol.chain.parts import MAX_SLOT_ELEMENTS, PartLoader
 from peermean.protocol.chain.refusals import compute_min_input_count
 from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.core.frames import encode
+from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.quorum import decode_bitmap
 from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, INPUT_CALL_SECONDS, PROPAGATION_SECONDS
-from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.session_part import SessionPart
-from peermean.protocol.phases.composition.messages import Composition, Participant
+from peermean.protocol.phases.composition.messages import Composition
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.migration import is_released_session
 from peermean.protocol.sessions.registry import Registry
 from peermean.protocol.sharded.pipeline import Pipeline, SessionManifest

@@ -8,10 +8,10 @@ from peermean.protocol.chain.parts import PartLoader
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.quorum import decode_bitmap
 from peermean.protocol.entry.prekey_store import ChainPosition
-from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.lineage.succession import Succession
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.migration import migrate_to_shards

@@ -20,7 +20,7 @@ from peermean.protocol.core.frames import BaseFrame, encode
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
 from peermean.protocol.engine.repair import COUNTED_VERSIONS_PREFIX
 from peermean.protocol.entry.header import SharingId, create_register_shard
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import Savepoint, SubmissionStore
 

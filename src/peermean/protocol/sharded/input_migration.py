@@ -9,8 +9,8 @@ from functools import partial
 
 from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.core.step import Callback
-from peermean.protocol.instance.context import Services
 from peermean.protocol.register.versions import Rank
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.migration import UNSHARED_REQUEST_PREFIX, list_marked_sessions
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore

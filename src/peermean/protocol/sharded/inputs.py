@@ -27,10 +27,10 @@ from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
 from peermean.protocol.engine.owner_api import ConfirmationCallback
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.header import SharingId
-from peermean.protocol.instance.context import Services
 from peermean.protocol.register.attempts import WriteResult
 from peermean.protocol.register.versions import NO_VERSION, Rank, Version
 from peermean.protocol.register.writer import InputState
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import Savepoint, SubmissionStore
 from peermean.protocol.sharded.counted_versions import MAX_CANDIDATE_COUNT, Candidates, CountedVersions

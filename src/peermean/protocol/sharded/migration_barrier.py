@@ -24,8 +24,8 @@ from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import OUTAGE_SECONDS, PROBE_INTERVAL_SECONDS
-from peermean.protocol.instance.context import Services
 from peermean.protocol.register.writer import InputRecord, InputState
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.catch_up import MAX_LISTED_SESSIONS
 from peermean.protocol.sessions.migration import BARRIER_PREFIX, list_marked_sessions
 from peermean.protocol.sessions.registry import Registry

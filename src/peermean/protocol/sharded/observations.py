@@ -7,7 +7,7 @@ since an honest one can be that too.
 from collections import Counter
 
 from peermean.protocol.components.component import Component
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import Registry
 from peermean.protocol.sharded.admitted_sessions import AdmittedSessions
 from peermean.protocol.status import Observation

@@ -9,10 +9,10 @@ from peermean.membership.amendments import Amendment
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap
 from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import ABANDONED_SESSION_SECONDS
-from peermean.protocol.instance.context import Services
 from peermean.protocol.lineage.lineage import ClosedSession
 from peermean.protocol.lineage.succession import Deferral
 from peermean.protocol.lineage.summaries import ChainSummary
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sharded.summary_exchange import SummaryExchange
 

@@ -4,8 +4,8 @@ from collections.abc import Callable, Sequence
 
 from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.entry.component import EntryComponent
-from peermean.protocol.instance.context import Services
 from peermean.protocol.repair.component import RepairComponent
+from peermean.protocol.services import Services
 from peermean.protocol.snapshot.certificates import SnapshotCertificate
 from peermean.protocol.snapshot.component import SnapshotComponent
 from peermean.protocol.summation.component import SummationComponent

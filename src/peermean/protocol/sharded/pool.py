@@ -15,7 +15,7 @@ from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 from peermean.protocol.sharded.admitted_sessions import AdmittedSessions
 from peermean.protocol.sharded.transitions import SessionStage
 from peermean.protocol.snapshot.certificates import SnapshotCertificate, verify_certificate

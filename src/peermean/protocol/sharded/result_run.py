@@ -9,13 +9,14 @@ from peermean.crypto.hashing import compute_digest
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_consensus_id
-from peermean.protocol.instance.context import InstanceContext, Services
+from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.instance.results import SessionProgress
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.phases.certification.phase import Certification
 from peermean.protocol.phases.prices.phase import PRICES_ROLE, PriceAgreement
+from peermean.protocol.services import Services
 
 ResultCallback = Callable[[SessionProgress, SessionPart | None, ResultCertificate], None]
 """Stores a session's outcome. A refused session has no part."""

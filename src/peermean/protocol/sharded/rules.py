@@ -26,9 +26,10 @@ from peermean.membership.roster import Roster
 from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.chain.refusals import describe_cancellation
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
+from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.quorum import MemberMask, encode_bitmap
 from peermean.protocol.lineage.succession import Succession
-from peermean.protocol.phases.composition.messages import Composition, Participant
+from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sharded.admission import AdmissionRequests, OpenSessions
 from peermean.protocol.sharded.admitted_sessions import AdmittedSessions

@@ -15,11 +15,12 @@ from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.quorum import decode_bitmap, encode_bitmap
 from peermean.protocol.core.slots import compute_consensus_id
 from peermean.protocol.core.timeouts import JOINT_RESULT_ROUND_TRIPS
-from peermean.protocol.instance.context import InstanceContext, Services
+from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.instance.results import SessionOpening, SessionProgress
 from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.session_part import SessionPart
+from peermean.protocol.services import Services
 from peermean.protocol.sharded.admitted_sessions import AdmittedSessions
 from peermean.protocol.sharded.agreement import AgendaAgreement
 from peermean.protocol.sharded.amendment_rules import decode_expelled

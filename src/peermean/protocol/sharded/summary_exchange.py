@@ -18,8 +18,8 @@ from peermean.protocol.core.timeouts import (
     INVENTORY_INTERVAL_SECONDS,
     LOST_SUMMARY_SECONDS,
 )
-from peermean.protocol.instance.context import Services
 from peermean.protocol.lineage.summaries import ChainSummary, SummaryRank
+from peermean.protocol.services import Services
 
 MAX_QUERIED_VERSIONS = 4096
 MAX_REQUESTS_PER_ROUND = 64

@@ -11,8 +11,8 @@ from peermean.membership.amendments import Amendment
 from peermean.protocol.chain.checkpoint import Checkpoint
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import Close
+from peermean.protocol.core.participant import Participant
 from peermean.protocol.lineage.succession import MAX_RESERVED_COUNT, Deferral, Succession
-from peermean.protocol.phases.composition.messages import Participant
 from peermean.protocol.sharded.admission import AdmissionRequest
 from peermean.protocol.snapshot.certificates import SnapshotCertificate
 

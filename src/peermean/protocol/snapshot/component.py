@@ -13,11 +13,11 @@ from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, SOURCE_ROUND_TRIPS
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.entry.store import apply_writes
-from peermean.protocol.instance.context import Services
 from peermean.protocol.register.reports import MAX_SESSIONS_PER_REPORT
 from peermean.protocol.register.versions import Entry
 from peermean.protocol.repair.component import RepairComponent
 from peermean.protocol.repair.exchange import FetchKey, Kind, Provider
+from peermean.protocol.services import Services
 from peermean.protocol.snapshot.certificates import SnapshotCertificate
 from peermean.protocol.snapshot.frames import SnapshotOffer, SnapshotReport, SnapshotSignature
 from peermean.protocol.snapshot.lists import VersionLists

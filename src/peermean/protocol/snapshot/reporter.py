@@ -7,9 +7,9 @@ from peermean.crypto.hashing import compute_digest
 from peermean.membership.roster import Roster
 from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS, VIEW_ROUND_TRIPS
 from peermean.protocol.entry.backoff import Backoff
-from peermean.protocol.instance.context import Services
 from peermean.protocol.register.holder import Holder
 from peermean.protocol.register.reports import MAX_SESSIONS_PER_REPORT
+from peermean.protocol.services import Services
 from peermean.protocol.snapshot.frames import SnapshotReport
 
 FIRST_PROPOSER_COUNT = 2

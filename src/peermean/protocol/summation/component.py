@@ -16,7 +16,7 @@ from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.core.timeouts import INVENTORY_INTERVAL_SECONDS, MAX_LAG_SECONDS
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.header import SharingId
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 from peermean.protocol.summation.exchange import JOB_PRIORITY, BatchTimer, Exchange
 from peermean.protocol.summation.frames import (
     Key,

@@ -14,8 +14,8 @@ from peermean.protocol.core.timeouts import (
     REQUEST_ROUND_TRIPS,
     STALL_ROUND_TRIPS,
 )
-from peermean.protocol.instance.context import Services
 from peermean.protocol.liveness.clock import Clock
+from peermean.protocol.services import Services
 from peermean.protocol.summation.frames import (
     Payload,
     Subscription,

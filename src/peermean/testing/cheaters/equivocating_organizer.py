@@ -10,7 +10,8 @@ from msgspec.structs import replace
 
 from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core.frames import Close, decode_frame
-from peermean.protocol.phases.composition.messages import Composition, Participant
+from peermean.protocol.core.participant import Participant
+from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.phases.composition.phase import CompositionExchange
 from peermean.testing.cheaters._frames import InterceptingEngine
 

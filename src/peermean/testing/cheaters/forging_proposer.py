@@ -7,9 +7,10 @@ a retry. A member waits only for a bounded time for an announcement or a history
 import msgspec
 from msgspec.structs import replace
 
+from peermean.protocol.core.participant import Participant
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.context import InstanceContext
-from peermean.protocol.phases.composition.messages import Composition, Participant
+from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.phases.composition.phase import CompositionExchange
 from peermean.protocol.sessions.history import HISTORY_PREFIX, HistoryRecord, compute_summary_digest
 from peermean.protocol.sessions.registry import Registry

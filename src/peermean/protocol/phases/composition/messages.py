@@ -1,42 +1,17 @@
 """The composition of a slot, and its signed proposal."""
 
 from functools import cached_property
-from itertools import chain, repeat
 from typing import Annotated
 
 import msgspec
 
-from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
+from peermean.crypto.hashing import compute_digest
 from peermean.frozen import IMPLICIT_FORMAT_VERSION, LAST_FROZEN_VERSION
 from peermean.protocol.consensus.views import SkipNotice, ViewNotice
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
+from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.step import Message
 from peermean.statistics.versions import FORMAT_VERSION
-
-MAX_HISTORY_COUNT = 12
-"""A lane has history if one of this many latest sessions of its topic opened it."""
-
-_Identifier = Annotated[bytes, msgspec.Meta(max_length=DIGEST_SIZE)]
-_Digest = Annotated[bytes, msgspec.Meta(min_length=DIGEST_SIZE, max_length=DIGEST_SIZE)]
-_Digests = Annotated[tuple[_Digest, ...], msgspec.Meta(max_length=MAX_HISTORY_COUNT)]
-
-
-class Participant(msgspec.Struct, array_like=True, frozen=True):
-    session_id: _Identifier
-    history_id: _Identifier
-    """The earlier session from which its bands follow, or `b""`."""
-    concurrent_history_ids: _Digests = ()
-    """Further sessions, whose histories are merged into that of `history_id`."""
-    summary_digests: _Digests = ()
-    """One for each of `history_ids`. Release 0.3.0 had none."""
-
-    @property
-    def history_ids(self) -> tuple[bytes, ...]:
-        return (self.history_id, *self.concurrent_history_ids) if self.history_id else ()
-
-    def list_histories(self) -> list[tuple[bytes, bytes]]:
-        """Return each of `history_ids` with the digest of its summary, or with `b""`."""
-        return list(zip(self.history_ids, chain(self.summary_digests, repeat(b"")), strict=False))
 
 
 class Composition(msgspec.Struct, array_like=True, frozen=True, dict=True):

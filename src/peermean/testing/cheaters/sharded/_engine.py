@@ -15,7 +15,7 @@ from peermean.protocol.core.host import Host
 from peermean.protocol.engine.owner_api import ConfirmationCallback
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.frames import Encrypted
-from peermean.protocol.instance.context import Services
+from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sharded.chain import ShardedChain
 from peermean.protocol.sharded.engine import ShardedEngine, ShardedLifecycle

@@ -7,7 +7,7 @@ a bounded time for an announcement or a history.
 from msgspec.structs import replace
 
 from peermean.protocol.chain.checkpoint import Checkpoint, SequenceRange
-from peermean.protocol.phases.composition.messages import Participant
+from peermean.protocol.core.participant import Participant
 from peermean.protocol.sharded.values import SlotValue
 from peermean.testing.cheaters.sharded._engine import BaseCheater
 from peermean.testing.cheaters.sharded._leadership import (
