@@ -7,11 +7,11 @@ Usage: python benchmarks/absence_design.py [--trials 5]
 
 import argparse
 import itertools
+import math
 import timeit
 
 import numpy as np
 
-from peermean.alliance.risks import compute_capture_probability
 from peermean.crypto.field import expand_seed
 from peermean.crypto.fingerprint import Challenge
 from peermean.membership.graph import FAULT_BOUND, generate_graph
@@ -22,6 +22,14 @@ BATCH_LENGTH = 160_000
 MIXING_DEGREE = 8
 # (degree, role count, signers per seed, masks issued per member)
 DESIGNS = ((8, 5, 3, 8), (12, 5, 3, 12), (16, 7, 4, 6), (24, 13, 9, 6), (26, 13, 9, 6), (32, 13, 9, 6))
+
+
+def compute_capture_probability(other_count, cheater_count, size, threshold):
+    """Return the probability that `size` of `other_count` members include `threshold` or more cheaters."""
+    return sum(
+        math.comb(cheater_count, count) * math.comb(other_count - cheater_count, size - count)
+        for count in range(threshold, size + 1)
+    ) / math.comb(other_count, size)
 
 
 def compute_tail(cheater_count, committee_size, threshold):

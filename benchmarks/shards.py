@@ -1,14 +1,13 @@
 """Availability, collusion risk and exposure of the product's shards: `python -m benchmarks.shards`."""
 
+import math
 import time
 
 import numpy as np
-from scipy.stats import hypergeom
 
+from peermean.alliance.collusion import compute_exposure, compute_shift_risk
 from peermean.crypto.sharing.parameters import (
-    GROUP_SIZE,
     GROUP_THRESHOLD,
-    PRIVACY_THRESHOLD,
     READ_QUORUM,
     WRITE_QUORUM,
 )
@@ -49,28 +48,6 @@ def estimate_availability(assignment, absent_share, seed):
     return is_finished.mean(), ((shard_counts >= WRITE_QUORUM) & has_group[:, None]).mean()
 
 
-def compute_shift_risk(assignment, colluder_count):
-    """Bound the chance that random colluders hold a certificate or 17 indexes of a shard without overlap."""
-    member_count = len(assignment.placements)
-    assert count_indexes(assignment).max() == 1
-    group_risk = hypergeom.sf(GROUP_THRESHOLD - 1, member_count, colluder_count, GROUP_SIZE)
-    holder_count = len(assignment.shards[0].holders)
-    shard_risk = hypergeom.sf(PRIVACY_THRESHOLD, member_count, colluder_count, holder_count)
-    return len(assignment.groups) * group_risk + len(assignment.shards) * shard_risk
-
-
-def count_exposing_keys(index_counts):
-    """Return a greedy upper bound on the number of members with 17 indexes in every row."""
-    deficits, remaining = np.full(len(index_counts), PRIVACY_THRESHOLD + 1), index_counts.copy()
-    key_count = 0
-    while deficits.any():
-        member = np.minimum(remaining, deficits[:, None]).sum(axis=0).argmax()
-        deficits = np.maximum(deficits - remaining[:, member], 0)
-        remaining[:, member] = 0
-        key_count += 1
-    return key_count
-
-
 def replace_member(neighbors, outbound_only, assignment, member, seed):
     """Return the graph and the assignment after a new member has taken the index of `member`."""
     previous_indexes = [None if index == member else index for index in range(len(neighbors))]
@@ -87,15 +64,17 @@ def print_size(member_count, has_outbound_only):
             (
                 *estimate_availability(assignment, 0.25, seed),
                 estimate_availability(assignment, 0.3, seed)[0],
-                min(count_exposing_keys(row[None]) for row in counts),
-                count_exposing_keys(counts),
+                *compute_exposure(assignment),
                 counts[:, list(outbound_only)].sum(axis=1).max(),
                 counts.sum(axis=0).max(),
             )
         )
     means, minimums, maximums = np.mean(rows, axis=0), np.min(rows, axis=0), np.max(rows, axis=0)
     cells = [member_count, len(outbound_only), *(f"{value:.2%}" for value in means[:3])]
-    print("", *cells, *map(int, (*minimums[3:5], *maximums[5:])), "", sep=" | ")
+    risks = [
+        f"{compute_shift_risk(assignment, math.ceil(share * member_count)):.1e}" for share in (0.05, 0.1)
+    ]
+    print("", *cells, *map(int, (*minimums[3:5], *maximums[5:])), *risks, "", sep=" | ")
 
 
 def print_year_of_amendments(has_outbound_only):
@@ -108,18 +87,21 @@ def print_year_of_amendments(has_outbound_only):
     counts = count_indexes(assignment)
     print(
         f"225 replacements among 900, {len(outbound_only)} outbound-only: {changed_count} changed groups, "
-        f"{count_exposing_keys(counts)} keys for all shards, busiest holder {counts.sum(axis=0).max()}, "
+        f"{compute_exposure(assignment).all_members_key_count} keys for all shards, "
+        f"busiest holder {counts.sum(axis=0).max()}, "
         f"{counts[:, list(outbound_only)].sum()} outbound-only indexes"
     )
 
 
 def main():
     print("members, outbound-only; batches and acknowledgements at 25% absent; batches at 30%;")
-    print("fewest keys for one shard and for all; most indexes: outbound-only in a shard, and of one member")
-    for member_count in (9, 12, 20, 40, 100, 200, 500, 1000, 4000):
+    print(
+        "fewest keys for one member and for all; most indexes: outbound-only in a shard, and of one member;"
+    )
+    print("shift risk of 5% and of 10% random colluders")
+    for member_count in (9, 12, 20, 40, 100, 200, 500, 900, 1000, 4000):
         for has_outbound_only in (False, True):
             print_size(member_count, has_outbound_only)
-    print(f"shift risk of 45 colluders among 900: {compute_shift_risk(create_assignment(900, 0)[2], 45):.1e}")
     for has_outbound_only in (False, True):
         print_year_of_amendments(has_outbound_only)
     for member_count in (1000, 10_000):

@@ -55,7 +55,7 @@ A backup has no prekey secret, so its restore begins a generation. It keeps the 
 
 ## Limits
 
-- **A holder without a valid bundle gets its stream under its roster key.** That is one which has not run since the last change of members or keys, or has been absent for 4^9 slots. Its key file then counts as a cheater's for those sharings, forever.
+- **A holder without a valid bundle gets its stream under its roster key.** That is one which has not run since the last change of members, keys or policy, or has been absent for 4^9 slots. Its key file then counts as a cheater's for those sharings, forever.
   Giving it no share would need the verifiers to agree on who has a bundle.
 - A prekey serves several sessions. If its bundle was `d` slots old at an admission, it expires at most `8 * d` slots after the bundle. The first session after a rotation has a prekey of its own.
 - In sessions that are admitted up to 120 s after a holder returns without its secrets, or after a verifier's restart, a cheating dealer can still use a lost prekey. That holder is then absent from the session's opening.

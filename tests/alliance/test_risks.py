@@ -1,9 +1,8 @@
 """The figures of `peermean doctor` agree with direct sampling on the roster's graph."""
 
 import numpy as np
-import pytest
 
-from peermean.alliance.risks import compute_shift_risk, estimate_tolerated_absence
+from peermean.alliance.risks import estimate_tolerated_absence
 from peermean.protocol.liveness.witness import compute_thresholds, list_witness_groups
 from peermean.testing.cheaters.trials import get_roster
 
@@ -31,10 +30,3 @@ def test_tolerated_absence_is_where_the_quorum_starts_to_fail():
     absent_count = estimate_tolerated_absence(roster)
     assert compute_quorum_share(absent_count) > 0.93
     assert compute_quorum_share(absent_count + 2) < 0.93
-
-
-def test_shift_risk_is_the_share_of_coalitions_that_surround_one_of_their_members():
-    neighbor_array = get_roster(MEMBER_COUNT).neighbor_array
-    share = np.mean([(mask & (mask[neighbor_array].sum(axis=1) > 2)).any() for mask in sample_subsets(8)])
-    assert compute_shift_risk(MEMBER_COUNT, 8, 8) == pytest.approx(share, rel=0.25)
-    assert compute_shift_risk(MEMBER_COUNT, 8, 3) == compute_shift_risk(MEMBER_COUNT, 8, 0) == 0

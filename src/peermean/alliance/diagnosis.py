@@ -12,8 +12,9 @@ from typing import Literal
 
 import msgspec
 
+from peermean.alliance.collusion import compute_exposure, compute_shift_risk
 from peermean.alliance.member_directory import MemberDirectory, is_listed
-from peermean.alliance.risks import compute_shift_risk, estimate_tolerated_absence
+from peermean.alliance.risks import estimate_tolerated_absence
 from peermean.api.config import NodeConfig
 from peermean.api.documents import Health, NodeInfo
 from peermean.client import Client
@@ -145,7 +146,7 @@ def check_membership(roster: Roster | None, identity: Identity) -> Finding:
 
 
 def describe_risks(roster: Roster) -> list[Finding]:
-    member_count, degree = roster.member_count, roster.policy.degree
+    member_count, degree, assignment = roster.member_count, roster.policy.degree, roster.shard_assignment
     absent_count = estimate_tolerated_absence(roster)
     cheater_count = math.ceil(ASSUMED_CHEATER_SHARE * member_count)
     absence = (
@@ -154,9 +155,15 @@ def describe_risks(roster: Roster) -> list[Finding]:
     )
     integrity = (
         f"if {cheater_count} of {member_count} members collude at random positions, the chance that they "
-        f"can shift a sum undetected is {compute_shift_risk(member_count, degree, cheater_count):.2g}"
+        f"can shift a sum undetected is at most {compute_shift_risk(assignment, cheater_count):.2g}"
     )
-    return [Finding("ok", "ok", "absence", absence), Finding("ok", "ok", "integrity", integrity)]
+    exposure = compute_exposure(assignment)
+    privacy = (
+        f"the keys and disks of {exposure.one_member_key_count} chosen members can expose another member's "
+        f"inputs, and those of {exposure.all_members_key_count} expose every member"
+    )
+    messages = {"absence": absence, "integrity": integrity, "privacy": privacy}
+    return [Finding("ok", "ok", subject, message) for subject, message in messages.items()]
 
 
 async def check_peers(

@@ -1,11 +1,9 @@
-"""What a roster's size and degree mean for absences and for cheaters beyond the fault bound."""
-
-import math
+"""What a roster's size and degree mean for absences."""
 
 import numpy as np
 
 from peermean.crypto.sharing.parameters import READ_QUORUM
-from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.membership.roster import Roster
 from peermean.protocol.liveness.witness import compute_thresholds, list_witness_groups
 
 SAMPLE_COUNT = 200
@@ -32,22 +30,3 @@ def estimate_tolerated_absence(roster: Roster) -> int:
     for shard in roster.shard_assignment.shards:
         limits = np.minimum(limits, np.sort(last_ranks[:, shard.holders])[:, -READ_QUORUM])
     return int(np.quantile(limits, 1 - REQUIRED_SUCCESS_SHARE, method="lower"))
-
-
-def compute_capture_probability(other_count: int, cheater_count: int, size: int, threshold: int) -> float:
-    """Return the probability that `size` of `other_count` members include `threshold` or more cheaters."""
-    return sum(
-        math.comb(cheater_count, count) * math.comb(other_count - cheater_count, size - count)
-        for count in range(threshold, size + 1)
-    ) / math.comb(other_count, size)
-
-
-def compute_shift_risk(member_count: int, degree: int, cheater_count: int) -> float:
-    """Return the probability that a random cheater has F + 1 cheating neighbors, and so can shift any sum.
-
-    It treats the cheaters as independent.
-    """
-    if cheater_count == 0:
-        return 0.0
-    probability = compute_capture_probability(member_count - 1, cheater_count - 1, degree, FAULT_BOUND + 1)
-    return 1 - (1 - probability) ** cheater_count
