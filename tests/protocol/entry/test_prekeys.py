@@ -22,6 +22,7 @@ from peermean.protocol.entry.prekey_store import (
     ROTATION_SLOT_COUNT,
     SECRET_PREFIX,
     ChainPosition,
+    PrekeyStore,
 )
 from peermean.protocol.register.attempts import WriteResult
 from peermean.testing.entry_network import EntryNetwork
@@ -302,3 +303,18 @@ def test_neighbors_can_neither_forge_nor_flood_bundles():
     assert {get_bundles(network, member)[cheater] for member in range(MEMBER_COUNT) if member != cheater} == {
         bundle
     }
+
+
+def test_replaced_key_on_the_same_disk_deletes_prekeys_but_signs_no_bundle():
+    """The session's roster version lists the previous key, so that bundle would be invalid."""
+    network = EntryNetwork(9)
+    network.simulation.run_for(1)
+    context, expected = network.get_component(OWNER).context, get_bundles(network, OWNER)[OWNER]
+    identity = context.services.identity.generate_successor()
+    context.prekey_store = PrekeyStore(
+        replace_field(context.services, identity=identity), context.prekey_directory
+    )
+    set_position(network, OWNER, ROTATION_SLOT_COUNT, 2)
+    network.simulation.run_for(DELETION_SECONDS)
+    assert get_bundles(network, OWNER)[OWNER] == expected
+    assert list_last_slots_on_disk(network, OWNER) == list_last_slots(0)[1:]

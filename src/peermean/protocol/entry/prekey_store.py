@@ -55,7 +55,9 @@ class PrekeyStore:
         self._oldest_slot_numbers = deque([0] * STABLE_CHECK_COUNT, maxlen=STABLE_CHECK_COUNT)
         self._checked_at_seconds = services.clock.get_seconds()
         self._uptime_check_count = 0
-        self._is_holder = bool(services.roster.shard_assignment.list_held_shard_indexes(services.own_index))
+        roster, own_index = services.roster, services.own_index
+        has_listed_key = roster.members[own_index].signing_key == services.identity.signing_key
+        self._is_holder = has_listed_key and bool(roster.shard_assignment.list_held_shard_indexes(own_index))
 
     def find_key(self, prekey: bytes) -> ExchangeKey | None:
         """Return the key pair for an offset's `prekey`, or None if it is lost, deleted or false."""
@@ -89,7 +91,7 @@ class PrekeyStore:
             self._uptime_check_count >= STABLE_CHECK_COUNT
             and abs(self._host.get_unix_seconds() - publication.unix_seconds) >= ROTATION_SECONDS
         )
-        if slot_count >= ROTATION_SLOT_COUNT or (slot_count > 0 and is_old):
+        if self._is_holder and (slot_count >= ROTATION_SLOT_COUNT or (slot_count > 0 and is_old)):
             self._publish_bundle(publication.generation)
 
     def _revoke_if_lost(self, bundle: PrekeyBundle) -> None:
