@@ -49,7 +49,7 @@ From then on it admits no session there whose period a later chain has. This is 
 ## Limits
 
 - A deferral, and the deferred session's manifest, need a quorum of members that are in both versions. Otherwise the newer session waits until the older one has closed or is cancelled.
-- A member with 4 absent neighbors cannot submit in a new chain until one returns. It votes and holds shares through a substitute group.
+- A member with 4 absent neighbors makes no standing submission in a new chain until one returns. A new or restarted member needs 6 neighbors, as at any start.
 - A stolen key stays valid for older sessions until the new key writes there. Links refuse it, but a tunnel between two outbound-only members does not. It can also close its sessions, or incriminate itself and so block the member's inputs in that version.
 - An outbound-only member with a replaced key reaches no outbound-only holder of an older version.
 - A summary shows every later member who was counted for which period digest, also without `share_earlier_results`.

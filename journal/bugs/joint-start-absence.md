@@ -30,12 +30,12 @@
 
 With 25 of 100 simulated members absent, 7 of 8 sessions finished within 30 s, and none before. They counted 90% of the live members. Without an amendment, all 8 counted all.
 
-- **Open, and a failed attempt.** A member with 4 absent neighbors accepts no submission in the new version until one returns. A prototype took the 5 answers from a substitute group instead, and lost a write.
+- **A failed attempt.** A member with 4 absent neighbors accepted no submission in the new version until one returned. A prototype took the 5 answers from a substitute group instead, and lost a write.
   An earlier process without a handover had passed its check with 2 cheaters and the 4 absent neighbors, and acknowledged a withdrawal. After a restore, the member allowed standing submissions, and was counted.
   Not built: making every process without a handover leave a record at its substitutes or in the previous version. New members with absent substitutes would then be unable to deal.
 - **Repair.** A model that attacked the fix got two votes in a third version: a first process could hand over before its substitutes had shown the handover of a copy. `tests/faults/test_successive_handovers.py` has that run.
   Awaiting their check left few members with a handover after two amendments. A handover now counts only if it is witnessed in the epoch in which it began, so a copy's check has either refused it or finds it.
-- **Votes.** A substitute group can confirm the first process for votes and a holder's answers, for which every other process needs all groups. The failed attempt did so for inputs.
-- **Cost.** A new version's votes also depend on the fault bound of the previous version's witnesses. There is no handover for version 1, a new member, a replaced disk, or a node that cannot vote when it installs the version.
-- **Tests.** `tests/faults/test_version_handover.py` tries second votes with restored disks, copies, a wiped witness and two cheaters, and has the failed attempt and the open case.
+- **Votes.** A substitute group can confirm the first process for votes and a holder's answers, for which every other process needs all groups. The sharded engine then also takes manual requests, which its registers order. Standing submissions still wait for the neighbors.
+- **Cost.** A new version's votes also depend on the fault bound of the previous version's witnesses. There is no handover for version 1, a new member or a replaced disk.
+- **Tests.** `tests/faults/test_version_handover.py` tries second votes with restored disks, copies, a wiped witness and two cheaters, and has the failed attempt.
   It fails without any one of: the handover, its inheritance from the answers, the first epoch, and the witness's completeness. `tests/alliance/test_amendment_with_absences.py` uses node processes.

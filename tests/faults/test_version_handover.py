@@ -22,7 +22,6 @@ from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.faults.test_recovery import replace_disk
 from tests.faults.test_stale_inputs import MEMBER, change_input
-from tests.open_bugs.support import parametrize_trigger
 from tests.protocol import test_concurrent_copies as copies
 from tests.protocol.frame_support import decode_frame
 from tests.protocol.test_concurrent_copies import request_vote
@@ -217,7 +216,7 @@ def test_substitutes_do_not_confirm_a_disk_that_lacks_a_withdrawal():
     assert not node.engine.owner.accepts_standing_submissions
 
 
-@parametrize_trigger("absent_count", 3, 4, "the absent neighbors may have confirmed an earlier process")
+@pytest.mark.parametrize("absent_count", [3, pytest.param(4, marks=pytest.mark.sharded_only)])
 def test_member_that_keeps_running_accepts_submissions_in_a_new_version(absent_count):
     previous, current = create_versions(copies.MEMBER_COUNT)
     for member in copies.GROUPS[0][-absent_count:]:
@@ -228,7 +227,7 @@ def test_member_that_keeps_running_accepts_submissions_in_a_new_version(absent_c
     assert current.nodes[copies.MEMBER].engine.owner.accepts_submissions
 
 
-@parametrize_trigger("interval_seconds", 4, 0, "a version hands over only if it can already vote")
+@pytest.mark.parametrize("interval_seconds", [4, 0])
 def test_member_votes_after_two_amendments_with_three_absent_neighbors(interval_seconds):
     first, second = create_versions()
     third, send_vote = create_versions()[1], Mock()
@@ -256,7 +255,7 @@ def test_member_with_four_absent_neighbors_votes_once_after_two_amendments():
     request_vote(node, send_vote)
     current.run_for(4)
     assert send_vote.call_count == 1
-    assert not node.engine.services.rollback_detector.is_ready
+    assert not node.engine.owner.accepts_standing_submissions
     for member in copies.MEMBER, *copies.GROUPS[0][-4:]:
         replace_disk(current, member, GENESIS_RECORDS)
     request_vote(node, send_vote)

@@ -66,7 +66,9 @@ class Network(AmendingSimulation):
         def is_ready(member):
             engine = self.get_member(member).current_engine
             return (
-                self.get_member(member).latest_roster.version >= version and engine and engine.owner.is_ready
+                self.get_member(member).latest_roster.version >= version
+                and engine
+                and engine.owner.accepts_submissions
             )
 
         self.run_until(lambda: all(map(is_ready, members or self.list_active_members())))
@@ -119,7 +121,7 @@ class Network(AmendingSimulation):
 
     def announce_session(self, period, organizer=0, **fields):
         self.run_until(lambda: not self.get_member(organizer).holds_announcements, step_seconds=0.002)
-        self.run_until(lambda: self.get_member(organizer).current_engine.owner.is_ready)
+        self.run_until(lambda: self.get_member(organizer).current_engine.owner.accepts_submissions)
         session_ids = self.start_announcement(period, organizer, **fields)
         self.run_until(lambda: session_ids, step_seconds=0.002)
         return session_ids[0]

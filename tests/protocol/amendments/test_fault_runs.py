@@ -91,14 +91,7 @@ class FaultRun:
     def submit_inputs(self, session_id):
         network = self.network
         members = [item for item in network.list_active_members() if item not in self.expelled_members]
-        roster, live_members = network.get_roster(), network.list_live_members()
         for member in self.random.sample(members, 8):
-            names = (
-                roster.members[peer].name
-                for peer in roster.neighbors[roster.get_index(network.get_name(member))]
-            )
-            if len(set(network.list_indexes(names)).intersection(live_members)) < 5:
-                continue  # It votes and holds shares in a new version, but cannot submit.
             network.forget_locks([member])
             with suppress(PeermeanError):
                 self.calls[session_id][member] = network.start_input(member, session_id)

@@ -126,7 +126,12 @@ class OwnerApi(ABC):
         is_current = (
             self._services.rollback_detector.is_probably_current and self._chain.has_reached_lost_slot
         )
-        return self.is_ready or (self._is_caught_up and is_current)
+        return self.is_ready or (self._is_caught_up and is_current) or self._is_exempt_from_checks
+
+    @property
+    def _is_exempt_from_checks(self) -> bool:
+        """Whether the owner's own requests need neither the disk check nor the neighbors' inventories."""
+        return False
 
     @property
     def is_storage_intact(self) -> bool:
@@ -450,7 +455,7 @@ class OwnerApi(ABC):
         if not self.accepts_announcements:
             raise ConflictError(f"roster version {self._roster.version} is superseded")
         is_caught_up = self._lifecycle.catch_up.has_all_announcements(self._own_index)
-        if not self._services.rollback_detector.is_ready or not is_caught_up:
+        if not (self._is_exempt_from_checks or (self._services.rollback_detector.is_ready and is_caught_up)):
             raise UnavailableError(_NOT_READY_MESSAGE)
         if not self._registry.is_below_session_limit(self._own_index):
             raise LimitExceededError(

@@ -9,8 +9,8 @@ Only the neighbors witness dealings and inputs.
 **The handover** to the next roster version is witnessed like a vote, and a member casts it once, so at most
 one of its processes ever has it. In the next version, that process is the *first* once a write quorum of any
 group has answered that it has lost no record and seen no other epoch. It then votes and hands over without
-further answers, although only the neighbors can confirm its inputs. Every other process needs a read quorum
-of each group before it votes, so a witness that is not faulty gets both queries:
+further answers, although only the neighbors confirm that its disk lacks no withdrawal. Every other process
+needs a read quorum of each group before it votes, so a witness that is not faulty gets both queries:
 
 - It refuses a lower epoch, whose query must have come second. So no such process has acted, or ever will.
 - A higher epoch checks every group as usual, and so finds or prevents each action of the first process.
@@ -52,6 +52,7 @@ class VoteWitnesses:
         self._unsynchronized_peers: set[int] = set()
         self._refresh_at_seconds = host.get_monotonic_seconds()
         self._has_handover = False
+        self._successor: VoteWitnesses | None = None
         self._initial_epoch = epoch.value
         self._first_epoch_witnesses: list[set[int]] = [set() for _ in detectors]
         """Per group."""
@@ -59,8 +60,11 @@ class VoteWitnesses:
     @property
     def can_vote(self) -> bool:
         is_checked = all(detector.is_checked for detector in self.detectors)
-        is_first = any(detector.is_first_process for detector in self.detectors)
-        return (is_checked or is_first) and not self.is_superseded
+        return (is_checked and not self.is_superseded) or self.is_first_process
+
+    @property
+    def is_first_process(self) -> bool:
+        return any(detector.is_first_process for detector in self.detectors) and not self.is_superseded
 
     @property
     def is_superseded(self) -> bool:
@@ -74,17 +78,9 @@ class VoteWitnesses:
         self.update_votes()
 
     def hand_over(self, successor: "VoteWitnesses") -> None:
-        """`successor` is that of the next version, which this process has begun with genesis records."""
-        epoch = self._epoch.value
-
-        def handle_witnessed() -> None:
-            # In a later epoch, a group's first check may have shown the handover of a copy.
-            if self.can_vote and self._epoch.value == epoch:
-                successor.accept_handover()
-
-        if self.can_vote and not any(item.may_have_handed_over for item in self.detectors):
-            for detector in self.detectors:
-                detector.record_handover(handle_witnessed)
+        """Do so once this process can vote. It has begun the version of `successor` with genesis records."""
+        self._successor = successor
+        self._record_handover()
 
     def accept_handover(self) -> None:
         self._has_handover = True
@@ -128,6 +124,7 @@ class VoteWitnesses:
 
     def update_votes(self) -> None:
         """Send the votes that are witnessed, and ask the substitutes for those that the neighbors delay."""
+        self._record_handover()
         is_checked = self.can_vote
         for vote in list(self._pending_votes):
             if any(detector.is_state_lost(vote.slot_number) for detector in self.detectors):
@@ -137,6 +134,20 @@ class VoteWitnesses:
                 vote.send_vote()
             elif self._count_live_neighbors() < RECEIPT_THRESHOLD:
                 self._ask_substitutes(vote)
+
+    def _record_handover(self) -> None:
+        if self._successor is None or not self.can_vote:
+            return
+        successor, self._successor, epoch = self._successor, None, self._epoch.value
+
+        def handle_witnessed() -> None:
+            # In a later epoch, a group's first check may have shown the handover of a copy.
+            if self.can_vote and self._epoch.value == epoch:
+                successor.accept_handover()
+
+        if not any(item.may_have_handed_over for item in self.detectors):
+            for detector in self.detectors:
+                detector.record_handover(handle_witnessed)
 
     def _check_first_process(self) -> None:
         """After a change of the epoch, this process may itself have acted in a lower one."""

@@ -40,6 +40,11 @@ _UNRESOLVED_VERSION_MESSAGE = "this node is asking the holders which of its subm
 class ShardedOwnerApi(OwnerApi):
     _chain: ShardedChain
 
+    @property
+    def _is_exempt_from_checks(self) -> bool:
+        """A version's first process has lost nothing. The registers order any request of a running copy."""
+        return self._services.vote_witnesses.is_first_process
+
     def needs_confirmation(self, session_id: str) -> bool:
         return True
 
