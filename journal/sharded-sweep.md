@@ -8,7 +8,7 @@ The history checker searches the combinations of pending inputs, which exceeds i
 
 ## Method
 
-`python -m benchmarks.sharded_sweep --run requests --first-seed 120 --seeds 540 --processes 6` takes 11 CPU-seconds per seed on a busy host.
+The first harness ran only this workload, and took 11 CPU-seconds per seed on a busy host. [`fault_sweep`](#one-harness-with-cheaters) has replaced it.
 
 - **Each submission has its revision in a digit that belongs to its member,** so the published sums show which request counted. The history checker then gets exactly those inputs, and compares two further lanes with random costs too.
 - Owners submit, correct and withdraw in 1 to 4 concurrent sessions, up to and across the close. Requests overlap, and some sessions share a period. Each node's `input_state` is read 10 times a second, and each vote and decision is recorded.
@@ -49,9 +49,35 @@ Apart from 2 and 4, reading the close against rules 19 to 34 found no way for a 
 Its code moved into shared base classes (1fe8b6fd, and beabbda0 with 0eb54f5f). Before and after each, 20 seeds of `FaultRun` give the same frames at the same times, and the same statuses.
 A comparison of the function bodies found one difference: a node that is fetching outcomes or announcements now postpones deriving its relay keys in advance.
 
+## One harness with cheaters
+
+`python -m benchmarks.fault_sweep` merges three harnesses. Even seeds run the requests above. Odd ones run exact and protected sessions with a history, and owners that retry.
+It adds [every cheater strategy](sharded-cheaters.md), forking organizers and damaged values, and takes about 9 CPU-seconds per seed. The checker gained four rules:
+
+- `request`: an acknowledged input counts, whatever its disk has lost, unless another session of its period counts the member.
+- An honest holder reports one table, and opens one value per share index.
+- A session has one certified result, even if no owner reads the first.
+- No observation names an honest member.
+
+| Engine | Arguments | Seeds | Failed | Findings |
+|---|---|---|---|---|
+| 96cd9862 to 7a75638c | | 0 to 159 | 11 | 8 in three seeds, 9 in two, 7 in one; five errors of the harness |
+| 19:28 | | 140 to 399 | 1 | An error of the checker |
+SWEEPROWS
+| | Fault | State |
+|---|---|---|
+| 8 | A submission stayed pending, its session was refused for too few inputs, and the owner's retry was then acknowledged | Fixed |
+| 9 | A damaged value reset the store, which keeps submissions but not the writer's record. The node then showed `none` for an input that counted | Fixed |
+
+The harness had no answer for an outcome that is being fetched again, and one cheater sent an encrypted frame in plain. The checker took a submission for withdrawn if it had started between two overlapping withdrawals.
+
+`benchmarks.fuzz_frames` now mutates and generates the components' frames too, also inside the encrypted channel: 75,294 frames in 16 runs raised only violations.
+
+`python -m benchmarks.fault_load local --nodes 16 --sessions 3 --lanes 40 --probe-lanes 20 --wave-seconds 45 --mass-faults none,kill-fifth,kill-all` ended all 55 sessions without a violation, with 3 cheaters. LOADNOTE
+A restart begins a session's grace period anew, so one with 20 s of grace ended 85 s after its close, across two mass restarts.
+
 ## Not covered
 
-- Promise 4, on eavesdroppers. The sweep checks only that each session is decided once, and that a lane below the threshold has no figure.
-- Protected sessions and prices, running copies, replaced keys, amendments, read errors and real processes.
-- Cheaters with a strategy. Bit flips find only unhandled input and stalls.
-- Restarts while a quarter is absent, which is [a known limit](model-check.md#limits-that-remain).
+- Promise 4, on eavesdroppers. The sweep checks only that each session is opened once, and that a lane below the threshold has no figure.
+- Running copies, replaced keys, amendments, light members and upgrades.
+- Restarts while a quarter has departed, and cheaters together with that quarter.
