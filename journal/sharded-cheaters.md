@@ -40,7 +40,8 @@ Silence, delay, an empty report, a false refusal and a false receipt are not not
 | `false-prices` | The optimality certificate | Wrong prices | |
 | `replay`, `corrupt-frames`, `request-flood`, `flood`, `false-load`, `silent` | Bound statements, strict decoding, budgets | | Requests 0.9 s, result 0.5 s |
 
-**No strategy changed a sum, omitted an acknowledged input or had an honest member named.** All 35 also passed with 20 members, 5 of them outbound-only.
+**No strategy changed a sum, omitted an acknowledged input or had an honest member named.** Before the observations were built, all 35 also passed with 20 members, 5 of them outbound-only.
+A lost disk [can get an honest coordinator named](sharded-sweep.md#one-harness-with-cheaters).
 
 **One coordinator can delay a result by 8 to 11 s.** A view lasts 80 round trips, half of which 0.4.0 needed for its reports. This coordinator only has to propose snapshots that every voter already has, so a far shorter first timeout should do.
 With 2% such cheaters, that hits 2% of the manifests, and as many admissions. It is not changed, because the timeout must be measured on 1,000 loaded nodes.

@@ -52,7 +52,7 @@ A comparison of the function bodies found one difference: a node that is fetchin
 ## One harness with cheaters
 
 `python -m benchmarks.fault_sweep` merges three harnesses. Even seeds run the requests above. Odd ones run exact and protected sessions with a history, and owners that retry.
-It adds [every cheater strategy](sharded-cheaters.md), forking organizers and damaged values, and takes about 9 CPU-seconds per seed. The checker gained four rules:
+It adds [every cheater strategy](sharded-cheaters.md), forking organizers and damaged values, and takes about 7 CPU-seconds per seed. The checker gained four rules:
 
 - `request`: an acknowledged input counts, whatever its disk has lost, unless another session of its period counts the member.
 - An honest holder reports one table, and opens one value per share index.
@@ -61,20 +61,29 @@ It adds [every cheater strategy](sharded-cheaters.md), forking organizers and da
 
 | Engine | Arguments | Seeds | Failed | Findings |
 |---|---|---|---|---|
-| 96cd9862 to 7a75638c | | 0 to 159 | 11 | 8 in three seeds, 9 in two, 7 in one; five errors of the harness |
-| 19:28 | | 140 to 399 | 1 | An error of the checker |
-SWEEPROWS
+| Before 37cc3b10 | | 0 to 159 | 11 | 8 in three seeds, 9 in two, 7 in one; five errors of the harness |
+| The same, with wider witness groups | | 140 to 399 | 1 | An error of the checker |
+| bcf10714 | | 400 to 559 | 0 | |
+| Shortly after it | `--members 10 --read-faults 3` | 1000 to 1019 | 0 | |
+| Shortly after it | `--members 40 --absent 0.25` | 2000 to 2009 | 0 | |
+| 43de843c | | 560 to 639 | 1 | 11 |
+
+No seed had a wrong sum, lost an acknowledged request or counted a member twice. A seed gives another trace on each commit.
+
 | | Fault | State |
 |---|---|---|
 | 8 | A submission stayed pending, its session was refused for too few inputs, and the owner's retry was then acknowledged | Fixed |
 | 9 | A damaged value reset the store, which keeps submissions but not the writer's record. The node then showed `none` for an input that counted | Fixed |
+| 10 | The repair of 8 also cleared `has_input` if only a correction was pending. A seed of the tests found it | Fixed |
+| 11 | A proposal is not witnessed. A coordinator that lost its disk proposed again in the same view, and `observations` named it | **Open,** in `tests/open_bugs/test_restored_coordinator.py`. Votes are witnessed, so no value is decided twice. Awaiting the disk check before proposing should end most cases |
 
 The harness had no answer for an outcome that is being fetched again, and one cheater sent an encrypted frame in plain. The checker took a submission for withdrawn if it had started between two overlapping withdrawals.
 
 `benchmarks.fuzz_frames` now mutates and generates the components' frames too, also inside the encrypted channel: 75,294 frames in 16 runs raised only violations.
 
-`python -m benchmarks.fault_load local --nodes 16 --sessions 3 --lanes 40 --probe-lanes 20 --wave-seconds 45 --mass-faults none,kill-fifth,kill-all` ended all 55 sessions without a violation, with 3 cheaters. LOADNOTE
-A restart begins a session's grace period anew, so one with 20 s of grace ended 85 s after its close, across two mass restarts.
+`python -m benchmarks.fault_load local --nodes 16 --sessions 3 --lanes 40 --probe-lanes 20 --wave-seconds 45 --mass-faults none,kill-fifth,kill-all` ended all 55 sessions without a violation, with 3 cheaters. That was on 4 cores.
+On 2 cores it had no violation either, but one wave's submissions mostly got no answer within 20 s, and 11 sessions were refused instead of 7. Saturated processors are the likely cause; that was not profiled.
+A restart begins a session's grace period anew, so there a session with 20 s of grace ended 85 s after its close.
 
 ## Not covered
 

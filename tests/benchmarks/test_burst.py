@@ -61,7 +61,7 @@ def test_runs_report_a_timeline_and_the_traffic_by_type(tmp_path):
         assert second["submitters_counted_share"] == 1
     else:
         assert 0 < second["submitters_counted_share"] <= round(18 / 19, 5)
-    assert all("finished" in phases for phases in first["timeline"].values())
+    assert all("summed" in phases for phases in first["timeline"].values())
     assert len(first["timeline"]) > 0
     kilobytes = sum(item["kilobytes"] for item in first["traffic"].values())
     assert kilobytes == pytest.approx(1000 * first["megabytes_sent"], rel=0.25)

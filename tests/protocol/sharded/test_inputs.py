@@ -169,6 +169,17 @@ def test_request_that_was_pending_at_a_refusal_is_never_acknowledged(network):
     network.commit_inputs(session_id, [0])
 
 
+def test_correction_that_was_pending_at_a_refusal_leaves_the_acknowledged_input(network):
+    session_id = network.open_session([MEMBER])
+    drop_frames(network, "Register", MEMBER)
+    network.submit_input(MEMBER, session_id, revision=1)
+    network.simulation.run_for(1)
+    assert finish_session(network, session_id) == []
+    assert network.get_status(MEMBER, session_id).has_input
+    with pytest.raises(ConflictError, match="is closed"):
+        network.wait_for_acknowledgement(network.submit_input(MEMBER, session_id, revision=1))
+
+
 def test_member_that_missed_the_result_gets_no_acknowledgement(network):
     session_id = network.open_session(OTHERS)
     network.simulation.partition([MEMBER], OTHERS)

@@ -206,6 +206,7 @@ class InputRequests(Component):
         elif record.refusal is not None and record.has_input and self._is_pending(session_id):
             # A repeat of the stored request would otherwise be acknowledged, although it never committed.
             self._submissions.discard_stale_submission(record, stays_readable=False)
+            record.has_input = bool(request and request.earlier_inputs)
             self._registry.save_record(record)
         if request:
             self._apply_event(session_id, RequestEvent.RESOLVED)
