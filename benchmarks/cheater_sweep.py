@@ -32,7 +32,7 @@ from peermean.cluster.processes import create_cluster
 from peermean.errors import PeermeanError
 from peermean.protocol.core.slots import MANIFEST_ROLE
 from peermean.testing.cheater_trial import TIMEOUT_SECONDS, Trial, TrialReport
-from peermean.testing.cheaters.sharded import STRATEGIES, trials
+from peermean.testing.cheaters import STRATEGIES, trials
 from peermean.testing.engine_adapter import get_slot_leader
 from peermean.testing.freight import generate_market
 from peermean.testing.history import Violation

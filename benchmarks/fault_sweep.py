@@ -18,8 +18,6 @@ from functools import partial
 import numpy as np
 
 from peermean.node.runtime.memory import configure_garbage_collector
-from peermean.testing.cheaters import is_sharded_selected
-from peermean.testing.dealing_fault_run import DealingFaultRun
 from peermean.testing.fault_run import FaultRun, RunOptions, RunReport
 from peermean.testing.history import Violation
 
@@ -42,7 +40,7 @@ def parse_options() -> argparse.Namespace:
 def run_seed(options: RunOptions, seed: int) -> RunReport:
     """Return the report of one run. An exception in the engine is a violation."""
     try:
-        return (FaultRun if is_sharded_selected() else DealingFaultRun)(seed, options).run()
+        return FaultRun(seed, options).run()
     except Exception:
         return RunReport(seed, [Violation("exception", "", traceback.format_exc(limit=-4))], Counter(), 0, "")
     finally:

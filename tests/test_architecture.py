@@ -136,7 +136,7 @@ def test_imports_follow_the_table(imports, package):
         ("peermean", "crypto", "protocol"),
         ("peermean.protocol", "core", "liveness"),
         ("peermean.protocol", "phases", "engine"),
-        ("peermean.protocol.phases", "audit", "mixing"),
+        ("peermean.protocol.phases", "prices", "certification"),
     ],
 )
 @pytest.mark.parametrize(
@@ -166,7 +166,7 @@ def test_protocol_and_frozen_import_no_socket_clock_or_disk(imports):
     "name",
     ["socket", "time", "os.path", "asyncio", "secrets", "peermean.network.transport", "peermean.storage"],
 )
-@pytest.mark.parametrize("module", ["peermean.protocol.phases.mixing.phase", "peermean.frozen.results"])
+@pytest.mark.parametrize("module", ["peermean.protocol.phases.prices.phase", "peermean.frozen.results"])
 def test_impure_import_is_found(module, name):
     assert find_impure_imports(parse_imports(module, f"import {name}")) == [(module, name)]
 
@@ -183,7 +183,7 @@ def test_live_import_of_frozen_is_found(statement):
 
 def test_reading_an_outcome_needs_nothing_of_interrupted_sessions(imports):
     graph = build_import_graph(imports, "peermean.frozen")
-    assert "interrupted" in graph
+    assert "peermean.frozen.interrupted" in PACKAGES
     assert [importer for importer, names in graph.items() if "interrupted" in names] == []
 
 

@@ -124,27 +124,16 @@ _tracer = _Tracer()
 _base_engine: Any = pkgutil.resolve_name(os.environ.get(_BASE_ENGINE_VARIABLE, DEFAULT_ENGINE))
 
 
-class _TracingInstance(getattr(_base_engine, "instance_class", object)):
-    def __setattr__(self, name: str, value: object) -> None:
-        super().__setattr__(name, value)
-        if name == "phase":
-            instance = f"slot {self.context.slot_number} of {len(self.parts)} sessions"
-            _tracer.trace.phases.append((instance, str(value), time.time()))
-
-
 class TracingEngine(_base_engine):
-    instance_class = _TracingInstance
-
     def __init__(self, roster: Any, identity: Any, host: Any, *arguments: Any, **keywords: Any) -> None:
         host.send_frame = _tracer.wrap_sender(host.send_frame)
         asyncio.get_running_loop().add_signal_handler(DUMP_SIGNAL, _tracer.dump_trace, identity.name)
         super().__init__(roster, identity, host, *arguments, **keywords)
         _tracer.decode_frame = self.decode_frame
-        if sessions := getattr(self.chain, "sessions", None):
-            sessions.stage_listeners.append(_record_stage)
+        self.chain.sessions.stage_listeners.append(_record_stage)
 
 
 def _record_stage(stage: Enum) -> None:
-    """The sessions of the sharded engine have no common instance, so the timeline pools them."""
+    """Sessions have no common instance, so the timeline pools them."""
     if stage.name != "OPEN":
         _tracer.trace.phases.append(("each session", stage.name.lower(), time.time()))

@@ -21,24 +21,21 @@ from peermean.node.node import SOFTWARE_VERSION
 from peermean.node.owner.result_figures import STORED_PERIOD_COUNT, FigureCache
 from peermean.node.runtime.host import NodeHost
 from peermean.protocol.chain.base import NumberedDecision
-from peermean.protocol.chain.checkpoint import ChainRecord, Checkpoint, SequenceRange
+from peermean.protocol.chain.checkpoint import Checkpoint, SequenceRange
 from peermean.protocol.consensus.decision import Decision, compute_value_digest, compute_vote_statement
 from peermean.protocol.consensus.messages import Phase
 from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.quorum import QuorumCertificate, encode_bitmap
 from peermean.protocol.core.slots import MANIFEST_ROLE, compute_consensus_id
 from peermean.protocol.instance.results import SessionOpening, SessionProgress
-from peermean.protocol.manifest.encoding import encode_manifest
-from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.manifest.planning import create_retry
 from peermean.protocol.phases.certification.messages import ResultCertificate, compute_result_statement
-from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.sessions.announcement import sign_announcement, sign_close
 from peermean.protocol.sessions.history import HistoryRecord, HistoryStore
 from peermean.protocol.sessions.outcome import Outcome, describe_outcome
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry
 from peermean.protocol.sessions.submissions import SubmissionStore
+from peermean.protocol.sharded.values import Agenda, SlotValue
 from peermean.statistics.repeats.differencing import summarize_submission
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec, decode_spec, encode_spec
 from peermean.statistics.submission import Submission
@@ -88,7 +85,7 @@ def run_cycle(roster, lane_count, submitted_lane_count, period_count):
         opening = SessionOpening(
             generator.randbytes(32),
             encode_bitmap(np.array([item is not None for item in submissions])),
-            tuple((member, "absent: the coordinator received no entry in time") for member in absent),
+            tuple((member, "no input") for member in absent),
             session.totals.encode_total(session.plan.layout.position_groups),
             *(np.packbits(session.totals.opened_groups).tobytes(), b"", 0),
         )
@@ -155,9 +152,16 @@ class PastWriter:
     def write_decision(self, number):
         """End the chain with an empty slot whose checkpoint has consumed every session."""
         roster, checkpoint = self._roster, Checkpoint((SequenceRange(0, 0, number * TOPIC_COUNT),))
-        record = encode(ChainRecord(checkpoint, Composition(), (), (), (), ()))
-        value = encode_manifest(
-            Manifest(roster, replace(create_retry(roster, 0, None).columns, chain_record=record))
+        value = encode(
+            SlotValue(
+                coordinator=0,
+                agenda=Agenda(),
+                openings=(),
+                refusals=(),
+                checkpoint=checkpoint,
+                admissions=(),
+                consents=(),
+            )
         )
         consensus_id, digest = compute_consensus_id(roster, number), compute_value_digest(value)
         quorum = self._sign_statement(

@@ -31,7 +31,7 @@ from benchmarks.fault_load.settings import Settings
 from peermean.cluster.plan import PORTS_PER_NODE, allocate_ports
 from peermean.cluster.processes import Cluster, create_cluster
 from peermean.documents import load_document, save_document
-from peermean.testing.cheaters.sharded import COORDINATOR_STRATEGIES
+from peermean.testing.cheaters import COORDINATOR_STRATEGIES
 
 SETTINGS_FILE_NAME = "fault-load.json"
 MAX_PRINTED_VIOLATIONS_PER_CHECK = 10

@@ -10,7 +10,7 @@ import msgspec
 from peermean.cluster.plan import LOOPBACK_HOST, ClusterPlan, create_plan
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.slots import MANIFEST_ROLE
-from peermean.testing.cheaters import CHAIN_STRATEGIES, ORGANIZER_STRATEGY, is_sharded_selected
+from peermean.testing.cheaters import ORGANIZER_STRATEGY
 from peermean.testing.engine_adapter import get_slot_leader
 
 
@@ -82,16 +82,12 @@ def can_add_faulty_member(plan: ClusterPlan, faulty_members: set[int], member: i
     )
 
 
-def _get_leader_role(strategy: str) -> str:
-    return MANIFEST_ROLE if is_sharded_selected() else CHAIN_STRATEGIES.get(strategy, MANIFEST_ROLE)
-
-
 def _place_cheating_leaders(plan: ClusterPlan, strategies: tuple[str, ...]) -> None:
     """Add first leaders of odd slots to `plan.strategies`. At random indexes, they would rarely lead."""
     slot_numbers = iter(range(1, 100 * len(strategies), 2))
     for strategy in strategies:
         for slot_number in slot_numbers:
-            leader = get_slot_leader(plan.roster, slot_number, _get_leader_role(strategy))
+            leader = get_slot_leader(plan.roster, slot_number, MANIFEST_ROLE)
             is_available = leader >= plan.organizer_count and leader not in plan.strategies
             if is_available and can_add_faulty_member(plan, set(plan.strategies), leader):
                 plan.strategies[leader] = strategy

@@ -26,8 +26,6 @@ from tests.alliance.test_superseded_versions import is_admitted
 from tests.node.support import TIMEOUT_SECONDS, finish_session, open_session, run_cluster, wait_until
 from tests.node.test_consent import has_warning
 
-pytestmark = pytest.mark.sharded_only
-
 
 def test_node_that_was_off_installs_the_versions_that_it_missed(tmp_path):
     with run_alliance(tmp_path, late_indexes=[5]) as alliance:

@@ -9,8 +9,6 @@ from tests.alliance.test_live_changes import kill_nodes, open_directory
 from tests.alliance.test_periods_across_versions import create_node, run_new_nodes
 from tests.node.support import TIMEOUT_SECONDS, wait_until
 
-pytestmark = pytest.mark.sharded_only
-
 
 def test_member_takes_an_input_with_one_earlier_neighbor_down(tmp_path):
     with run_alliance(tmp_path, node_count=9) as alliance, contextlib.ExitStack() as resources:

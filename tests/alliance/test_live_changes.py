@@ -8,7 +8,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pytest
 from msgspec.structs import replace
 
 from peermean.alliance.approvals import assemble_roster
@@ -75,36 +74,6 @@ def assert_genesis_records(node, version_count):
             assert sum(key.endswith(genesis_key) for key in database.list_keys()) == version_count
 
 
-@pytest.mark.dealing_only
-def test_stalled_network_recovers_after_suspension_and_members_return(tmp_path):
-    with run_cluster(tmp_path, node_count=18) as cluster:
-        # The graph depends on the ports. The quorum is 12, and a member with 4 live neighbors cannot vote.
-        neighbor_names = cluster.nodes[0].neighbors
-        other_names = [node.name for node in cluster.nodes[1:] if node.name not in neighbor_names]
-        silent_names = [*neighbor_names[:4], *other_names[:2]]
-        silent_nodes = [node for node in cluster.nodes if node.name in silent_names]
-        live_nodes = [node for node in cluster.nodes if node.name not in silent_names]
-        clients = [node.create_client() for node in live_nodes]
-        kill_nodes(silent_nodes)
-        session_id, _ = open_session(clients, seed=1)
-        clients[0].close_session(session_id)
-        wait_until(
-            lambda: all(client.get_session(session_id).status in ("delayed", "refused") for client in clients)
-        )
-
-        live_neighbors = [name for name in live_nodes[0].neighbors if name not in silent_names]
-        roster = adopt_changes(live_nodes, RosterChanges(suspended=silent_names), live_neighbors[:3])
-        install_roster(cluster.nodes, roster)
-        wait_for_version(live_nodes, 2)
-        assert len(finish_session(clients, *open_session(clients, seed=2)).counted) == 12
-
-        install_roster(cluster.nodes, adopt_changes(live_nodes, RosterChanges(reinstated=silent_names)))
-        cluster.start()
-        wait_for_version(cluster.nodes, 3)
-        clients = [node.create_client() for node in cluster.nodes]
-        assert len(finish_session(clients, *open_session(clients, seed=3)).counted) == 18
-
-
 def test_open_session_survives_key_rotation_and_address_change(tmp_path):
     with run_cluster(tmp_path, node_count=12) as cluster:
         rotated, moved = cluster.nodes[3:5]
@@ -169,21 +138,6 @@ def run_doctor(node, expected_code=ExitCode.SUCCESS):
     assert process.returncode == expected_code, process.stdout
     findings = json.loads(process.stdout)["findings"]
     return {item["subject"]: item["code"] for item in findings if item["code"] not in ("ok", "disk-low")}
-
-
-@pytest.mark.dealing_only
-def test_doctor_finds_a_running_node_with_a_stale_roster(tmp_path):
-    with run_cluster(tmp_path, node_count=12) as cluster:
-        observer, stale = cluster.nodes[0], cluster.nodes[4]
-        with run_with_own_rosters(stale):
-            others = [node for node in cluster.nodes if node is not stale]
-            install_roster(
-                others,
-                adopt_changes(others, RosterChanges(policy={"minimum_inputs": 6}), observer.neighbors[-3:]),
-            )
-            wait_for_version(others, 2)
-            assert run_doctor(observer) == {stale.name: "stale-peer-roster"}
-            assert run_doctor(stale, ExitCode.FAILURE)[observer.name] == "stale-roster"
 
 
 def test_doctor_tells_failures_apart(tmp_path):

@@ -141,19 +141,7 @@ def remove_version(alliance, version):
     get_roster_path(alliance.cluster.directory / "late-rosters", version).unlink()
 
 
-TOO_FEW_REPLIES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a node without the first roster version needs five replies"
-)
-
-
-@pytest.mark.parametrize(
-    "absent_count",
-    [
-        2,
-        pytest.param(3, marks=pytest.mark.dealing_only),
-        *(pytest.param(count, marks=[TOO_FEW_REPLIES, pytest.mark.dealing_only]) for count in (4, 5)),
-    ],
-)
+@pytest.mark.parametrize("absent_count", [2])
 def test_member_without_the_first_version_takes_an_input_with_neighbors_down(tmp_path, absent_count):
     with run_alliance(tmp_path, node_count=9, late_indexes=[8]) as alliance:
         alliance.submit_costs(first_id := alliance.announce_session("van"))
@@ -258,11 +246,6 @@ def submit_without_neighbors(tmp_path, policy_setting):
             wait_until(lambda: client.submit_file(session_ids[0], create_file(2000)))
             kill_nodes(select_neighbors(roster, "new", alliance.nodes))
             return client.submit_file(session_ids[1], create_file(2100))
-
-
-@pytest.mark.dealing_only
-def test_new_member_takes_an_input_with_all_neighbors_down(tmp_path):
-    assert submit_without_neighbors(tmp_path, "share_earlier_results=true")
 
 
 def test_replaced_key_among_new_neighbors_is_not_counted_twice(tmp_path):
@@ -424,15 +407,6 @@ def test_replaced_key_is_not_counted_twice_after_its_earlier_neighbors_have_left
             with run_new_nodes(roster, [owner], running_nodes):
                 session_id = alliance.announce_session("van", indexes=[0], grace_seconds=1)
                 assert_period_locked(owner, session_id, first_id)
-
-
-@pytest.mark.dealing_only
-@pytest.mark.parametrize("lost_count", [7, 8])
-def test_one_neighbor_with_the_newest_roster_keeps_a_period_locked(tmp_path, lost_count):
-    with run_alliance(tmp_path, node_count=9, late_indexes=range(lost_count)) as alliance:
-        session_id = repeat_period_without_the_newest_version(alliance)
-        with pytest.raises(ConflictError, match="install version 2 first"):
-            alliance.submit_cost(session_id, 5)
 
 
 def test_open_session_of_a_replaced_key_blocks_its_period_until_it_ends(tmp_path):

@@ -101,7 +101,6 @@ def test_an_invitation_survives_a_restart_and_admits_one_set_of_keys(cluster, tm
     assert Invitation.from_text(invitation).name == "acme"
 
 
-@pytest.mark.sharded_only
 def test_approved_proposals_install_themselves_and_take_late_approvals(cluster, tmp_path):
     request_file = tmp_path / "light.request.json"
     request_file.write_bytes(msgspec.json.encode(Identity.generate("small-carrier").describe_light_member()))
@@ -120,7 +119,6 @@ def test_approved_proposals_install_themselves_and_take_late_approvals(cluster, 
     assert (roster["light_members"], roster["policy"]["organizers"]) == (["small-carrier"], ["member-0001"])
 
 
-@pytest.mark.sharded_only
 def test_a_node_warns_of_a_veto_period_until_its_operator_answers(tmp_path):
     with run_cluster(tmp_path) as cluster:
         clients = [node.create_client() for node in cluster.nodes]

@@ -7,8 +7,6 @@ from tests.alliance.test_live_changes import kill_nodes, open_directory, wait_fo
 
 MEMBER = 5
 
-pytestmark = pytest.mark.sharded_only
-
 
 @pytest.mark.parametrize("is_off", [False, True])
 def test_member_gets_its_own_rotation_from_its_neighbors(tmp_path, is_off):

@@ -2,19 +2,16 @@
 
 import asyncio
 import signal
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
-from peermean.errors import ConflictError, UnavailableError
 from peermean.membership.roster_directory import get_roster_path
 from peermean.network.probe import Prober, ProbeStatus
 from peermean.storage.backup import back_up_database
-from tests.alliance.support import STANDING_TOPIC, create_document, run_alliance
+from tests.alliance.support import STANDING_TOPIC, run_alliance
 from tests.alliance.test_live_changes import install_roster, kill_nodes, open_directory
 from tests.node.support import TIMEOUT_SECONDS, read_log_events, wait_until
-from tests.node.test_consent import has_warning
 
 
 def is_admitted(identity, member):
@@ -30,8 +27,7 @@ def is_admitted(identity, member):
     ("removal", "is_counted"),
     [
         ("suspended", True),
-        pytest.param("expelled", True, marks=pytest.mark.dealing_only),
-        pytest.param("expelled", False, marks=pytest.mark.sharded_only),
+        ("expelled", False),
     ],
 )
 def test_replaced_key_stays_refused_after_its_member_is_removed(tmp_path, removal, is_counted):
@@ -45,46 +41,6 @@ def test_replaced_key_stays_refused_after_its_member_is_removed(tmp_path, remova
         alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
         assert not any(is_admitted(old_identity, member) for member in roster.members)
         assert (owner.name in alliance.finish_session(session_id, index=9).counted) == is_counted
-
-
-@pytest.mark.dealing_only
-def test_expelled_organizer_gets_no_new_input_also_after_a_lost_disk(tmp_path):
-    with run_alliance(tmp_path, late_indexes=[0], standing_indexes=range(1, 10)) as alliance:
-        clients = alliance.clients
-        open_id = alliance.announce_session("van")
-        alliance.submit_costs(open_id, range(9))
-        roster = alliance.assemble_amendment(expelled=[alliance.nodes[0].name])
-        alliance.install_version(roster, alliance.early_nodes)
-        late_id = alliance.announce_session(STANDING_TOPIC)
-        for client in clients[1:]:
-            wait_until(lambda item=client: item.get_session(late_id).has_input or has_warning(item, late_id))
-            assert not client.get_session(late_id).has_input
-            assert has_warning(client, "has removed its organizer member-0000")
-        alliance.submit_cost(open_id, 1)  # The resend of an acknowledged input.
-        for index, base_cost in (1, 3000), (9, 2000):
-            with pytest.raises(ConflictError, match="has removed its organizer"):
-                alliance.submit_cost(open_id, index, base_cost)
-        clients[2].withdraw_input(open_id)
-        assert len(alliance.finish_session(open_id).counted) == 8
-
-        expelled_identity = open_directory(alliance.nodes[0]).identity
-        wait_until(lambda: not any(is_admitted(expelled_identity, member) for member in roster.members))
-        alliance.replace_state(9)
-        alliance.start_nodes()
-        clients[9].wait_for_announcement(late_id, TIMEOUT_SECONDS)
-        with pytest.raises(ConflictError, match="has removed its organizer"):
-            alliance.submit_cost(late_id, 9)
-
-
-@pytest.mark.dealing_only
-def test_late_session_gets_no_input_that_the_newest_policy_forbids(tmp_path):
-    with run_alliance(tmp_path, late_indexes=[0]) as alliance:
-        alliance.install_version(alliance.assemble_amendment("allow_exact=false"), alliance.early_nodes)
-        with pytest.raises(ConflictError, match="allow_exact is false"):
-            alliance.submit_cost(alliance.announce_session("exact", mode="exact"), 5)
-        session_id = alliance.announce_session("protected")
-        alliance.submit_costs(session_id)
-        assert len(alliance.finish_session(session_id).counted) == 10
 
 
 def test_restore_is_reported_when_only_a_superseded_version_shows_it(tmp_path):
@@ -104,21 +60,6 @@ def test_restore_is_reported_when_only_a_superseded_version_shows_it(tmp_path):
         state_loss = client.get_node().state_loss
         assert state_loss is not None
         assert (state_loss.cause, state_loss.paused_topics) == ("old-disk", [STANDING_TOPIC])
-
-
-@pytest.mark.dealing_only
-def test_late_session_readmits_the_removed_members(tmp_path):
-    with run_alliance(tmp_path, node_count=13, late_indexes=[0]) as alliance:
-        removed_nodes = alliance.nodes[9:]
-        roster = alliance.assemble_amendment(suspended=[node.name for node in removed_nodes])
-        alliance.install_version(roster, alliance.early_nodes)
-        identity = open_directory(removed_nodes[0]).identity
-        wait_until(lambda: not any(is_admitted(identity, member) for member in roster.members[1:]))
-        session_id = alliance.announce_session("van", grace_seconds=60)
-        alliance.submit_costs(session_id)
-        alliance.install_version(roster)
-        assert len(alliance.finish_session(session_id, index=12).counted) == 13
-        wait_until(lambda: not any(is_admitted(identity, member) for member in roster.members))
 
 
 def test_removed_member_that_was_away_at_the_close_gets_the_outcome(tmp_path):
@@ -238,22 +179,3 @@ def test_member_that_is_suspended_with_a_rotation_finishes_its_session(tmp_path)
         alliance.install_version(alliance.assemble_amendment(suspended=[removed.name], updated=[request]))
         alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
         assert removed.name in alliance.finish_session(session_id).counted
-
-
-@pytest.mark.dealing_only
-def test_endorsed_session_readmits_the_witnesses_of_a_withdrawal(tmp_path):
-    with run_alliance(tmp_path, node_count=13, late_indexes=[0]) as alliance:
-        removed_names = alliance.nodes[5].neighbors[-4:]
-        request = open_directory(alliance.nodes[0]).rotate_key()
-        roster = alliance.assemble_amendment(suspended=removed_names, updated=[request])
-        alliance.install_version(roster, alliance.early_nodes)
-        removed = next(node for node in alliance.nodes if node.name in removed_names)
-        member = roster.members[roster.get_index(alliance.nodes[5].name)]
-        wait_until(lambda: not is_admitted(open_directory(removed).identity, member))
-        with suppress(UnavailableError):  # The peers refuse the previous key, so it is only stored.
-            alliance.clients[0].create_session(create_document("van"))
-        alliance.install_version(roster)
-        session_id = alliance.announce_session("van", indexes=[5])
-        assert alliance.clients[5].get_session(session_id).roster_version == 1
-        alliance.submit_cost(session_id, 5)
-        wait_until(lambda: alliance.clients[5].withdraw_input(session_id) or True)

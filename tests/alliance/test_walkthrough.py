@@ -133,7 +133,6 @@ def load_contributed_lane(directory, name):
     return json.loads((directory / name / "contribution-02.json").read_text())["lanes"][0]
 
 
-@pytest.mark.sharded_only
 def test_twelve_members_form_an_alliance_and_replace_one(tmp_path, search_path):
     directory = tmp_path / "alliance"
     directory.mkdir()

@@ -15,7 +15,6 @@ from benchmarks.burst.workload import Workload
 from peermean.cluster.plan import create_plan
 from peermean.protocol.core.frames import encode
 from peermean.protocol.sessions.outcome import decode_outcome
-from peermean.testing.cheaters import is_sharded_selected
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
@@ -57,10 +56,7 @@ def test_runs_report_a_timeline_and_the_traffic_by_type(tmp_path):
     ).stdout
     _, first, second = map(json.loads, output.splitlines())
     assert first["failures"] == second["failures"] == []
-    if is_sharded_selected():
-        assert second["submitters_counted_share"] == 1
-    else:
-        assert 0 < second["submitters_counted_share"] <= round(18 / 19, 5)
+    assert second["submitters_counted_share"] == 1
     assert all("summed" in phases for phases in first["timeline"].values())
     assert len(first["timeline"]) > 0
     kilobytes = sum(item["kilobytes"] for item in first["traffic"].values())

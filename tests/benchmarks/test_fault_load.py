@@ -196,7 +196,6 @@ def test_forgotten_session_is_excused_only_by_a_disk_loss(records):
     assert list_failed_checks(records) == ["progress"]
 
 
-@pytest.mark.sharded_only
 def test_acknowledged_input_is_required_although_its_disk_is_lost(records):
     replay = Replay(records)
     session_id, member = next(

@@ -18,12 +18,9 @@ from benchmarks.alternatives.iterative_mixing.schedule import (
     plan_schedule,
 )
 from benchmarks.alternatives.iterative_mixing.simulation import mix_values
-from peermean.crypto.expansions import sum_expansions
-from peermean.crypto.field import MODULUS, add_vectors
+from peermean.crypto.field import MODULUS
 from peermean.membership.graph import generate_graph
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.dealing.lane_masks import get_group_positions
-from tests.protocol.mixing_harness import create_network, get_lane_seeds
 
 
 def create_graph(vertex_count, absent_share=0.0, degree=8, seed=0):
@@ -81,27 +78,6 @@ def test_kernels_match_the_reference(band_limit):
         assert [
             [row[LIMB_COUNT * position + limb] for row in codes.values()] for codes in history
         ] == expected
-
-
-def test_sums_equal_those_of_the_default_engine():
-    network = create_network(member_count=64, omitted=(1, 2, 3))
-    network.run_mixing()
-    neighbor_array, mask = network.roster.neighbor_array, network.manifest.dealer_mask
-    values = np.array(
-        [member.opening.get_assembler(member.own_index).compute_value() for member in network.members]
-    )
-
-    run = mix_values(neighbor_array, mask, plan_schedule(neighbor_array, mask), values)
-
-    totals, issuers = network.members[0].lane_totals, network.manifest.lane_mask_issuers
-    seeds = b"".join(seed for issuer in issuers for seed in get_lane_seeds(network, issuer).values())
-    positions, opened_masks = (
-        get_group_positions(network.layout, totals.opened_groups),
-        np.zeros_like(totals.total),
-    )
-    opened_masks[positions] = sum_expansions(seeds, network.layout.length)[positions]
-    assert len(run.sums) == 64
-    assert all(np.array_equal(add_vectors(total, opened_masks), totals.total) for total in run.sums)
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,7 @@
 from peermean.protocol.core.slots import MANIFEST_ROLE
 from peermean.protocol.snapshot.reporter import list_proposers
 from peermean.testing.cheater_trial import Trial
-from peermean.testing.cheaters.sharded import ATTACK_COUNTER, COORDINATOR_STRATEGIES, INVALID_INPUT_STRATEGIES
+from peermean.testing.cheaters import ATTACK_COUNTER, COORDINATOR_STRATEGIES, INVALID_INPUT_STRATEGIES
 from peermean.testing.engine_adapter import get_slot_leader
 from peermean.testing.placement import place_cheaters
 from peermean.testing.resources import Resources

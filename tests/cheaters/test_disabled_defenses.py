@@ -11,7 +11,7 @@ from peermean.protocol.snapshot import signer
 from peermean.protocol.snapshot.reporter import list_proposers
 from peermean.protocol.summation.neighbor_filter import NeighborFilter
 from peermean.testing.cheater_trial import Trial
-from peermean.testing.cheaters.sharded import trials
+from peermean.testing.cheaters import trials
 from tests.cheaters.evidence import create_trial
 
 TIMEOUT_SECONDS = 10

@@ -14,8 +14,8 @@ from peermean.protocol.phases.prices.phase import PRICES_ROLE, WITHHELD_PRICES, 
 from peermean.protocol.sharded.engine import ShardedEngine
 from peermean.statistics.layout import Layout
 from peermean.testing.cheater_trial import Trial
-from peermean.testing.cheaters.sharded import ATTACK_COUNTER, trials
-from peermean.testing.cheaters.sharded.false_prices import ForgingPriceAgreement
+from peermean.testing.cheaters import ATTACK_COUNTER, trials
+from peermean.testing.cheaters.false_prices import ForgingPriceAgreement
 from peermean.testing.engine_adapter import get_slot_leader
 from peermean.testing.recorded_network import RecordedNetwork
 from tests.cheaters.evidence import OBSERVATIONS, list_observed_members, run_checked_sessions

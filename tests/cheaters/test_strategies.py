@@ -7,9 +7,9 @@ import pytest
 from peermean.errors import InvalidInputError
 from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
 from peermean.protocol.sharded.engine import ShardedEngine
+from peermean.testing import cheaters
 from peermean.testing.cheater_trial import Trial
-from peermean.testing.cheaters import sharded
-from peermean.testing.cheaters.sharded import (
+from peermean.testing.cheaters import (
     CLUSTER_STRATEGIES,
     STRATEGIES,
     STRATEGY_ALIASES,
@@ -43,7 +43,7 @@ MIXED_STRATEGIES = (
 
 def test_every_released_name_selects_a_cheater_and_every_module_has_a_name():
     assert set(RELEASED_STRATEGIES.split()) <= set(CLUSTER_STRATEGIES)
-    modules = {module.name.replace("_", "-") for module in pkgutil.iter_modules(sharded.__path__)}
+    modules = {module.name.replace("_", "-") for module in pkgutil.iter_modules(cheaters.__path__)}
     assert {name for name in modules if name[0] != "-"} == {*CLUSTER_STRATEGIES, "trials"} - {
         *STRATEGY_ALIASES
     }
@@ -122,7 +122,7 @@ def test_request_flood_ends_at_the_budget_and_its_last_version_counts():
     trial = Trial(9, {4: "request-flood"}, seed=0)
     session_id, engine = trial.open_session(), trial.get_engine(4)
     trial.simulation.run_until(lambda: not engine.chain.pipeline.entry.submitter.is_active, step_seconds=1)
-    assert 50 <= engine.counters[sharded.ATTACK_COUNTER] <= 2 * BUDGET_VERSION_COUNT
+    assert 50 <= engine.counters[cheaters.ATTACK_COUNTER] <= 2 * BUDGET_VERSION_COUNT
     assert engine.counters["entry_rejections_over_budget"]
     trial.close_session(session_id)
     assert trial.wait_for_result(session_id) == list(range(9))

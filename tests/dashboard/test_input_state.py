@@ -6,8 +6,6 @@ from playwright.sync_api import expect
 from tests.dashboard.support import click_button, create_spec, select_file, show_session
 from tests.node.test_acknowledged_inputs import pause_nodes
 
-pytestmark = pytest.mark.sharded_only
-
 
 def test_submission_is_pending_until_the_holders_confirm_it(page, cluster, clients):
     session_id = clients[0].create_session(create_spec("input-state", "1"))

@@ -163,7 +163,6 @@ def test_page_recovers_from_an_interrupted_tunnel(phone_page, forwarder, clients
     assert download.value.path().read_bytes() == clients[CARRIER_INDEX].get_template(session_id)
 
 
-@pytest.mark.sharded_only
 def test_excluded_member_sees_the_reason_in_the_list_and_the_result(phone_page, cluster, clients):
     node = cluster.nodes[CARRIER_INDEX]
     session_id = clients[0].create_session(create_spec("excluded", "1"))

@@ -17,7 +17,6 @@ def session():
     return FreightSession(Simulation(len(MEMBERS), seed=1), dense=True)
 
 
-@pytest.mark.sharded_only
 def test_stopped_member_keeps_its_input_if_three_neighbors_lose_their_disks_at_once(session):
     simulation = session.simulation
     simulation.crash(MEMBER)
@@ -43,7 +42,6 @@ def test_session_and_correction_complete_after_a_joint_start_with_a_quarter_abse
     assert (acknowledgements, simulation.get_status(0, session.id)) == ([True], "done")
 
 
-@pytest.mark.sharded_only
 def test_session_ends_after_five_of_twelve_members_lose_their_disks_in_its_slot(session):
     simulation = session.simulation
     for member in range(7, 12):
@@ -111,7 +109,6 @@ def test_session_ends_after_a_joint_start_with_one_lost_disk_and_two_of_nine_abs
     assert simulation.get_status(0, session.id) in ("done", "refused")
 
 
-@pytest.mark.sharded_only
 @pytest.mark.parametrize(
     "is_cancelled", [True, pytest.param(False, marks=expect_failure("too few holders report"))]
 )

@@ -9,8 +9,6 @@ from peermean.testing.scenario import FreightSession
 from tests.open_bugs.support import MEMBER, create_simulation, pause_member, wait_for_exclusions
 from tests.protocol.chain_support import wait_for_manifest
 
-pytestmark = pytest.mark.sharded_only
-
 
 def list_last_neighbors(simulation, count):
     return sorted(simulation.roster.neighbors[MEMBER])[-count:]

@@ -8,8 +8,6 @@ from tests.open_bugs.support import MEMBER_COUNT, create_simulation, set_commit_
 from tests.protocol.chain_support import get_coordinator
 from tests.protocol.transfer_support import create_spec
 
-pytestmark = pytest.mark.sharded_only
-
 
 @pytest.mark.parametrize("disk_name", ["current", "uncommitted", "empty"])
 def test_restarted_coordinator_is_not_blamed(disk_name):

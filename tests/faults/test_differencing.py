@@ -83,7 +83,6 @@ def test_refusal_releases_the_lock(simulation):
     submit_same_data(simulation, session, 0)
 
 
-@pytest.mark.sharded_only
 def test_pending_input_releases_its_lock_only_once_its_exclusion_is_final(simulation):
     others = [member for member in MEMBERS if member != MEMBER]
     session = FreightSession(simulation, 0, submitters=others, dense=True)
@@ -171,7 +170,6 @@ def test_data_submitted_after_a_withdrawal_is_locked(simulation):
         store.save_submission(records[2], spec, market.get_submission(2), False)
 
 
-@pytest.mark.sharded_only
 def test_period_of_an_open_session_stays_locked_after_a_lost_disk(simulation):
     session = FreightSession(simulation, 0, dense=True)
     simulation.crash(MEMBER)

@@ -31,7 +31,7 @@ SESSION_FIELDS = {
 
 
 def create_history(strategies=None, spec=SPEC, pending=()):
-    history = History(ROSTER, strategies or {}, excuses_lost_disks=False)
+    history = History(ROSTER, strategies or {})
     add_session(history, SESSION_ID, spec, pending=pending)
     return history
 
@@ -263,14 +263,6 @@ def test_refusal_is_reported_if_enough_inputs_are_acknowledged(pending_count, ex
         history.record_disk_loss(member)
         history.record_status(member, SESSION_ID, "refused", "too few inputs")
     assert list_failed_checks(history) == expected_checks
-
-
-@pytest.mark.dealing_only
-def test_exclusions_count_only_members_without_faults():
-    history = create_history()
-    check_result(history, create_result(counted=range(6)))
-    expected = {"healthy inputs": 7, "healthy inputs excluded": 2}
-    assert history.count_exclusions(SESSION_ID, faulty_members={0, 8}) == expected
 
 
 @pytest.mark.parametrize(("is_requested", "expected"), [(True, []), (False, ["cancellation"])])

@@ -83,7 +83,6 @@ def run_session_with_error(failing_access):
 
 
 @pytest.mark.parametrize("shard_index", range(SHARD_COUNT))
-@pytest.mark.sharded_only
 def test_error_at_each_kind_of_read_or_write_of_a_session_breaks_no_promise(shard_index):
     accesses = run_session_with_error(None)
     assert {("write", "outcome/*"), ("read", "lock/history/*/*/record"), ("write", "submission/*")} < {
@@ -132,7 +131,6 @@ def test_session_whose_end_always_fails_is_suspended_and_retried_later():
     session.wait_for_result(MEMBERS, timeout_seconds=FIRST_SUSPENSION_SECONDS + 60)
 
 
-@pytest.mark.sharded_only
 def test_slot_whose_jobs_always_fail_is_suspended_and_its_outcome_is_fetched():
     simulation = Simulation(len(MEMBERS), seed=1)
     session = FreightSession(simulation, dense=True)

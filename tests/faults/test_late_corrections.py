@@ -8,8 +8,6 @@ from peermean.testing.engine_adapter import describe_frame
 from peermean.testing.scenario import FreightSession
 from tests.protocol.chain_support import MEMBERS, create_simulation, deliver_frames
 
-pytestmark = pytest.mark.sharded_only
-
 
 @pytest.mark.parametrize(("loses_disk", "restarts_again"), [(False, False), (True, False), (True, True)])
 def test_withdrawal_after_the_freeze_is_not_acknowledged(loses_disk, restarts_again):

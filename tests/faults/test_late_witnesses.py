@@ -96,7 +96,6 @@ def test_one_lost_disk_and_two_late_starts_cost_no_vote_and_no_input(close_secon
     assert set(session.list_counted(session.wait_for_result(range(9)))) >= set(range(6))
 
 
-@pytest.mark.sharded_only
 def test_input_is_kept_while_a_late_witness_has_yet_to_confirm_the_disk(simulation):
     session = FreightSession(simulation, dense=True)
     late_members, causes = restart_with_late_witnesses(simulation, simulation.nodes[MEMBER].disk)

@@ -43,7 +43,6 @@ def create_mark_cases(reason):
 
 
 @pytest.mark.parametrize("mark", create_mark_cases("a joint restore of plain copies revives the input"))
-@pytest.mark.sharded_only
 def test_joint_restore_revives_no_withdrawn_input(mark):
     """No holder can tell what it has lost, so the organizer must announce the session again."""
     simulation = Simulation(len(MEMBERS), seed=1)
@@ -62,7 +61,6 @@ def test_joint_restore_revives_no_withdrawn_input(mark):
     assert session.list_counted(session.wait_for_result(MEMBERS)) == list(MEMBERS)
 
 
-@pytest.mark.sharded_only
 def test_joint_restore_during_a_slot_does_not_stop_the_chain():
     simulation = Simulation(len(MEMBERS), seed=1)
     session = FreightSession(simulation, dense=True)

@@ -42,7 +42,6 @@ def cancel_without_quorum(is_closed):
     return session, partial(simulation.submit, MEMBER, second_id, session.market.get_submission(MEMBER))
 
 
-@pytest.mark.sharded_only
 def test_withdrawal_without_a_write_quorum_keeps_the_period_until_the_cancellation_is_decided():
     session, submit_to_second = cancel_without_quorum(is_closed=False)
     simulation = session.simulation

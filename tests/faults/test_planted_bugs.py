@@ -18,7 +18,7 @@ from peermean.protocol.register.session_registers import SessionRegisters
 from peermean.protocol.register.versions import NO_VERSION
 from peermean.protocol.sessions.catch_up import CatchUp
 from peermean.protocol.sessions.submissions import SubmissionStore
-from peermean.testing.cheaters.sharded.trials import get_roster
+from peermean.testing.cheaters.trials import get_roster
 from peermean.testing.engine_adapter import describe_frame, get_slot_leader
 from peermean.testing.fault_run import FaultRun, RunOptions
 from peermean.testing.recorded_network import RecordedNetwork

@@ -114,7 +114,6 @@ def test_member_with_a_lost_disk_accepts_no_correction_of_a_counted_input():
         simulation.run_for(0.001)
 
 
-@pytest.mark.sharded_only
 def test_organizer_that_lost_a_partly_spread_announcement_does_not_split_the_members():
     simulation = Simulation(len(MEMBERS), seed=6)
     simulation.run_for(1)
@@ -157,7 +156,6 @@ def test_member_with_an_intact_disk_waits_for_unreachable_witnesses_instead_of_a
     assert member in session.list_counted(session.wait_for_result(MEMBERS))
 
 
-@pytest.mark.sharded_only
 def test_member_that_restarts_with_three_neighbors_off_accepts_a_submission():
     simulation = Simulation(len(MEMBERS), seed=10)
     simulation.run_for(1)
@@ -210,7 +208,6 @@ def test_member_that_cannot_check_its_disk_is_counted_in_later_sessions(wiped_co
     assert member in session.list_counted(session.wait_for_result(simulation.list_live_members()))
 
 
-@pytest.mark.sharded_only
 def test_shares_are_erased_after_the_end_even_if_a_member_crashes_first():
     simulation = Simulation(len(MEMBERS), seed=7)
     session = FreightSession(simulation, dense=True)

@@ -13,8 +13,6 @@ from tests.open_bugs.support import MEMBER, create_simulation, set_commit_latenc
 from tests.protocol.test_concurrent_copies import create_copy
 from tests.protocol.transfer_support import create_announcement_reply, inject_frames
 
-pytestmark = pytest.mark.sharded_only
-
 MEMBER_COUNT = 32
 
 

@@ -2,7 +2,6 @@
 
 import pytest
 
-from peermean.testing.dealing_fault_run import DealingFaultRun
 from peermean.testing.fault_run import FaultRun, RunOptions
 
 MEMBER_COUNTS = (9, 10, 10, 12)
@@ -24,9 +23,3 @@ def test_promises_hold_under_independent_faults(seed):
 @pytest.mark.parametrize("seed", range(10, 30))
 def test_promises_hold_under_incidents_with_a_cheating_organizer(seed):
     check_seed(FaultRun, seed)
-
-
-@pytest.mark.dealing_only
-@pytest.mark.parametrize("seed", range(40))
-def test_promises_hold_on_the_dealing_engine(seed):
-    check_seed(DealingFaultRun, seed)

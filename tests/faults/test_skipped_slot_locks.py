@@ -2,7 +2,6 @@
 
 from functools import partial
 
-import pytest
 from msgspec.structs import replace
 
 from peermean.protocol.core import frames
@@ -15,7 +14,6 @@ MEMBER = 5
 OTHERS = [member for member in range(MEMBER_COUNT) if member != MEMBER]
 
 
-@pytest.mark.sharded_only
 def test_input_counts_although_a_skipped_slot_has_refused_a_session_of_its_period():
     simulation = Simulation(MEMBER_COUNT, seed=1)
     session = FreightSession(simulation, dense=True)

@@ -19,7 +19,6 @@ from tests.open_bugs.support import (
 
 
 @pytest.mark.parametrize("commit_seconds", [0.1, 1.5, 3, 10])
-@pytest.mark.sharded_only
 def test_member_with_a_slow_disk_is_counted_and_costs_at_most_one_view(commit_seconds):
     simulation = create_simulation(9)
     session = FreightSession(simulation)
@@ -82,7 +81,6 @@ def test_absent_member_is_not_awaited(fault, lead_seconds):
     assert wait_for_status(session, timeout_seconds=1.5).status == "done"
 
 
-@pytest.mark.sharded_only
 def test_burst_on_supported_uplinks_excludes_nobody():
     simulation = create_simulation(9, resources=Resources(uplink_bits_per_second=20e6))
     fields = {"mode": "protected", "objective": {"type": "quadratic"}, "max_volume": 500}

@@ -61,7 +61,6 @@ def back_up_and_replace_input(session, replacement):
 
 @pytest.mark.parametrize("is_withdrawn", [False, True])
 @pytest.mark.parametrize("is_resubmitted", [False, True])
-@pytest.mark.sharded_only
 def test_restored_input_is_discarded_and_the_latest_request_holds(simulation, is_withdrawn, is_resubmitted):
     session = FreightSession(simulation, dense=True)
     submission = session.market.get_submission(MEMBER)
@@ -149,7 +148,6 @@ def test_current_backup_keeps_its_input(simulation):
 
 
 @pytest.mark.parametrize("is_disk_empty", [False, True])
-@pytest.mark.sharded_only
 def test_lost_first_submission_is_reported_and_counts(simulation, is_disk_empty):
     simulation.run_for(1)
     backup = {} if is_disk_empty else dict(simulation.nodes[MEMBER].disk)
@@ -160,7 +158,6 @@ def test_lost_first_submission_is_reported_and_counts(simulation, is_disk_empty)
     assert close_and_check_counted(session)
 
 
-@pytest.mark.sharded_only
 def test_unverifiable_disk_keeps_only_the_inputs_submitted_since_the_start(simulation):
     stale_session, session = (FreightSession(simulation, number, dense=True) for number in range(2))
     wiped, *unreachable = simulation.roster.neighbors[MEMBER][-3:]
@@ -185,7 +182,6 @@ def test_unverifiable_disk_keeps_only_the_inputs_submitted_since_the_start(simul
     )
 
 
-@pytest.mark.sharded_only
 def test_acknowledged_input_is_counted_while_two_witnesses_stay_unreachable(simulation):
     stale_session, session = (FreightSession(simulation, number, dense=True) for number in range(2))
     wiped, *unreachable = simulation.roster.neighbors[MEMBER][-3:]

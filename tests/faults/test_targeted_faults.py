@@ -12,8 +12,6 @@ from peermean.testing.history import History
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
-pytestmark = pytest.mark.sharded_only
-
 MEMBERS = tuple(range(9))
 
 

@@ -197,26 +197,7 @@ def test_running_copies_get_at_most_one_handover(seed):
     assert sum(successor.accept_handover.called for successor in successors) <= 1
 
 
-@pytest.mark.dealing_only
-def test_substitutes_do_not_confirm_a_disk_that_lacks_a_withdrawal():
-    previous, current = create_versions(copies.MEMBER_COUNT)
-    neighbors, node, acknowledge = copies.GROUPS[0], current.nodes[copies.MEMBER], Mock()
-    receivers = restrict_witnesses(current, neighbors[:2], copies.MEMBER)
-    receivers.update(neighbors[2:6])
-    for member in range(copies.MEMBER_COUNT):
-        replace_disk(current, member, GENESIS_RECORDS)
-    session = FreightSession(current, dense=True)
-    node.execute(node.host, partial(node.engine.owner.withdraw_input, session.id))
-    node.execute(node.host, partial(node.engine.owner.call_when_input_witnessed, session.id, acknowledge))
-    current.run_until(lambda: acknowledge.called)
-    current.crash(copies.MEMBER)
-    receivers.symmetric_difference_update(range(copies.MEMBER_COUNT))
-    start_version(previous, current, copies.MEMBER)
-    run_versions(previous, current)
-    assert not node.engine.owner.accepts_standing_submissions
-
-
-@pytest.mark.parametrize("absent_count", [3, pytest.param(4, marks=pytest.mark.sharded_only)])
+@pytest.mark.parametrize("absent_count", [3, 4])
 def test_member_that_keeps_running_accepts_submissions_in_a_new_version(absent_count):
     previous, current = create_versions(copies.MEMBER_COUNT)
     for member in copies.GROUPS[0][-absent_count:]:

@@ -45,7 +45,6 @@ def lose_disks_in_turn(simulation, members):
         simulation.run_for(5)
 
 
-@pytest.mark.sharded_only
 def test_check_after_copies_does_not_end_in_a_lower_epoch_than_a_backup(simulation):
     for _ in range(2):
         simulation.restart(MEMBER)
@@ -63,7 +62,6 @@ def test_check_after_copies_does_not_end_in_a_lower_epoch_than_a_backup(simulati
     assert causes == ["old-disk"]
 
 
-@pytest.mark.sharded_only
 def test_acknowledgement_of_a_witness_that_has_restarted_since_does_not_count(simulation):
     neighbors = simulation.roster.neighbors[MEMBER]
     simulation.run_for(3)

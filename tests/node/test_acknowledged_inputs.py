@@ -16,8 +16,6 @@ from tests.node.test_links import run_copy
 from tests.node.test_recovery import stop_node
 from tests.node.test_restore import restore_store
 
-pytestmark = pytest.mark.sharded_only
-
 PEER_COST, FIRST_COST, CORRECTED_COST = 2000, 3000, 5000
 EXPECTED_LANES = {"submission": (10, 2100), "correction": (10, 2300), "withdrawal": (9, 2000)}
 """The count and the mean after each request of the last member. The other nine submit `PEER_COST`."""

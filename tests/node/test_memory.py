@@ -6,7 +6,6 @@ import pytest
 
 from peermean.node.runtime import memory
 from peermean.node.runtime.memory import InstanceReclaimer
-from peermean.protocol.phases.mixing.messages import TOTALS_STAGE, MixingState
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
@@ -73,7 +72,6 @@ def test_heap_is_trimmed_again_only_after_the_resident_set_has_grown(monkeypatch
     assert trim_counts == [1, 1, 2, 2]
 
 
-@pytest.mark.sharded_only
 def test_finished_session_is_garbage():
     simulation = Simulation(9, seed=1)
     session, chain = FreightSession(simulation), simulation.nodes[0].engine.chain
@@ -90,30 +88,3 @@ def test_finished_session_is_garbage():
     simulation.run_for(30)
     gc.collect()
     assert [reference() for reference in references] == [None] * 4
-
-
-@pytest.mark.dealing_only
-def test_ended_instance_is_garbage():
-    simulation = Simulation(9, seed=1)
-    session = FreightSession(simulation)
-    session.close()
-    simulation.run_until(simulation.nodes[0].engine.chain.list_instances, step_seconds=0.001)
-    (context,) = (weakref.ref(item.context) for item in simulation.nodes[0].engine.chain.list_instances())
-    session.wait_for_result(range(9))
-    simulation.run_until(lambda: simulation.nodes[0].engine.running_instance_count == 0)
-    gc.collect()
-    assert context() is None
-
-
-@pytest.mark.dealing_only
-def test_finished_session_holds_no_mixing_states_or_constraints():
-    simulation = Simulation(9, seed=1)
-    freight = FreightSession(simulation)
-    freight.close()
-    simulation.run_until(simulation.nodes[0].engine.chain.list_instances, step_seconds=0.001)
-    (instance,) = simulation.nodes[0].engine.chain.list_instances()
-    simulation.run_until(lambda: instance.mixing._replies, step_seconds=0.001)
-    simulation.run_until(lambda: instance.phase == "finished")
-    assert {request.key.stage for request in instance.mixing._replies} == {TOTALS_STAGE}
-    assert not instance.context.outbox._retained[MixingState]
-    assert "constraint_system" not in vars(instance.context.layout.circuit)

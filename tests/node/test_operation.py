@@ -74,7 +74,6 @@ def test_invalid_roster_file_is_reported_and_ignored(cluster):
     path.unlink()
 
 
-@pytest.mark.sharded_only
 def test_expulsion_and_key_rotation_take_effect_without_a_restart(cluster):
     clients = [node.create_client() for node in cluster.nodes]
     members = [MemberDirectory(Path(node.config_file)) for node in cluster.nodes]

@@ -14,7 +14,6 @@ from peermean.protocol.core.frames import encode
 from peermean.statistics.names import normalize_session_name
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
-from tests.faults.test_guest_inputs import GUEST, lose_guest_dealing
 
 
 @pytest.mark.parametrize(
@@ -151,15 +150,3 @@ def test_only_an_exact_repeat_overrides_an_open_session_of_a_previous_key(mode, 
     is_allowed = allow_repeat and mode == "exact"
     with nullcontext() if is_allowed else pytest.raises(ConflictError, match="is open"):
         restore_locks([PeriodSession(bytes(32), 1, "open")], mode=mode, allow_repeat=allow_repeat)
-
-
-@pytest.mark.parametrize("has_input", [False, True])
-@pytest.mark.dealing_only
-def test_first_input_awaits_the_guest_check_of_an_earlier_version(has_input):
-    """The earlier session has counted the member as a guest, but its neighbors report it as open."""
-    session, _, _ = lose_guest_dealing(is_disk_empty=True)
-    engine = session.simulation.nodes[GUEST].engine
-    session.simulation.run_until(lambda: engine.owner.accepts_submissions)
-    reply = [PeriodSession(bytes.fromhex(session.id), 1, "open")]
-    with nullcontext() if has_input else pytest.raises(UnavailableError, match="has yet to learn"):
-        restore_locks(reply, has_input, earlier_engine=engine)

@@ -4,15 +4,10 @@ from collections import defaultdict
 from unittest.mock import patch
 
 from peermean.protocol.core.frames import encode
-from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.quorum import get_leader
-from peermean.protocol.core.slots import compute_rotation_seed
-from peermean.protocol.phases.composition.messages import Composition
-from peermean.protocol.sessions.history import compute_summary_digest
-from peermean.protocol.sessions.outcome import verify_outcome
+from peermean.protocol.core.slots import MANIFEST_ROLE, compute_rotation_seed
 from peermean.protocol.sharded.agreement import AgendaAgreement
 from peermean.protocol.sharded.pipeline import Pipeline
-from peermean.statistics.versions import FORMAT_VERSION
 from peermean.testing.engine_adapter import describe_frame
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
@@ -32,8 +27,10 @@ def create_sessions(simulation, count, **fields):
     ]
 
 
-def get_slot_leader(simulation, slot_number, role="composition", view=0):
-    return get_leader(simulation.roster, compute_rotation_seed(simulation.roster, slot_number), role, view)
+def get_slot_leader(simulation, slot_number, view=0):
+    return get_leader(
+        simulation.roster, compute_rotation_seed(simulation.roster, slot_number), MANIFEST_ROLE, view
+    )
 
 
 def get_coordinator(simulation, member=0):
@@ -84,27 +81,6 @@ def get_slot_number(session, member=0):
 def assert_all_counted(sessions, members=MEMBERS):
     for session in sessions:
         assert session.list_counted(session.wait_for_result(members)) == list(members)
-
-
-def create_composition(*sessions, history=None, is_retry=False):
-    history_id = bytes.fromhex(history.id) if history else b""
-    digests = ()
-    if history:  # Reading the member's record instead would end its deferral.
-        roster, owner = history.simulation.roster, history.simulation.nodes[0].engine.owner
-        summary = verify_outcome(roster, owner.get_outcome(history.id)).compute_summary(roster)
-        digests = (compute_summary_digest(summary),)
-    participants = tuple(Participant(bytes.fromhex(item.id), history_id, (), digests) for item in sessions)
-    return Composition(participants, is_retry, FORMAT_VERSION)
-
-
-def send_composition(simulation, composition, members):
-    """Have the first proposer of the head slot send `composition` to `members`."""
-    head_number = simulation.nodes[members[0]].engine.chain.head.number
-    node = simulation.nodes[get_slot_leader(simulation, head_number)]
-    head = node.engine.chain.head
-    node.execute(
-        node.host, lambda: head.context.multicast(members, head.exchange.sign_proposal(0, composition))
-    )
 
 
 def filter_frames(simulation, monkeypatch, is_dropped):

@@ -7,10 +7,6 @@ HEDGE_TICKS = 1.5
 class HarnessContext:
     """A subclass provides `is_down` and `call_after_ticks`."""
 
-    is_retry = False
-    timeout_factor = 1
-    upload_seconds = 0.0
-
     def __init__(self, network, index, identity):
         self.network = network
         self.roster = network.roster
@@ -34,12 +30,6 @@ class HarnessContext:
 
     def list_down_neighbors(self):
         return list(filter(self.is_down, self.neighbors))
-
-    def list_busy_neighbors(self):
-        return []
-
-    def get_downtime_seconds(self, peer):
-        return 0
 
     def get_monotonic_seconds(self):
         return self.network.now * TICK_SECONDS

@@ -12,8 +12,6 @@ from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.protocol.chain_support import close_in_one_slot, get_slot_number, record_openings
 
-pytestmark = pytest.mark.sharded_only
-
 MEMBERS = range(12)
 
 

@@ -19,7 +19,6 @@ def record_type_names(simulation):
 
 
 @pytest.mark.parametrize("trigger", ["Close", "CertificateNotice"])
-@pytest.mark.sharded_only
 def test_paused_coordinator_is_skipped_before_anyone_marks_it_down(trigger):
     simulation = Simulation(24, seed=1)
     session, type_names = FreightSession(simulation), record_type_names(simulation)
@@ -32,7 +31,6 @@ def test_paused_coordinator_is_skipped_before_anyone_marks_it_down(trigger):
     assert len(session.wait_for_result(simulation.list_live_members()).counted) == 24
 
 
-@pytest.mark.sharded_only
 def test_coordinators_whose_proposal_is_one_long_job_get_enough_time_eventually(monkeypatch):
     simulation = Simulation(24, seed=1)
     session, stalled_members = FreightSession(simulation), set()

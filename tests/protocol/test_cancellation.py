@@ -13,8 +13,6 @@ from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.protocol.chain_support import deliver_frames, get_coordinator, record_openings
 
-pytestmark = pytest.mark.sharded_only
-
 MEMBERS = range(12)
 
 

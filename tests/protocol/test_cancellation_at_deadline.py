@@ -12,7 +12,6 @@ from tests.protocol.chain_support import get_coordinator
 
 
 @pytest.mark.parametrize("lead_seconds", [5, 0.03])
-@pytest.mark.sharded_only
 def test_cancellation_before_closes_at_delays_no_session_of_another_organizer(lead_seconds):
     simulation, close_seconds = create_simulation(organizer_count=2), 20
     closes_at = UNIX_EPOCH_SECONDS + close_seconds

@@ -38,7 +38,6 @@ def run_period(simulation, number, **fields):
     return session
 
 
-@pytest.mark.sharded_only
 def test_next_period_uses_the_history_and_a_member_without_it_fetches_it(simulation):
     first = run_period(simulation, 0)
     simulation.run_for(5)
@@ -72,7 +71,6 @@ def forge_admission(simulation, history=None):
 
 
 @pytest.mark.parametrize("has_old_history", [False, True])
-@pytest.mark.sharded_only
 def test_coordinator_cannot_choose_an_old_or_empty_history(simulation, has_old_history):
     first, second = run_period(simulation, 0), run_period(simulation, 1)
     agreement = forge_admission(simulation, first if has_old_history else None)
@@ -80,7 +78,6 @@ def test_coordinator_cannot_choose_an_old_or_empty_history(simulation, has_old_h
     assert agreement.proposed_views == {0, 1}
 
 
-@pytest.mark.sharded_only
 def test_coordinator_cannot_name_a_deferred_history_of_another_topic(simulation):
     """No member could load it after a restart, so the admitted session might never end."""
     other = FreightSession(simulation, 0, submitters=())

@@ -23,7 +23,6 @@ def simulation():
     return create_simulation()
 
 
-@pytest.mark.sharded_only
 def test_simultaneous_closes_of_three_organizers_need_at_most_two_slots(simulation):
     sessions = create_sessions(simulation, 6)
     for session in sessions:
@@ -32,7 +31,6 @@ def test_simultaneous_closes_of_three_organizers_need_at_most_two_slots(simulati
     assert len(set(map(get_slot_number, sessions))) <= 2
 
 
-@pytest.mark.sharded_only
 def test_organizer_with_many_sessions_does_not_starve_another(simulation, monkeypatch):
     sessions = [
         FreightSession(simulation, number, dense=True, organizer=2 * (number == 8)) for number in range(9)
@@ -45,7 +43,6 @@ def test_organizer_with_many_sessions_does_not_starve_another(simulation, monkey
     assert get_slot_number(sessions[-1]) == first_slot_number
 
 
-@pytest.mark.sharded_only
 def test_queued_sessions_close_everywhere_and_finish_without_their_organizer(simulation):
     sessions = [FreightSession(simulation, number) for number in range(4)]
     for session in sessions:
@@ -73,7 +70,6 @@ def test_scheduled_session_closes_and_finishes_without_its_organizer(simulation)
 
 
 @pytest.mark.parametrize("fault", ["pause", "silence"])
-@pytest.mark.sharded_only
 def test_failed_coordinator_of_an_admission_is_replaced(simulation, fault):
     coordinator = get_coordinator(simulation)
     if fault == "pause":

@@ -119,7 +119,6 @@ def test_two_fast_clocks_that_are_cut_off_together_close_the_session_on_no_membe
 
 @pytest.mark.parametrize("has_organizer", [False, True])
 @pytest.mark.parametrize("member_count", [9, 24])
-@pytest.mark.sharded_only
 def test_minority_of_slow_clocks_delays_no_close_and_excludes_nobody(member_count, has_organizer):
     simulation = create_simulation(member_count)
     set_clock_skews(simulation, sorted(simulation.roster.neighbors[1])[-(3 + has_organizer) :], -600)
@@ -131,7 +130,6 @@ def test_minority_of_slow_clocks_delays_no_close_and_excludes_nobody(member_coun
 
 
 @pytest.mark.parametrize(("member_count", "absent_count"), [(9, 3), (12, 3), (64, 16)])
-@pytest.mark.sharded_only
 def test_session_closes_on_time_while_the_organizer_and_others_are_absent(member_count, absent_count):
     simulation = create_simulation(member_count)
     session = FreightSession(simulation, closes_at=UNIX_EPOCH_SECONDS + 20)
@@ -143,7 +141,6 @@ def test_session_closes_on_time_while_the_organizer_and_others_are_absent(member
 
 
 @pytest.mark.parametrize(("member_count", "slow_count"), [(16, 4), (24, 5), (24, 8), (64, 8)])
-@pytest.mark.sharded_only
 def test_member_with_a_slow_clock_among_slow_neighbors_is_counted(member_count, slow_count):
     simulation = create_simulation(member_count)
     neighbors = simulation.roster.neighbors
@@ -169,7 +166,6 @@ def test_three_fast_clocks_do_not_close_the_session_on_a_member_with_absent_neig
 
 
 @pytest.mark.parametrize("absent_members", [[0, 1, 2], [6, 7, 8]])
-@pytest.mark.sharded_only
 def test_quorum_with_two_slow_clocks_closes_on_time(absent_members):
     simulation = create_simulation(9)
     set_clock_skews(simulation, [3, 4], -3600)
@@ -196,7 +192,6 @@ def test_scheduled_session_without_a_quorum_is_delayed_and_names_the_absent_neig
     assert wait_for_exclusions(session) == {}
 
 
-@pytest.mark.sharded_only
 def test_two_cheaters_and_two_fast_clocks_close_no_session():
     """Both cheaters report the deadline as past, and the coordinator freezes without a majority."""
     simulation = create_simulation(9)

@@ -26,8 +26,6 @@ from tests.protocol.injection_harness import (
     sign_quorum,
 )
 
-pytestmark = pytest.mark.sharded_only
-
 ABSENT = next(member for member in range(1, MEMBER_COUNT) if member != NEIGHBOR)
 
 

@@ -25,7 +25,6 @@ def run_session(session, members):
 
 @pytest.mark.parametrize("fields", [{}, {"grace_seconds": 1.2}])
 @pytest.mark.parametrize("fault", ["pause", "crash"])
-@pytest.mark.sharded_only
 def test_member_that_is_absent_beyond_the_grace_period_is_counted(fault, fields):
     simulation = Simulation(MEMBER_COUNT, seed=1)
     session = FreightSession(simulation, **fields)
@@ -46,7 +45,6 @@ def test_member_that_is_off_at_the_close_and_restarts_in_time_is_counted():
     assert seconds < LONG_GRACE_SECONDS
 
 
-@pytest.mark.sharded_only
 def test_grace_period_lasts_at_most_as_long_as_a_call():
     simulation = Simulation(MEMBER_COUNT, seed=1)
     counted, seconds = run_session(FreightSession(simulation, grace_seconds=LONG_GRACE_SECONDS), EVERYONE)
@@ -54,7 +52,6 @@ def test_grace_period_lasts_at_most_as_long_as_a_call():
     assert seconds < INPUT_CALL_SECONDS + 1
 
 
-@pytest.mark.sharded_only
 def test_grace_period_of_600_seconds_delays_no_other_session():
     simulation = Simulation(MEMBER_COUNT, seed=1)
     waiting_session = FreightSession(simulation, 0, grace_seconds=600)
@@ -69,7 +66,6 @@ def test_grace_period_of_600_seconds_delays_no_other_session():
 
 @pytest.mark.parametrize("fault", ["pause", "restart"])
 @pytest.mark.parametrize("hop_count", range(0, 48, 6))
-@pytest.mark.sharded_only
 def test_member_that_fails_in_any_phase_is_counted(fault, hop_count):
     simulation = Simulation(MEMBER_COUNT, seed=hop_count)
     session = FreightSession(simulation)

@@ -23,8 +23,6 @@ from tests.protocol.injection_harness import (
     sign_quorum,
 )
 
-pytestmark = pytest.mark.sharded_only
-
 
 @pytest.mark.parametrize("forgery", [None, "later slot", "negative slot", "phase", "role", "quorum", "value"])
 def test_fetched_decision_needs_the_commit_certificate_of_its_slot(forgery):

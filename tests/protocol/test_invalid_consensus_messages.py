@@ -18,8 +18,6 @@ from tests.protocol.injection_harness import (
     sign_decision,
 )
 
-pytestmark = pytest.mark.sharded_only
-
 ROLE = "manifest"
 DIGEST = bytes(32)
 

@@ -27,8 +27,6 @@ from tests.protocol.injection_harness import (
     Injector,
 )
 
-pytestmark = pytest.mark.sharded_only
-
 UNKNOWN_ID = bytes(32)
 INVENTORY = frames.Inventory(
     announcement_counts={0: 1}, open_ids=(), closed_ids=(), slot_numbers=(), forked_ids=()

@@ -74,7 +74,6 @@ def test_sender_of_many_invalid_frames_is_delayed_and_loses_none(simulation, mon
     assert handle_poll.call_args_list.count(call(1)) == free_count + 3
 
 
-@pytest.mark.sharded_only
 def test_resend_requests_past_the_quota_are_ignored(simulation):
     session = FreightSession(simulation)
     session.close()

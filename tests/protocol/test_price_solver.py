@@ -70,7 +70,6 @@ def test_slow_solver_gives_prices_and_delays_no_other_session(monkeypatch, solve
     assert max(run_counts.values()) == 1
 
 
-@pytest.mark.sharded_only
 def test_members_with_a_solution_do_not_vote_to_withhold_the_prices(monkeypatch):
     """Only the solvers of the coordinators up to the first withholding view fail."""
     simulation, failed_members, withholding_views = Simulation(24, seed=1), set(), set()

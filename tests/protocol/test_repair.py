@@ -63,7 +63,6 @@ def test_damaged_outcome_is_fetched_again_and_another_sessions_outcome_is_reject
 
 
 @pytest.mark.parametrize("is_resubmitted", [False, True])
-@pytest.mark.sharded_only
 def test_damaged_submission_still_counts_and_keeps_its_lock(simulation, is_resubmitted):
     session, intact_session = (FreightSession(simulation, number, dense=True) for number in range(2))
     same_period = FreightSession(simulation, 0, lane_count=7, submitters=())
@@ -92,7 +91,6 @@ def test_damaged_lock_refuses_submissions_that_it_might_have_refused(simulation)
 
 
 @pytest.mark.parametrize("prefix", ["scratch/", "witness/own", "announcement/"])
-@pytest.mark.sharded_only
 def test_damage_during_a_session_causes_no_second_vote_and_loses_no_input(simulation, prefix):
     history = History(simulation.roster, {})
     simulation.frame_listeners.append(FrameRecorder(history).handle_frame)

@@ -39,7 +39,6 @@ def restore_disk(simulation, disk):
 
 
 @pytest.mark.parametrize("start_count", [1, 2])
-@pytest.mark.sharded_only
 def test_old_disk_with_unwitnessed_starts_causes_no_second_vote(start_count):
     simulation = Simulation(MEMBER_COUNT, seed=1)
     history = History(simulation.roster, {})
@@ -86,7 +85,6 @@ def remove_restart_checks(monkeypatch):
 
 @pytest.mark.parametrize("has_bug", [False, True])
 @pytest.mark.parametrize("disk_name", ["current", "old", "empty", "damaged"])
-@pytest.mark.sharded_only
 def test_crash_right_after_a_prepare_vote_causes_no_second_vote(monkeypatch, disk_name, has_bug):
     """The coordinator proposes the admission of one session, and then that of another."""
     if has_bug:

@@ -6,8 +6,6 @@ from peermean.testing.placement import place_cheaters
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
-pytestmark = pytest.mark.sharded_only
-
 MEMBER_COUNT = 100
 PHASES = ("agreement", "mixing", "certification")
 

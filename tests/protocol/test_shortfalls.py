@@ -42,7 +42,6 @@ def test_session_with_enough_inputs_survives_consecutive_short_absences(pause_co
 
 
 @pytest.mark.parametrize(("input_count", "expected_status"), [(11, "done"), (10, "refused")])
-@pytest.mark.sharded_only
 def test_minimum_counts_absent_submitters_and_binds_the_coordinator(
     monkeypatch, input_count, expected_status
 ):

@@ -23,8 +23,6 @@ from tests.protocol.chain_support import (
     wait_for_manifest,
 )
 
-pytestmark = pytest.mark.sharded_only
-
 
 @pytest.fixture
 def simulation():

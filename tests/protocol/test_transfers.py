@@ -5,7 +5,6 @@ from collections import Counter
 
 import pytest
 
-from peermean.node.runtime.engine_selection import load_engine_class
 from peermean.protocol.core.frames import (
     AnnouncementRequest,
     ChunkAcknowledgement,
@@ -24,7 +23,6 @@ from peermean.protocol.core.frames import (
 from peermean.protocol.delivery import downloader, uploader
 from peermean.protocol.delivery.uploader import INITIAL_CHUNK_BYTES, MIN_CHUNK_BYTES
 from peermean.protocol.sessions.history import HistoryRank, HistoryRecord, compute_topic_digest
-from peermean.protocol.sharded.engine import ShardedEngine
 from peermean.statistics.spec import encode_spec
 from peermean.testing.resources import Resources
 from peermean.testing.scenario import FreightSession
@@ -79,7 +77,6 @@ def create_missed_outcomes(simulation, count, **fields):
 
 
 FETCHED_TWICE = pytest.mark.xfail(
-    load_engine_class() is ShardedEngine,
     strict=True,
     raises=AssertionError,
     reason="the admitted session's lane masks fill the uplink, so announcements are fetched twice",

@@ -53,7 +53,6 @@ def test_cancellation_awaits_the_verdict_of_a_skipped_slot(method_name):
             call_owner(session, ORGANIZER, "cancel_session")
 
 
-@pytest.mark.sharded_only
 def test_open_session_is_not_reported_as_closed_while_its_fork_runs():
     simulation = create_simulation()
     session = FreightSession(simulation, dense=True)

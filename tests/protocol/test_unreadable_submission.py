@@ -10,7 +10,6 @@ MEMBER_COUNT = 12
 
 
 @pytest.mark.parametrize("unreadable_count", [1, 6])
-@pytest.mark.sharded_only
 def test_unreadable_submissions_do_not_stop_the_chain(unreadable_count):
     simulation = Simulation(MEMBER_COUNT, seed=1)
     session_id = simulation.announce(create_spec([(400, 6000)]))

@@ -13,8 +13,6 @@ from peermean.statistics.versions import FORMAT_VERSION
 from peermean.testing.scenario import FreightSession
 from tests.upgrade.support import read_disks, restart_from_disks
 
-pytestmark = pytest.mark.sharded_only
-
 MEMBERS = range(9)
 
 

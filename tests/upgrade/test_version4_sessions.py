@@ -25,7 +25,6 @@ from tests.upgrade.generate_version4_sessions import (
 from tests.upgrade.support import read_disks, replace_disk, restart_from_disks
 
 pytestmark = [
-    pytest.mark.sharded_only,
     pytest.mark.parametrize("release", ["version4-sessions"], indirect=True),
 ]
 

@@ -14,8 +14,8 @@ import numpy as np
 from benchmarks.alternatives.histogram_means.layout import VARIANTS, HistogramPlan
 from benchmarks.burst import checks
 from peermean.node.runtime.engine_selection import ENGINE_VARIABLE
-from peermean.protocol.engine.engine import Engine as Engine
 from peermean.protocol.instance import session_part
+from peermean.protocol.sharded.engine import ShardedEngine as ShardedEngine
 from peermean.statistics.plan import Plan
 
 ENCODING = os.environ["ENCODING"]
@@ -50,10 +50,10 @@ def list_bound_failures(market, result, outcome, strategies):
     return failures
 
 
-session_part.Plan = create_plan  # Each node imports this module to get `Engine`.
+session_part.Plan = create_plan  # Each node imports this module to get `ShardedEngine`.
 
 if __name__ == "__main__":
-    os.environ[ENGINE_VARIABLE] = f"{__spec__.name}:Engine"
+    os.environ[ENGINE_VARIABLE] = f"{__spec__.name}:ShardedEngine"
     if ENCODING != "bands":
         checks._list_failures = list_bound_failures
     runpy.run_module("benchmarks.burst", run_name="__main__")

@@ -19,8 +19,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from benchmarks.alternatives.iterative_mixing.spectrum import SPECTRUM_TOLERANCE, compute_spectrum
 from peermean.crypto.field import MODULUS
-from peermean.protocol.manifest.spectrum import SPECTRUM_TOLERANCE, compute_spectrum
 
 LIMB_COUNT = 2
 """Limbs per field element. A higher value saves rounds and adds bytes: see journal/mixing.md.

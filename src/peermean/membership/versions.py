@@ -18,7 +18,6 @@ from peermean.errors import NotFoundError
 from peermean.membership import founding
 from peermean.membership.decisions import RosterDecision
 from peermean.membership.graph import FAULT_BOUND, Neighbors, compute_distances
-from peermean.membership.mask_ring import MaskRing, extend_neighbors, pad_rows
 from peermean.membership.member import LightMember, Member, Record, compute_member_id
 from peermean.membership.policy import Policy
 from peermean.membership.shard_selection import place_light_member, select_shards
@@ -174,24 +173,6 @@ class Roster:
     @cached_property
     def _light_indexes(self) -> dict[str, int]:
         return {member.name: index for index, member in enumerate(self.light_members)}
-
-    @cached_property
-    def ring(self) -> MaskRing:
-        return MaskRing(self.neighbors)
-
-    @cached_property
-    def mask_issuers(self) -> Neighbors:
-        """Per member, who may issue it a mask. The neighbors come first, and the rows differ in length."""
-        return extend_neighbors(self.neighbors, self.ring.issuer_groups)
-
-    @cached_property
-    def mask_users(self) -> Neighbors:
-        """Per member, whom it may issue a mask. The neighbors come first, and the rows differ in length."""
-        return extend_neighbors(self.neighbors, self.ring.user_groups)
-
-    @cached_property
-    def mask_issuer_array(self) -> NDArray[np.int32]:
-        return pad_rows(self.mask_issuers, max(map(len, self.mask_issuers)))
 
     def find_index(self, name: str) -> int | None:
         return self._indexes.get(name)

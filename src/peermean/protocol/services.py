@@ -10,7 +10,6 @@ from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import BaseFrame, encode
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
-from peermean.protocol.core.uplink import UplinkEstimator
 from peermean.protocol.delivery.fragments import MAX_LINK_FRAGMENT_BYTES, split_frame
 from peermean.protocol.delivery.relay import Relay
 from peermean.protocol.delivery.tunnel import Tunnel
@@ -40,7 +39,6 @@ class Services:
     counters: Counter[str]
     queue_own_frame: Callable[[BaseFrame], None]
     lineage: Lineage
-    uplink_estimator: UplinkEstimator = field(default_factory=UplinkEstimator)
     observation_listeners: list[Callable[[int, str], None]] = field(default_factory=list)
 
     @cached_property

@@ -6,7 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
-from peermean.testing.cheaters.sharded.trials import (
+from peermean.testing.cheaters.trials import (
     LANE_COUNT,
     PRICE_FIELDS,
     SETTLING_SECONDS,

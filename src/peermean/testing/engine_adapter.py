@@ -106,15 +106,14 @@ class DecisionRecorder:
             if slot.decided is not None and slot not in self._recorded:
                 self._recorded.add(slot)
                 self._record_slot(slot)
-            for run in slot.runs if isinstance(slot, ShardedSlot) else ():
+            for run in slot.runs:
                 if run.certification.certificate and run not in self._recorded:
                     self._recorded.add(run)
                     self._record_results(run)
 
     def _record_slot(self, slot: ShardedSlot) -> None:
         name = f"slot {slot.number}"
-        if isinstance(slot, ShardedSlot):
-            self._history.record_decision("", f"value of {name}", encode(slot.decided), name)
+        self._history.record_decision("", f"value of {name}", encode(slot.decided), name)
         for session_id in slot.session_ids:
             self._history.record_decision(session_id.hex(), "opening", name, name)
 

@@ -38,21 +38,7 @@ def get_record_kind(key: str) -> str:
 
 @cache
 def list_record_kinds() -> tuple[str, ...]:
-    """Return the kinds that one member writes from a close to the result, each up to MAX_OCCURRENCE times."""
-    simulation = Simulation(member_count=9, seed=0)
-    sessions = [FreightSession(simulation, number, 1, dense=True, mode="protected") for number in range(2)]
-    counts: Counter[tuple[int, str]] = Counter()
-    simulation.write_listeners.append(lambda member, key: counts.update([(member, get_record_kind(key))]))
-    for session in sessions:
-        session.close()
-    for session in sessions:
-        simulation.wait_until_final(session.id, [1])
-    return _repeat_kinds(counts)
-
-
-@cache
-def list_session_record_kinds() -> tuple[str, ...]:
-    """Like `list_record_kinds`, from an announcement to its result."""
+    """Return the kinds that one member writes during a session, each up to MAX_OCCURRENCE times."""
     simulation = Simulation(member_count=9, seed=0, engine_class=ShardedEngine)
     counts: Counter[tuple[int, str]] = Counter()
     simulation.write_listeners.append(lambda member, key: counts.update([(member, get_record_kind(key))]))

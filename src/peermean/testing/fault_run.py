@@ -22,14 +22,14 @@ from typing import Any
 from peermean.membership.roster import Roster
 from peermean.protocol.core.slots import MANIFEST_ROLE
 from peermean.protocol.engine.base import BaseEngine
-from peermean.testing.cheaters.sharded import (
+from peermean.testing.cheaters import (
     ATTACK_COUNTER,
     COORDINATOR_STRATEGIES,
     ORGANIZER_STRATEGIES,
     STRATEGIES,
 )
 from peermean.testing.engine_adapter import get_slot_leader, has_unverified_disk, use_large_alliance_paths
-from peermean.testing.fault_injector import FaultInjector, list_session_record_kinds
+from peermean.testing.fault_injector import FaultInjector, list_record_kinds
 from peermean.testing.fault_schedule import (
     DISK_FAULT_KINDS,
     Fault,
@@ -146,7 +146,7 @@ class FaultRun:
         self.injector.fault_listeners.append(self.workload.handle_fault)
 
     def run(self) -> RunReport:
-        record_kinds = list_session_record_kinds()
+        record_kinds = list_record_kinds()
         has_large_alliance_paths = self._generator.random() < self._options.large_alliance_share
         with use_large_alliance_paths() if has_large_alliance_paths else contextlib.nullcontext():
             self.workload.prepare_network(PROGRESS_TIMEOUT_SECONDS)

@@ -23,7 +23,7 @@ from peermean.protocol.entry.channel import EncryptedChannel
 from peermean.protocol.instance.endpoint import MESSAGE_TYPES
 from peermean.protocol.sharded.engine import ShardedEngine
 from peermean.statistics.spec import Constraint, Objective
-from peermean.testing.cheaters.sharded.corrupt_frames import EXTREME_INTEGERS, corrupt_value
+from peermean.testing.cheaters.corrupt_frames import EXTREME_INTEGERS, corrupt_value
 from peermean.testing.engine_adapter import find_component_type
 from peermean.testing.freight import MAX_VOLUME
 from peermean.testing.scenario import FreightSession

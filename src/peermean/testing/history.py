@@ -5,7 +5,7 @@ methods. Only the order of each member's own events matters. Violations that dep
 """
 
 import json
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection, Hashable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple
@@ -20,7 +20,6 @@ from peermean.protocol.status import FINAL_STATUSES
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
-from peermean.testing.cheaters import is_sharded_selected
 
 Response = Literal["accepted", "rejected", "unknown"]
 """`unknown`: the request timed out or its connection broke, so it may have taken effect."""
@@ -43,6 +42,11 @@ class SubmissionAttempt:
     precedes_withdrawal: bool = False
     is_withdrawn: bool = False
 
+    @property
+    def is_binding(self) -> bool:
+        """Whether it was acknowledged, and no withdrawal may have replaced it."""
+        return self.response == "accepted" and not self.precedes_withdrawal
+
 
 def compute_report_digest(report: ContributionReport) -> str:
     return blake3(msgspec.json.encode(report)).hexdigest(16)
@@ -61,7 +65,6 @@ class SessionHistory:
     """The members that gave each final answer: `done` with the result, or `refused` with the reason."""
     final_generations: dict[int, int] = field(default_factory=dict)
     """Per member, its disk generation when it last reported a final status."""
-    first_final_generations: dict[int, int] = field(default_factory=dict)
     close_generation: int | None = None
     """The organizer's disk generation when it last acknowledged the close."""
     is_cancellation_requested: bool = False
@@ -87,12 +90,7 @@ class History:
         roster: Roster,
         strategies: Mapping[int, str],
         identities: Sequence[Identity] = (),
-        excuses_lost_disks: bool | None = None,
     ) -> None:
-        self.excuses_lost_disks = (
-            not is_sharded_selected() if excuses_lost_disks is None else excuses_lost_disks
-        )
-        """Only the engine that deals after the close loses an input with its member's disk."""
         self.checks_observations = False
         """Set it only if `strategies` names every member that deviates from the protocol."""
         self.identities = identities
@@ -189,7 +187,6 @@ class History:
             session.close_holders.add(member)
         if status in FINAL_STATUSES:
             session.final_generations[member] = generation
-            session.first_final_generations.setdefault(member, generation)
         elif session.final_generations.pop(member, None) == generation:
             self._report_violation(
                 "finality", session_id, f"member {member} went from a final status to {status}"
@@ -252,31 +249,13 @@ class History:
             or session.final_generations.get(member) != self.disk_generations[member]
         ]
 
-    def count_exclusions(self, session_id: str, faulty_members: Collection[int]) -> Counter[str]:
-        """Count the acknowledged inputs of honest members without faults, and the excluded ones."""
-        session, counters = self.sessions[session_id], Counter[str]()
-        members = set(self.list_submitters(session)).difference(faulty_members)
-        for result in session.list_results()[:1]:
-            counters["healthy inputs"] = len(members)
-            counters["healthy inputs excluded"] = len(
-                members & set(map(self.member_indexes.get, result["excluded"]))
-            )
-        return counters
-
     def list_submitters(self, session: SessionHistory) -> list[int]:
         """Return the honest members that kept an acknowledged input until the session's end."""
         return [
             member
             for member in self.honest_members
-            if any(self.is_durable(session, member, item) for item in session.attempts[member])
+            if any(item.is_binding for item in session.attempts[member])
         ]
-
-    def is_durable(self, session: SessionHistory, member: int, attempt: SubmissionAttempt) -> bool:
-        """Return whether `attempt` was accepted on a disk that the member kept until the session's end."""
-        if not self.excuses_lost_disks:
-            return attempt.response == "accepted" and not attempt.precedes_withdrawal
-        generation = session.first_final_generations.get(member, self.disk_generations[member])
-        return attempt.response == "accepted" and attempt.disk_generation >= generation
 
     def _report_violation(self, check: str, session_id: str, description: str) -> None:
         self.violations[Violation(check, session_id, description)] = None

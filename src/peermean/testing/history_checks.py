@@ -42,7 +42,7 @@ from peermean.protocol.sessions.registry import compute_period_digest
 from peermean.protocol.sharded.slot import REPEAT_REASON
 from peermean.statistics.contribution import Contribution
 from peermean.statistics.submission import Submission, create_extreme_submission
-from peermean.testing.cheaters.sharded import STRATEGY_ALIASES
+from peermean.testing.cheaters import STRATEGY_ALIASES
 from peermean.testing.contribution_checks import check_bias, check_figures, check_submission
 from peermean.testing.history import History, SessionHistory, Violation, compute_report_digest
 from peermean.testing.honest_bound_checks import check_honest_bounds
@@ -101,9 +101,7 @@ def _check_refusal(history: History, session: SessionHistory) -> Iterator[Failur
     if session.organizer in history.strategies:
         return
     submitters = set(history.list_submitters(session))
-    input_count = len(
-        submitters if history.excuses_lost_disks else submitters - _find_period_members(history, session)
-    )
+    input_count = len(submitters - _find_period_members(history, session))
     policy = history.roster.policy
     # A protected session needs more inputs in a large alliance.
     history_input_count = policy.session_policy.min_history_share / 2 * history.roster.member_count
@@ -223,13 +221,10 @@ def _check_exclusions(
         if reason.startswith(ACCUSATION_PREFIX):
             yield "accusation", f"{name} is honest, but excluded with {reason!r}"
         attempts = session.attempts[member]
-        if not any(history.is_durable(session, member, item) for item in attempts):
+        if not any(item.is_binding for item in attempts):
             continue
         description = f"{name} is excluded with {reason!r} after an acknowledged submission"
-        if history.excuses_lost_disks:
-            if reason == NO_INPUT_REASON:
-                yield "durability", description
-        elif reason != REPEAT_REASON or member not in _find_period_members(history, session):
+        if reason != REPEAT_REASON or member not in _find_period_members(history, session):
             yield "request", description
 
 
@@ -333,7 +328,7 @@ def _search_inputs(
 def _list_possible_inputs(history: History, session: SessionHistory, member: int) -> list[bytes]:
     """Return the last accepted submission and each one that may have replaced it, the latest first."""
     strategy = history.strategies.get(member)
-    strategy = strategy if history.excuses_lost_disks else STRATEGY_ALIASES.get(strategy or "", strategy)
+    strategy = STRATEGY_ALIASES.get(strategy or "", strategy)
     if strategy == "max-input" or (strategy == "value-without-presence" and session.spec.mode != "exact"):
         return [create_extreme_submission(session.spec).to_bytes()]
     if strategy in ("silent", "out-of-range", "split-polynomials", "false-certificates"):

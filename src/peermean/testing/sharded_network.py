@@ -8,7 +8,7 @@ from peermean.protocol.sharded.engine import ShardedEngine
 from peermean.protocol.status import SessionStatus
 from peermean.statistics.spec import decode_spec
 from peermean.statistics.submission import Submission
-from peermean.testing.cheaters.sharded import get_engine_class
+from peermean.testing.cheaters import get_engine_class
 from peermean.testing.freight import Market, generate_market
 from peermean.testing.history import History, Violation
 from peermean.testing.history_checks import find_violations
@@ -38,7 +38,7 @@ class ShardedNetwork:
         )
         simulation = Simulation(member_count, seed, cheaters=classes, engine_class=ShardedEngine, **options)
         self.simulation, self.roster = simulation, simulation.roster
-        self.history = History(self.roster, strategies, simulation.identities, excuses_lost_disks=False)
+        self.history = History(self.roster, strategies, simulation.identities)
         self.client = SimulatedClient(simulation, self.history)
         self.markets: dict[str, Market] = {}
 

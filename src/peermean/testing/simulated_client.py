@@ -56,7 +56,6 @@ class SimulatedClient:
         node = self._simulation.nodes[member]
 
         def send_request(acknowledge: Callable[[], bool]) -> None:
-            needs_confirmation = node.engine.owner.needs_confirmation(session_id)
             attempt = self._history.record_submission(member, session_id, submissions[0])
 
             def handle_verdict(error: PeermeanError | None) -> None:
@@ -76,12 +75,9 @@ class SimulatedClient:
                 raise
             host = node.host
             assert host is not None
-            if needs_confirmation:
-                node.engine.owner.call_when_input_confirmed(
-                    session_id, lambda error: host.call_when_durable(partial(handle_verdict, error))
-                )
-            else:
-                host.call_when_durable(partial(handle_verdict, None))
+            node.engine.owner.call_when_input_confirmed(
+                session_id, lambda error: host.call_when_durable(partial(handle_verdict, error))
+            )
 
         if submissions:
             self._add_request(member, send_request)

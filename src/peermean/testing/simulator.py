@@ -18,7 +18,6 @@ from peermean.membership.roster import Policy, Roster, create_local_roster
 from peermean.network.limits import TransportLimits
 from peermean.node.runtime.engine_selection import load_engine_class
 from peermean.protocol.engine.base import BaseEngine
-from peermean.protocol.engine.engine import Engine
 from peermean.protocol.sessions.outcome import compute_result
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec
@@ -175,9 +174,6 @@ class Simulation:
         node = self.nodes[member]
         self.run_until(lambda: node.engine.owner.accepts_submissions and self.get_status(member, session_id))
         submit = partial(node.engine.owner.submit_input, session_id, submission, allow_repeat)
-        if isinstance(node.engine, Engine):  # It answers before it has sent anything.
-            node.execute(node.host, submit)
-            return InputCall(has_ended=True)
         return start_input_call(node, session_id, submit)
 
     def start_withdrawal(self, member: int, session_id: str) -> InputCall:

@@ -5,8 +5,6 @@ import tarfile
 import time
 from pathlib import Path
 
-import pytest
-
 from peermean.protocol.entry.prekey_store import SECRET_PREFIX
 from peermean.storage.backup import back_up_store
 from peermean.storage.database import DATABASE_FILE_NAME
@@ -18,8 +16,6 @@ from peermean.storage.store_format import (
     read_log,
 )
 from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
-
-pytestmark = pytest.mark.sharded_only
 
 ERASURE_TIMEOUT_SECONDS = 180
 PREFIXES = {

@@ -13,7 +13,7 @@ import pytest
 from peermean.errors import PeermeanError
 from peermean.membership.identity import Identity
 from peermean.protocol.sharded.amendment_rules import OVERTAKEN_REASON
-from peermean.testing.cheaters.sharded import COORDINATOR_STRATEGIES, get_engine_class
+from peermean.testing.cheaters import COORDINATOR_STRATEGIES, get_engine_class
 from tests.protocol.amendments.support import Network
 
 MEMBER_COUNT = 16

@@ -9,8 +9,8 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.network.rotating_transport import RotatingTransport
 from peermean.node.runtime.roster_transition import RosterTransition
-from peermean.protocol.manifest.mixing_graph import list_standing_peers
 from peermean.protocol.services import Services
+from peermean.protocol.summation.topology import list_standing_peers
 
 RunningVersion = tuple[Services, RosterTransition | None]
 """The newest installed version has no transition."""
@@ -86,8 +86,8 @@ class Admission:
         return (roster.members[peer].name for peer in roster.neighbors[roster.get_index(self._identity.name)])
 
     def _list_standing_names(self, roster: Roster) -> Iterator[str]:
-        """Return the other members to which a failover needs a link at once."""
+        """Return the other members to which a summation or a substitute witness needs a link at once."""
         index = roster.get_index(self._identity.name)
-        peers = [*roster.mask_issuers[index], *roster.mask_users[index], *list_standing_peers(roster, index)]
+        peers = sorted(list_standing_peers(roster.shard_assignment, index))
         peers += [other for neighbor in roster.neighbors[index] for other in roster.neighbors[neighbor]]
         return (roster.members[peer].name for peer in peers)

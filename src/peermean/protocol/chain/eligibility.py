@@ -97,13 +97,6 @@ class Eligibility:
             verify_close(roster, record.organizer, cancellation, self._lineage)
         return True
 
-    def needs_retry(self, session_ids: list[bytes]) -> bool:
-        """Return whether an attempt with `session_ids` follows a failed one, or is likely to fail."""
-        checkpoint = self.checkpoint
-        return checkpoint.has_many_absences or bool(
-            checkpoint.retry_count or dict(checkpoint.shortfall_counts).keys() & session_ids
-        )
-
     def is_history_current(self, record: SessionRecord, history_id: bytes) -> bool:
         """Return whether `history_id` is the topic's newest, so that nobody has chosen the bands."""
         histories, topic = self._histories, record.topic

@@ -15,7 +15,6 @@ from peermean.crypto.circuit import Circuit
 from peermean.crypto.circuit_merging import MergedCircuit
 from peermean.crypto.field import FieldVector
 from peermean.decoding import ProtocolViolationError
-from peermean.frozen.interrupted.slots import InterruptedLayout
 from peermean.statistics.layout import BLINDING_GROUP, PUBLIC_GROUP, Layout
 from peermean.statistics.plan import PassTotals
 
@@ -40,9 +39,7 @@ def decode_sessions(bitmap: bytes, session_count: int = MAX_SESSION_COUNT) -> Bo
 class BatchLayout:
     """Consumes the circuits of `layouts`. `position_groups` has the group of each of `length` elements."""
 
-    def __init__(
-        self, layouts: Sequence[Layout | InterruptedLayout], session_ids: Sequence[bytes] = ()
-    ) -> None:
+    def __init__(self, layouts: Sequence[Layout], session_ids: Sequence[bytes] = ()) -> None:
         self.session_ids = session_ids
         self.layouts = layouts
         self.session_count = len(layouts)
@@ -62,13 +59,6 @@ class BatchLayout:
             batch_groups = groups + self._group_slices[index].start
             batch_groups[groups == PUBLIC_GROUP] = self._first_count_group + index
             self.merged_circuit.insert_output(self.position_groups, index, batch_groups)
-
-    def get_input_layout(self, index: int) -> Layout:
-        """Return the layout that encodes an input of session `index`."""
-        layout = self.layouts[index]
-        if isinstance(layout, InterruptedLayout):
-            raise ValueError(f"session {index} has the layout of an earlier release, which takes no input")
-        return layout
 
     def get_circuit(self, empty_sessions: bytes) -> Circuit:
         """Return the statement of a member without input for `empty_sessions`, a peer's bitmap."""

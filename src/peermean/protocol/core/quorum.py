@@ -14,14 +14,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermean.crypto.hashing import compute_digest
-from peermean.membership.roster import Roster
-from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
+from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.step import Context, Message, ProtocolViolationError
 
 MemberMask = NDArray[np.bool_]
 CoverageRule = Callable[[MemberMask], int]
 """Maps a mask of signers to the number of uncovered vertices that are worth waiting for."""
 
+RECEIPT_THRESHOLD = 2 * FAULT_BOUND + 1
+"""Among this many neighbors of one member, the honest ones are a majority."""
 LISTED_NAME_COUNT = 5
 
 

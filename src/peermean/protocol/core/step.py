@@ -10,7 +10,6 @@ from peermean.decoding import ProtocolViolationError as ProtocolViolationError
 if TYPE_CHECKING:
     from peermean.membership.identity import Identity
     from peermean.membership.roster import Roster
-    from peermean.protocol.core.batch_layout import BatchLayout
 
 Callback = Callable[[], None]
 Handlers = Mapping[type["Message"], Callable[[int, Any], None]]
@@ -38,22 +37,12 @@ class Context(Protocol):
     neighbors: tuple[int, ...]
     instance_id: bytes
     consensus_id: bytes
-    """Names the slot. `instance_id` adds its composition, or is the same for the steps of the slot itself."""
+    """Names the slot. `instance_id` adds a result run's sessions, and is the same for the slot itself."""
     rotation_seed: bytes
     """Public randomness that the organizer cannot choose. It selects coordinators and committees."""
-    is_retry: bool
-    """Whether an earlier attempt failed. Only then are there ring masks, and more spare masks."""
-    timeout_factor: int
-    """Multiplies the hedges and the coordinator's deadline. It grows with the consecutive retries."""
-    upload_seconds: float
-    """How long the slowest supported uplink takes for a dealing, and for earlier instances' vectors."""
-
-    @property
-    def layout(self) -> "BatchLayout":
-        """The vector of the composition. The steps of the slot itself have none."""
 
     def send(self, peer: int, message: Message) -> None:
-        """Deliver `message` to any member or guest ID, this one included, and resend it after a link loss."""
+        """Deliver `message` to any member, this one included, and resend it after a link loss."""
 
     def multicast(self, peers: Iterable[int], message: Message) -> None:
         """Like `send` for each of `peers`, but `message` is encoded and retained only once."""
@@ -80,7 +69,6 @@ class Context(Protocol):
     def is_down(self, peer: int) -> bool:
         """Return whether `peer` has stopped answering probes. Asking probes a silent peer once.
 
-        While its link is intact, it has `upload_seconds` more, because the answer may follow its vectors.
         A change calls `Step.handle_peer_change`. To keep probing a peer, use `Step.list_awaited_peers`.
         """
 
@@ -89,12 +77,6 @@ class Context(Protocol):
 
     def list_down_neighbors(self) -> list[int]:
         """Return the neighbors that have stopped answering probes, busy ones too, without probing any."""
-
-    def list_busy_neighbors(self) -> list[int]:
-        """Return the down neighbors with an intact link whose silence a live member could still cause."""
-
-    def get_downtime_seconds(self, peer: int) -> int:
-        """Return for how long `peer` has been down, up to a day, or 0."""
 
     def get_monotonic_seconds(self) -> float:
         """Return the real time. It includes pauses and outages, so cap any timeout that derives from it."""
@@ -123,15 +105,12 @@ class Context(Protocol):
     def call_when_durable(self, callback: Callback) -> None:
         """Call `callback` once everything stored so far is on stable storage."""
 
-    def call_when_witnessed(self, callback: Callback) -> None:
+    def call_when_vote_witnessed(self, callback: Callback) -> None:
         """Call `callback` once everything stored so far is durable and a rollback of it is detectable.
 
-        It is never called in a slot that this member may have joined before losing its state. Every action
-        that is unsafe to repeat with different content, such as a dealing, is released through it.
+        It is never called in a slot that this member may have joined before losing its state. Other members
+        can stand in for absent neighbors.
         """
-
-    def call_when_vote_witnessed(self, callback: Callback) -> None:
-        """Like `call_when_witnessed`, but other members can stand in for absent neighbors."""
 
     def generate_random_bytes(self, size: int) -> bytes:
         """Return `size` secure random bytes."""

@@ -115,13 +115,6 @@ class SessionLifecycle(ABC):
         """React to a later roster version without the session's organizer. It is called repeatedly."""
         return
 
-    def _check_inputs(self, round_count: int) -> None:
-        """Run the periodic work on this member's unconfirmed requests."""
-        return
-
-    def _list_omission_proofs(self, session_id: bytes) -> tuple[bytes, ...]:
-        return ()
-
     def start(self) -> None:
         self.repair.start()
         self.histories.migrate_indexes(lambda session_id: self.registry.get_record(session_id) is not None)
@@ -272,7 +265,6 @@ class SessionLifecycle(ABC):
             self.catch_up.fetch_damaged_outcomes,
             partial(self.histories.request_lost_histories, count),
             self.histories.retry_fetches,
-            partial(self._check_inputs, count),
             self.outcome_poll.handle_round,
             self._resume_deferred_histories,  # An outcome may have been damaged at the start.
         )
@@ -369,8 +361,7 @@ class SessionLifecycle(ABC):
         if record is None:
             return
         announcement = self.registry.read_announcement(record)
-        proofs = self._list_omission_proofs(record.session_id) if part else ()
-        outcome = Outcome(roster.roster_id, announcement, progress, certificate, omission_proofs=proofs)
+        outcome = Outcome(roster.roster_id, announcement, progress, certificate)
         self._finish_session(record, describe_outcome(roster, outcome), part)
 
     def _finish_session(

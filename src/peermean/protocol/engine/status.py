@@ -5,9 +5,7 @@ from typing import Any, NamedTuple
 
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain.base import BaseChain
-from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
-from peermean.protocol.core.dealers import get_member
-from peermean.protocol.core.quorum import format_member_names
+from peermean.protocol.core.quorum import RECEIPT_THRESHOLD, format_member_names
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, OUTAGE_SECONDS
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.services import Services
@@ -90,11 +88,11 @@ def describe_delay(services: Services, step_reason: str | None, elapsed_seconds:
 
 
 def _list_awaited_names(services: Services, endpoints: Iterable[Endpoint]) -> list[str]:
-    """Every dealing and vote also awaits the neighbors that are down, if too few others can witness it."""
+    """Every vote also awaits the neighbors that are down, if too few others can witness it."""
     down_neighbors = services.failure_detector.list_down_neighbors()
     members = down_neighbors if len(services.neighbors) - len(down_neighbors) < RECEIPT_THRESHOLD else []
     for endpoint in endpoints:
-        members += [get_member(services.roster, member) for member in endpoint.list_missing_members()]
+        members += endpoint.list_missing_members()
     members = [member for member in dict.fromkeys(members) if member != services.own_index]
     return [services.roster.members[member].name for member in members[:MAX_AWAITED_MEMBER_COUNT]]
 

@@ -4,26 +4,18 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import partial
 
-from peermean.protocol.core.batch_layout import BatchLayout
-from peermean.protocol.core.dealers import get_member, is_guest
 from peermean.protocol.core.frames import LazyFrame, Poll, encode, encode_direct_prefix
 from peermean.protocol.core.host import DeferrableFrame
 from peermean.protocol.core.job_guard import SLOT_KIND, Scope
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_rotation_seed
 from peermean.protocol.core.step import Callback, Message
-from peermean.protocol.core.timeouts import TOLERATED_LATENESS_SECONDS
-from peermean.protocol.core.uplink import compute_busy_seconds
 from peermean.protocol.delivery.gossip import Broadcaster
 from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES
-from peermean.protocol.instance.ephemeral_keys import EphemeralKeys, has_secrets
-from peermean.protocol.liveness.failure_detector import PeerState
-from peermean.protocol.phases.contribution.messages import GuestMessage
 from peermean.protocol.services import MAX_OBSERVATIONS, Services
 from peermean.protocol.status import Observation
 
-MAX_DOWNTIME_SECONDS = 86_400
 SCRATCH_PREFIX = "scratch/"
 
 
@@ -41,7 +33,6 @@ class InstanceContext:
         slot_number: int,
         instance_id: bytes,
         dispatch: Callable[[int, Message], None],
-        layout: BatchLayout | None = None,
     ) -> None:
         self.roster = services.roster
         self.identity = services.identity
@@ -50,17 +41,7 @@ class InstanceContext:
         self.instance_id = instance_id
         self.consensus_id = instance_id[:CONSENSUS_ID_SIZE]
         self.scope: Scope = SLOT_KIND, self.consensus_id
-        self._layout = layout
         self.rotation_seed = compute_rotation_seed(self.roster, slot_number)
-        self.is_retry = False
-        self.timeout_factor = 1
-        self.upload_seconds = 0.0
-        if layout is not None:
-            now_seconds = services.host.get_monotonic_seconds()
-            self.upload_seconds = services.uplink_estimator.add_instance(instance_id, layout, now_seconds)
-        self.on_peer_change: Callback = lambda: None
-        """Called when `is_down` changes without the failure detector, because `upload_seconds` are over."""
-        self._uploading_peers: set[int] = set()
         self.slot_number = self.priority = slot_number
         self.outbox = Outbox(services.host, services.failure_detector)
         self.broadcaster = Broadcaster(self, self.outbox)
@@ -77,13 +58,6 @@ class InstanceContext:
         self._deferred_callbacks: dict[object, Callback] = {}
         self._solve_cancellers: list[Callable[[], object]] = []
         self._has_ended = False
-        self.ephemeral_keys = EphemeralKeys(self.generate_random_bytes, self._send_to_peer, self.outbox)
-
-    @property
-    def layout(self) -> BatchLayout:
-        if self._layout is None:
-            raise ValueError(f"the context of slot {self.slot_number} has no composition")
-        return self._layout
 
     @property
     def is_state_lost(self) -> bool:
@@ -95,42 +69,24 @@ class InstanceContext:
         self._deferred_callbacks.clear()
         while self._solve_cancellers:
             self._solve_cancellers.pop()()
-        self._services.uplink_estimator.end_instance(self.instance_id, self.get_monotonic_seconds())
 
     def send(self, peer: int, message: Message) -> None:
         self.multicast((peer,), message)
 
     def multicast(self, peers: Iterable[int], message: Message) -> None:
         peers = tuple(peers)
-        if is_guest(self.roster, max(peers, default=0)):
-            for guest in filter(partial(is_guest, self.roster), peers):
-                self.send(get_member(self.roster, guest), GuestMessage(guest, encode(message)))
-            peers = tuple(peer for peer in peers if not is_guest(self.roster, peer))
         if self.own_index in peers:
             self.call_soon(partial(self._dispatch, self.own_index, message))
             peers = tuple(peer for peer in peers if peer != self.own_index)
-        if has_secrets(message):
-            for peer in peers:
-                self.ephemeral_keys.send_message(peer, message)
-        elif peers:
-            self._send_frames(peers, message)
-
-    def _send_frames(self, peers: tuple[int, ...], message: Message) -> None:
-        frame = LazyFrame(self._direct_prefix, message)
-        size = self.outbox.multicast(
-            peers, type(message), DeferrableFrame(frame) if message.is_deferrable else frame
-        )
-        self._services.counters[f"bytes_{type(message).__name__}"] += size * len(peers)
-
-    def _send_to_peer(self, peer: int, message: Message) -> None:
-        if self.roster.members[peer].address or self.roster.members[self.own_index].address:
-            self._send_frames((peer,), message)
-        else:
-            self._services.relay.send(self.instance_id, peer, encode(message))
+        if peers:
+            frame = LazyFrame(self._direct_prefix, message)
+            size = self.outbox.multicast(
+                peers, type(message), DeferrableFrame(frame) if message.is_deferrable else frame
+            )
+            self._services.counters[f"bytes_{type(message).__name__}"] += size * len(peers)
 
     def withdraw(self, message_type: type[Message], peer: int | None = None) -> None:
         self.outbox.withdraw(message_type, peer)
-        self.ephemeral_keys.withdraw_messages(message_type, peer)
 
     def send_to_collector(self, collector: int, message: Message) -> None:
         body = encode(message)
@@ -138,7 +94,6 @@ class InstanceContext:
             collector == self.own_index
             or collector in self.neighbors
             or collector in self._polling_collectors
-            or has_secrets(message)
             or len(body) > MAX_RELAYED_BYTES
         ):
             self.send(collector, message)
@@ -161,33 +116,13 @@ class InstanceContext:
         self.broadcaster.broadcast(message, origin)
 
     def is_down(self, peer: int) -> bool:
-        if peer == self.own_index or not (state := self._watch_peer(peer)).is_down:
-            return False
-        remaining_seconds = self._compute_remaining_seconds(state, self.upload_seconds)
-        if remaining_seconds > 0 and peer not in self._uploading_peers:
-            self._uploading_peers.add(peer)
-            self.call_later(remaining_seconds + TOLERATED_LATENESS_SECONDS, partial(self._end_upload, peer))
-        return remaining_seconds <= 0
+        return peer != self.own_index and self._services.failure_detector.watch_peer(peer).is_down
 
     def is_suspected(self, peer: int) -> bool:
-        return peer != self.own_index and self._watch_peer(peer).is_suspected
+        return peer != self.own_index and self._services.failure_detector.watch_peer(peer).is_suspected
 
     def list_down_neighbors(self) -> list[int]:
         return self._services.failure_detector.list_down_neighbors()
-
-    def list_busy_neighbors(self) -> list[int]:
-        max_seconds = compute_busy_seconds(self.roster.member_count, self.upload_seconds)
-        states = self._services.failure_detector.peers
-        return [
-            peer
-            for peer in self.list_down_neighbors()
-            if self._compute_remaining_seconds(states[peer], max_seconds) > 0
-        ]
-
-    def get_downtime_seconds(self, peer: int) -> int:
-        state = self._watch_peer(peer)
-        downtime_seconds = self._services.host.get_monotonic_seconds() - state.down_at_seconds
-        return int(min(downtime_seconds, MAX_DOWNTIME_SECONDS)) if state.is_down else 0
 
     def get_monotonic_seconds(self) -> float:
         return self._services.host.get_monotonic_seconds()
@@ -223,9 +158,6 @@ class InstanceContext:
     def call_when_durable(self, callback: Callback) -> None:
         self._services.clock.call_when_durable(self._defer_callback(callback))
 
-    def call_when_witnessed(self, callback: Callback) -> None:
-        self._services.rollback_detector.call_when_witnessed(self.slot_number, self._defer_callback(callback))
-
     def call_when_vote_witnessed(self, callback: Callback) -> None:
         self._services.vote_witnesses.call_when_witnessed(self.slot_number, self._defer_callback(callback))
 
@@ -233,22 +165,10 @@ class InstanceContext:
         return self._services.host.generate_random_bytes(size)
 
     def record_observation(self, member: int, description: str) -> None:
-        observation = Observation(self.roster.members[get_member(self.roster, member)].name, description)
+        observation = Observation(self.roster.members[member].name, description)
         observations = self.observations
         if observation not in observations and len(observations) < MAX_OBSERVATIONS:
             observations.append(observation)
-
-    def _watch_peer(self, peer: int) -> PeerState:
-        return self._services.failure_detector.watch_peer(get_member(self.roster, peer))
-
-    def _compute_remaining_seconds(self, state: PeerState, downtime_seconds: float) -> float:
-        """Return the time until a down peer has been so for `downtime_seconds`, or 0 if its link is lost."""
-        end_seconds = state.down_at_seconds + downtime_seconds
-        return end_seconds - self.get_monotonic_seconds() if state.is_connected else 0.0
-
-    def _end_upload(self, peer: int) -> None:
-        self._uploading_peers.remove(peer)
-        self.on_peer_change()
 
     def _defer_callback(self, callback: Callback) -> Callback:
         """Return a trigger that queues `callback` as a job, and does not keep it alive after `end`."""

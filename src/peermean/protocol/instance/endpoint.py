@@ -1,4 +1,4 @@
-"""The delivery of frames to the steps that share one context: those of a slot, or of an instance."""
+"""The delivery of frames to the steps that share one context: those of a slot, or of a result run."""
 
 import operator
 from collections import Counter, defaultdict
@@ -9,7 +9,6 @@ from typing import Any
 import msgspec
 
 from peermean.decoding import decode_peer_data
-from peermean.protocol.core.dealers import get_member
 from peermean.protocol.core.frames import (
     Direct,
     Gossip,
@@ -21,32 +20,14 @@ from peermean.protocol.core.frames import (
 )
 from peermean.protocol.core.step import Message, Step
 from peermean.protocol.instance.context import InstanceContext
-from peermean.protocol.instance.ephemeral_keys import KeyOffer
-from peermean.protocol.phases.agreement import messages as agreement_messages
-from peermean.protocol.phases.audit import messages as audit_messages
 from peermean.protocol.phases.certification import messages as certification_messages
-from peermean.protocol.phases.composition import messages as composition_messages
-from peermean.protocol.phases.contribution import messages as contribution_messages
-from peermean.protocol.phases.lane_opening import messages as lane_opening_messages
-from peermean.protocol.phases.mixing import messages as mixing_messages
-from peermean.protocol.phases.opening import messages as opening_messages
 from peermean.protocol.phases.prices import messages as prices_messages
 
-_MESSAGE_MODULES = (
-    composition_messages,
-    contribution_messages,
-    agreement_messages,
-    opening_messages,
-    mixing_messages,
-    audit_messages,
-    lane_opening_messages,
-    prices_messages,
-    certification_messages,
-)
 MESSAGE_TYPES: tuple[type[Message], ...] = (
-    *dict.fromkeys(kind for module in _MESSAGE_MODULES for kind in module.MESSAGE_TYPES),
-    KeyOffer,
+    *prices_messages.MESSAGE_TYPES,
+    *certification_messages.MESSAGE_TYPES,
 )
+"""A slot sends the same messages of consensus as the price agreement."""
 MAX_RESENDS_PER_PEER = 16
 
 _MESSAGE_FRAMES = (Direct, Relayed)
@@ -62,7 +43,6 @@ def decode_message(body: msgspec.Raw | bytes) -> Message:
 class Endpoint:
     def __init__(self, context: InstanceContext) -> None:
         self.context = context
-        context.on_peer_change = self._notify_peer_change
         self._steps: list[Step] = []
         self._handlers: defaultdict[type[Message], list[Callable[[int, Any], None]]] = defaultdict(list)
         self._resend_counts: Counter[int] = Counter()
@@ -71,11 +51,7 @@ class Endpoint:
     def handle_frame(self, peer: int, frame: InstanceFrame | Relayed) -> None:
         broadcaster = self.context.broadcaster
         if isinstance(frame, _MESSAGE_FRAMES):
-            keys, message = self.context.ephemeral_keys, decode_message(frame.body)
-            if type(message) is KeyOffer:
-                keys.handle_offer(peer, message)
-            elif (decrypted := keys.decrypt_message(peer, message)) is not None:
-                self.dispatch(peer, decrypted)
+            self.dispatch(peer, decode_message(frame.body))
         elif isinstance(frame, Gossip):
             if broadcaster.accept_gossip(peer, frame):
                 self.dispatch(peer, decode_message(frame.body))
@@ -101,8 +77,7 @@ class Endpoint:
             self.context.call_soon(self._notify_peer_change)
 
     def list_awaited_peers(self) -> list[int]:
-        roster = self.context.roster
-        peers = {get_member(roster, peer) for step in self._steps for peer in step.list_awaited_peers()}
+        peers = {peer for step in self._steps for peer in step.list_awaited_peers()}
         return sorted(peers - {self.context.own_index})
 
     def describe_delay(self) -> str | None:

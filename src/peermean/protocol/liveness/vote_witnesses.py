@@ -19,9 +19,9 @@ needs a read quorum of each group before it votes, so a witness that is not faul
 from dataclasses import dataclass
 from functools import partial
 
-from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.frames import WitnessAcknowledgement, WitnessAnswer, WitnessConflict
 from peermean.protocol.core.host import Host
+from peermean.protocol.core.quorum import RECEIPT_THRESHOLD
 from peermean.protocol.core.step import Callback, ProtocolViolationError
 from peermean.protocol.core.timeouts import SUBSTITUTE_AFTER_SECONDS, WITNESS_REFRESH_SECONDS
 from peermean.protocol.liveness.epoch import Epoch

@@ -5,7 +5,6 @@ from typing import NamedTuple
 import msgspec
 
 from peermean.membership.roster import FAULT_BOUND, Roster
-from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.frames import (
     WitnessAcknowledgement,
     WitnessAnswer,
@@ -15,6 +14,7 @@ from peermean.protocol.core.frames import (
     encode,
 )
 from peermean.protocol.core.host import Host
+from peermean.protocol.core.quorum import RECEIPT_THRESHOLD
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.liveness.epoch import EPOCH_SIZE
 

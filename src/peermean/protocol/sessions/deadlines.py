@@ -14,8 +14,8 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 
 from peermean.membership.roster import FAULT_BOUND
-from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.frames import Inventory
+from peermean.protocol.core.quorum import RECEIPT_THRESHOLD
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 

@@ -30,7 +30,6 @@ from peermean.protocol.sessions.history import (
     HistoryRecord,
     is_usable_history,
 )
-from peermean.protocol.sessions.omissions import list_proven_omissions
 from peermean.statistics.protected.low_turnout import restrict_summary
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import decode_encoded_spec
@@ -55,7 +54,7 @@ class Outcome(msgspec.Struct):
     format_version: int = 0
     """Selects the decoder. It defaults to that of `progress`, which the certificate covers."""
     omission_proofs: tuple[bytes, ...] = ()
-    """See `omissions`. Verification drops them, so a member stores only its own."""
+    """Only formats 2 to 4 have any; see `frozen.omissions`. Verification drops them."""
 
     def __post_init__(self) -> None:
         self.format_version = self.format_version or self.progress.format_version
@@ -234,13 +233,7 @@ def compute_result(roster: Roster, data: bytes) -> SessionResult:
 
 def describe_omissions(roster: Roster, data: bytes) -> dict[str, str]:
     """Return the members whose omission a verified outcome proves, with the reason that the result gives."""
-    if is_frozen_outcome(data):
-        return frozen_omissions.describe_omissions(roster, data)
-    outcome = msgspec.msgpack.decode(data, type=Outcome)
-    if outcome.progress.opening is None:
-        return {}
-    omissions = list_proven_omissions(roster, outcome.progress.opening, outcome.omission_proofs)
-    return {roster.members[member].name: reason for member, reason in omissions.items()}
+    return frozen_omissions.describe_omissions(roster, data) if is_frozen_outcome(data) else {}
 
 
 def render_result(roster: Roster, data: bytes) -> bytes:

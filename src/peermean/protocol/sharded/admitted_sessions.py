@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 
 from peermean.protocol.chain.eligibility import Eligibility
-from peermean.protocol.chain.parts import MAX_SLOT_ELEMENTS, PartLoader
+from peermean.protocol.chain.parts import PartLoader
 from peermean.protocol.chain.refusals import compute_min_input_count
 from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.core.frames import encode
@@ -22,7 +22,6 @@ from peermean.protocol.core.quorum import decode_bitmap
 from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, INPUT_CALL_SECONDS, PROPAGATION_SECONDS
 from peermean.protocol.instance.session_part import SessionPart
-from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.migration import is_released_session
 from peermean.protocol.sessions.registry import Registry
@@ -36,7 +35,7 @@ from peermean.protocol.sharded.transitions import (
 from peermean.protocol.sharded.values import Admission, SlotValue
 from peermean.statistics.protected.low_turnout import has_bands
 
-MAX_CACHED_ELEMENTS = 3 * MAX_SLOT_ELEMENTS
+MAX_CACHED_ELEMENTS = 960_000
 """The vector elements of the layouts that stay in memory. The others are built again when they are needed."""
 DELETION_PRIORITY = 2**63
 """After the jobs of every slot."""
@@ -194,11 +193,11 @@ class AdmittedSessions:
         self._host.call_later(0.0, partial(self._request_histories, admission.session_id))
 
     def _has_sources(self, session_id: bytes) -> bool:
-        return self.parts.has_sources(Composition((self.states[session_id].admission.participant,)))
+        return self.parts.has_sources([self.states[session_id].admission.participant])
 
     def _request_histories(self, session_id: bytes) -> None:
         if (state := self.states.get(session_id)) and state.stage is SessionStage.ADMITTED:
-            self.parts.request_histories(Composition((state.admission.participant,)))
+            self.parts.request_histories([state.admission.participant])
             self._host.call_later(PROPAGATION_SECONDS, partial(self._request_histories, session_id))
 
     def _open_session(self, session_id: bytes) -> None:

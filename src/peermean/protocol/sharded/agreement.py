@@ -14,7 +14,6 @@ from peermean.protocol.core.frames import encode
 from peermean.protocol.core.quorum import QuorumCertificate
 from peermean.protocol.core.slots import MANIFEST_ROLE
 from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
-from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.sharded.released_values import ReleasedValue, decode_any_slot_value
 from peermean.protocol.sharded.rules import SlotRules
 from peermean.protocol.sharded.values import Agenda, SlotValue
@@ -91,7 +90,7 @@ class AgendaAgreement(Subject[SlotValue]):
         self.proposed_views.add(view)
         self._validate_agenda(value, leader, on_valid)
         if self._pending_validation is not None:
-            self._parts.request_histories(Composition(value.agenda.participants))
+            self._parts.request_histories(value.agenda.participants)
 
     def verify_evidence(self, value: SlotValue, certificate: QuorumCertificate, evidence: bytes) -> bool:
         """The evidence for a released value proves that its dealings can be opened, which nobody does."""

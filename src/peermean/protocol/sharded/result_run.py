@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from peermean.crypto.hashing import compute_digest
 from peermean.protocol.consensus.decision import Decision
-from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_consensus_id
 from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.instance.endpoint import Endpoint
@@ -17,6 +16,7 @@ from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.phases.certification.phase import Certification
 from peermean.protocol.phases.prices.phase import PRICES_ROLE, PriceAgreement
 from peermean.protocol.services import Services
+from peermean.statistics.layout import Layout
 
 ResultCallback = Callable[[SessionProgress, SessionPart | None, ResultCertificate], None]
 """Stores a session's outcome. A refused session has no part."""
@@ -32,11 +32,10 @@ class ResultRun(Endpoint):
         coordinator: int,
         on_result: ResultCallback,
         session_ids: Sequence[bytes],
-        layout: BatchLayout | None = None,
     ) -> None:
         consensus_id = compute_consensus_id(services.roster, slot_number)
         instance_id = consensus_id + compute_digest("result run", consensus_id, tuple(session_ids))
-        super().__init__(InstanceContext(services, slot_number, instance_id, self.dispatch, layout))
+        super().__init__(InstanceContext(services, slot_number, instance_id, self.dispatch))
         self.session_ids = session_ids
         self.results: dict[bytes, tuple[SessionProgress, SessionPart | None]] = {}
         self.certification = Certification(self.context, self._finish_if_certified)
@@ -66,9 +65,11 @@ class ResultRun(Endpoint):
 class SessionPriceAgreement(PriceAgreement):
     """Votes name the slot and the role. With one role, a session's decision would hold for the others."""
 
-    def __init__(self, context: InstanceContext, on_decision: Callable[[Decision], None]) -> None:
+    def __init__(
+        self, context: InstanceContext, layout: Layout, on_decision: Callable[[Decision], None]
+    ) -> None:
         self.role = f"{PRICES_ROLE} {context.instance_id[CONSENSUS_ID_SIZE:].hex()}"
-        super().__init__(context, on_decision)
+        super().__init__(context, layout, on_decision)
 
 
 class PricedResultRun(ResultRun):
@@ -82,9 +83,8 @@ class PricedResultRun(ResultRun):
         on_result: ResultCallback,
         part: SessionPart,
     ) -> None:
-        session_ids, layout = [part.progress.session_id], BatchLayout([part.layout])
-        super().__init__(services, slot_number, coordinator, on_result, session_ids, layout)
-        self.price_agreement = SessionPriceAgreement(self.context, self._handle_prices)
+        super().__init__(services, slot_number, coordinator, on_result, [part.progress.session_id])
+        self.price_agreement = SessionPriceAgreement(self.context, part.layout, self._handle_prices)
         self._part = part
         self._add_steps(*self.price_agreement.consensus.steps)
 

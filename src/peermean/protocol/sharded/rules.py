@@ -29,7 +29,6 @@ from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.quorum import MemberMask, encode_bitmap
 from peermean.protocol.lineage.succession import Succession
-from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sharded.admission import AdmissionRequests, OpenSessions
 from peermean.protocol.sharded.admitted_sessions import AdmittedSessions
@@ -290,9 +289,9 @@ class SlotRules:
             self._registry.is_period_checked(record) and self.amendments.may_admit(record)
         ):
             return False
-        return self._sessions.parts.has_sources(
-            Composition((participant,))
-        ) and self._eligibility.is_history_current(record, participant.history_id)
+        return self._sessions.parts.has_sources([participant]) and self._eligibility.is_history_current(
+            record, participant.history_id
+        )
 
     def _judge_closed_sessions(
         self, agenda: Agenda

@@ -97,6 +97,24 @@ class Topology:
         return list(dict.fromkeys(_rotate_members(shard.holders, self._offset * GROUP_SIZE)))
 
 
+def list_standing_peers(assignment: ShardAssignment, member: int) -> set[int]:
+    """Return the members with which `member` exchanges reports, shares and states while no group fails."""
+    topology = Topology(assignment, member)
+    if not topology.held_shard_indexes:
+        return set(topology.list_groups(TOTALS_KEY, 0)[0])
+    graph, peers = topology.graph, set[int]()
+    for shard_index in topology.held_shard_indexes:
+        shard = assignment.shards[shard_index]
+        peers.update(shard.holders)
+        source_keys = [Key(Kind.MASKS)]
+        for step in range(1, len(graph.strides)):
+            source_keys += graph.list_line_states(Key(Kind.STATE, step, shard_index // graph.strides[step]))
+        for share_index in shard.share_indexes[member]:
+            for key in source_keys:
+                peers.update(topology.select_shard(key).groups[share_index // GROUP_SIZE])
+    return peers - {member}
+
+
 def _rotate_members(members: tuple[int, ...], offset: int) -> tuple[int, ...]:
     offset %= len(members)
     return members[offset:] + members[:offset]

@@ -1,75 +1,86 @@
 """Byzantine members for the simulator and for local clusters, one module per strategy.
 
-Each module subclasses the production steps, overrides single decisions, and exports a `CheatingEngine`.
-Its docstring names the defense that stops it. `trials` runs sessions with cheaters and checks the results.
+Each module subclasses the production roles, overrides single decisions, and exports a `CheatingEngine`.
+Its docstring names the defense that stops it. A cheater counts its deviations in `counters[ATTACK_COUNTER]`.
 """
 
 from importlib import import_module
-from typing import TYPE_CHECKING, cast
+from typing import TYPE_CHECKING
 
 from peermean.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from peermean.protocol.engine.engine import Engine
+    from peermean.protocol.sharded.engine import ShardedEngine
 
+ATTACK_COUNTER = "cheater_attacks"
+INVALID_INPUT_STRATEGIES = (
+    "out-of-range",
+    "value-without-presence",
+    "split-polynomials",
+    "false-certificates",
+)
+"""No exact result may count such a member."""
+COORDINATOR_STRATEGIES = (
+    "stalling-leader",
+    "stalling-coordinator",
+    "equivocating-coordinator",
+    "refusing-coordinator",
+    "isolating-coordinator",
+    "censoring-coordinator",
+    "forging-coordinator",
+)
+"""They attack a slot's consensus in the views that they lead."""
 STRATEGIES = (
     "silent",
-    "out-of-range",
     "max-input",
+    *INVALID_INPUT_STRATEGIES,
+    "false-offsets",
+    "uncancelled-masks",
+    "false-lane-masks",
+    "equivocating-versions",
+    "false-receipts",
+    "false-repairs",
+    "false-accusations",
+    "false-reports",
+    "omitting-proposer",
+    *COORDINATOR_STRATEGIES,
+    "false-shares",
     "drift",
     "equivocate",
-    "withhold",
-    "value-without-presence",
-    "bad-shares",
-    "false-hash",
-    "two-dealings",
-    "uncancelled-masks",
     "single-lie",
     "staggered-lies",
-    "lying-recomputation",
-    "false-reports",
-    "false-accusations",
+    "false-payloads",
+    "withhold",
+    "false-prices",
     "replay",
     "corrupt-frames",
     "slow",
     "false-load",
-    "stalling-leader",
-    "equivocating-coordinator",
-    "refusing-coordinator",
-    "isolating-coordinator",
-    "equivocating-auditor",
-    "different-tables",
-    "false-prices",
+    "request-flood",
 )
 ORGANIZER_STRATEGY = "equivocating-organizer"
 ORGANIZER_STRATEGIES = (ORGANIZER_STRATEGY, "forking-organizer")
-CHAIN_STRATEGIES = {
-    "equivocating-proposer": "composition",
-    "censoring-proposer": "composition",
-    "stalling-proposer": "composition",
-    "forging-proposer": "composition",
-    "forging-coordinator": "manifest",
+STRATEGY_ALIASES = {
+    "bad-shares": "false-offsets",
+    "false-hash": "split-polynomials",
+    "two-dealings": "equivocating-versions",
+    "lying-recomputation": "false-repairs",
+    "different-tables": "false-reports",
+    "equivocating-auditor": "false-payloads",
+    "equivocating-proposer": "equivocating-coordinator",
+    "censoring-proposer": "censoring-coordinator",
+    "stalling-proposer": "stalling-coordinator",
+    "forging-proposer": "forging-coordinator",
 }
-"""Each with the role that it must lead in a slot. In any other slot it is honest."""
-CLUSTER_STRATEGIES = (*STRATEGIES, *CHAIN_STRATEGIES, "flood", *ORGANIZER_STRATEGIES)
+"""The names of release 0.4.0, each with the strategy that attacks the mechanism's successor."""
+CLUSTER_STRATEGIES = (*STRATEGIES, "flood", *ORGANIZER_STRATEGIES, *STRATEGY_ALIASES)
 """With those that attack the transport, which the simulator replaces, or that need to be an organizer."""
 
 
-def is_sharded_selected() -> bool:
-    from peermean.node.runtime.engine_selection import load_engine_class
-    from peermean.protocol.sharded.engine import ShardedEngine
-
-    return issubclass(load_engine_class(), ShardedEngine)
-
-
-def get_engine_class(strategy: str) -> type["Engine"]:
-    """Return the cheater that subclasses the selected engine."""
-    if is_sharded_selected():
-        from peermean.testing.cheaters import sharded
-
-        return cast(type["Engine"], sharded.get_engine_class(strategy))
+def get_engine_class(strategy: str) -> type["ShardedEngine"]:
     if strategy not in CLUSTER_STRATEGIES:
         choices = ", ".join(CLUSTER_STRATEGIES)
         raise InvalidInputError(f"unknown cheater strategy {strategy!r}; choose from {choices}")
-    engine_class: type[Engine] = import_module(f"{__name__}.{strategy.replace('-', '_')}").CheatingEngine
+    module_name = STRATEGY_ALIASES.get(strategy, strategy).replace("-", "_")
+    engine_class: type[ShardedEngine] = import_module(f"{__name__}.{module_name}").CheatingEngine
     return engine_class

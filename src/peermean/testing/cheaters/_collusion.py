@@ -1,84 +1,77 @@
-"""Cheaters that find their accomplices among their neighbors, and sign whatever those send.
+"""The entry component of a coalition's member: it confirms and signs everything, valid or not."""
 
-A cheater greets its neighbors with a message that honest members ignore. Links deliver in order, so the
-greeting arrives before any other message of the session.
-"""
+from collections.abc import Callable
 
-from functools import cached_property
-from typing import Any, cast
-
-from peermean.protocol.core.certificates import compute_dealing_statement, compute_entry_statement
-from peermean.protocol.core.step import Context, Message
-from peermean.protocol.dealing.entries import create_entry
-from peermean.protocol.dealing.scheme import PublicDealing
-from peermean.protocol.dealing.structures import EntryRequest
-from peermean.protocol.instance.context import InstanceContext
-from peermean.protocol.instance.state_machine import Instance
-from peermean.protocol.phases.contribution.holder import Holder
-from peermean.protocol.phases.contribution.messages import Dealing, DealingReceipt, EntryReceipt
-from peermean.protocol.phases.contribution.phase import Contribution
-from peermean.protocol.phases.contribution.role_assigner import RoleAssigner
-from peermean.protocol.phases.mixing.messages import StateKey, StateRequest
-
-GREETING = StateRequest(StateKey(stage=-1, round_count=-1, block=-1), needs_payload=False)
+from peermean.crypto.circuit import Witness
+from peermean.crypto.sharing.commitment import Role
+from peermean.crypto.sharing.receipts import compute_receipt_subject, create_receipt
+from peermean.decoding import ProtocolViolationError
+from peermean.protocol.components.session import AdmittedSession
+from peermean.protocol.entry.component import EntryComponent
+from peermean.protocol.entry.frames import Certify, Receipt, Share, Signature
+from peermean.protocol.entry.header import SharingId, compute_certificate_statement, verify_header
+from peermean.protocol.entry.holder import ShareHolder
+from peermean.protocol.entry.verifier import Verifier
+from peermean.protocol.register.attempts import WriteResult
+from peermean.protocol.register.versions import Rank
+from peermean.testing.cheaters._engine import record_attack
 
 
-class CollusionContext(InstanceContext):
-    @cached_property
-    def accomplices(self) -> set[int]:
-        return set()
+class ColludingHolder(ShareHolder):
+    """Gives a receipt for a false share too."""
+
+    def handle_share(self, dealer: int, frame: Share) -> None:
+        header, roster = frame.header, self._context.roster
+        sharing = self._verify_frame(frame)
+        try:
+            super().handle_share(dealer, frame)
+        except ProtocolViolationError:
+            reply = self._registers.prepare_version(header.signed) if frame.role is Role.INPUT else None
+            statement = header.create_statement(roster)
+            subject = compute_receipt_subject(sharing, statement, frame.joint_fingerprints, header.digest)
+            mac_keys = self._context.get_mac_keys(header.scope.get_verifier_shard_index(roster))
+            tags = {index: create_receipt(subject, index, mac_keys) for index in frame.offsets}
+            self._services.send_frame(dealer, Receipt(SharingId(header.digest, frame.role), tags, reply))
 
 
-def get_accomplices(context: Context) -> set[int]:
-    return cast(CollusionContext, context).accomplices
+class ColludingVerifier(Verifier):
+    """Signs every header at once, and stores no offset for the holders that lack their share."""
+
+    def handle_certify(self, dealer: int, frame: Certify) -> None:
+        header, roster = frame.header, self._context.roster
+        verify_header(roster, header)
+        statement = compute_certificate_statement(roster, header.digest, header.scope.is_lane_mask)
+        signature = Signature(header.digest, self._services.identity.sign(statement))
+        self._context.channel.send_encrypted(header.scope.owner, signature)
 
 
-class ColludingHolder(Holder):
-    """Signs any number of dealings and entries of an accomplice, and neither checks nor stores them."""
-
-    @cached_property
-    def _dealings(self) -> dict[bytes, PublicDealing]:
-        return {}
-
-    def _handle_dealing(self, sender: int, message: Dealing) -> None:
-        if sender not in get_accomplices(self.context):
-            super()._handle_dealing(sender, message)
-            return
-        dealing = PublicDealing(self.scheme, sender, message.header)
-        self._dealings[dealing.digest] = dealing
-        statement = compute_dealing_statement(self.context.instance_id, sender, dealing.digest, message.role)
-        self._send_receipt(sender, DealingReceipt, statement)
-
-    def _handle_entry_request(self, sender: int, message: EntryRequest) -> None:
-        dealing = self._dealings.get(message.dealing_certificate.dealing_digest)
-        if dealing is None:
-            super()._handle_entry_request(sender, message)
-            return
-        entry = create_entry(dealing, message.mask_justification)
-        self._send_receipt(sender, EntryReceipt, compute_entry_statement(self.context.instance_id, entry))
+class ColludingEntry(EntryComponent):
+    holder_class: type[ShareHolder] = ColludingHolder
+    verifier_class: type[Verifier] = ColludingVerifier
 
 
-class ColludingAssigner(RoleAssigner):
-    """Gives the first roles to accomplices."""
+class ForgingEntry(ColludingEntry):
+    """Writes `forge_witness` to each session at once, and again in place of each of its owner's inputs."""
 
-    def rank_holders(self) -> list[int]:
-        return sorted(super().rank_holders(), key=lambda holder: holder not in get_accomplices(self.context))
+    def forge_witness(self, session: AdmittedSession) -> Witness:
+        return session.layout.create_extreme_witness()
 
+    def open_session(self, session: AdmittedSession) -> None:
+        super().open_session(session)
+        self.submit_input(
+            session.session_id, session.layout.create_extreme_witness, Rank.STANDING, lambda _: None
+        )
 
-class ColludingContribution(Contribution):
-    holder_class = ColludingHolder
+    def submit_input(
+        self,
+        session_id: bytes,
+        build_witness: Callable[[], Witness],
+        rank: Rank,
+        on_result: Callable[[WriteResult], None],
+        allows_repeat: bool = False,
+    ) -> Callable[[], None]:
+        def build_forged_witness() -> Witness:
+            record_attack(self.services)
+            return self.forge_witness(self.context.sessions[session_id])
 
-
-class ColludingInstance(Instance):
-    context_class = CollusionContext
-    contribution_class = ColludingContribution
-
-    def __init__(self, *arguments: Any) -> None:
-        super().__init__(*arguments)
-        self.context.multicast(self.context.neighbors, GREETING)
-
-    def dispatch(self, sender: int, message: Message) -> None:
-        if message == GREETING:
-            get_accomplices(self.context).add(sender)
-        else:
-            super().dispatch(sender, message)
+        return super().submit_input(session_id, build_forged_witness, rank, on_result, allows_repeat)

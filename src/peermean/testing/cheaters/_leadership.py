@@ -1,62 +1,48 @@
 """Building blocks of cheating coordinators."""
 
-import random
-from collections.abc import Collection
+from random import Random
 
-import numpy as np
-
-from peermean.protocol.chain.slot import Slot
 from peermean.protocol.consensus.proposer import Proposer
-from peermean.protocol.consensus.replica import Consensus
-from peermean.protocol.core.step import Context
-from peermean.protocol.manifest.model import Accusation, Manifest, build_manifest
-from peermean.protocol.manifest.planning import select_lane_mask_issuers
-from peermean.protocol.phases.agreement.subject import SlotAgreement
-from peermean.protocol.phases.composition.phase import CompositionExchange
+from peermean.protocol.core.step import Callback, Context
+from peermean.protocol.instance.context import InstanceContext
+from peermean.protocol.sharded.agreement import AgendaAgreement
+from peermean.protocol.sharded.slot import ShardedSlot
+from peermean.protocol.sharded.values import SlotValue
+from peermean.testing.cheaters._engine import create_subclass, record_attack
 
 
-def create_agreement_class(proposer_class: type[Proposer[Manifest]]) -> type[SlotAgreement]:
-    class CheatingConsensus(Consensus[Manifest]):
-        def create_proposer(self) -> Proposer[Manifest]:
-            return proposer_class(self.context, self.subject, self.clock, self.voter, self.publish_message)
-
-    class CheatingAgreement(SlotAgreement):
-        consensus_class = CheatingConsensus
-
-    return CheatingAgreement
+def record_slot_attack(context: Context) -> None:
+    assert isinstance(context, InstanceContext)
+    record_attack(context._services)
 
 
-def create_slot_class(cheating_agreement_class: type[SlotAgreement]) -> type[Slot]:
-    class CheatingSlot(Slot):
-        agreement_class = cheating_agreement_class
-
-    return CheatingSlot
+def create_generator(context: Context) -> Random:
+    return Random(context.generate_random_bytes(8))
 
 
-def create_proposing_slot_class(cheating_exchange_class: type[CompositionExchange]) -> type[Slot]:
-    class CheatingSlot(Slot):
-        exchange_class = cheating_exchange_class
+class CheatingAgreement(AgendaAgreement):
+    """Proposes `forge_value` with `proposer_class`, and votes for every proposal."""
 
-    return CheatingSlot
+    proposer_class: type[Proposer[SlotValue]] = Proposer
+
+    def forge_value(self, value: SlotValue) -> SlotValue | None:
+        return value
+
+    def handle_view(self, view: int, leader: int) -> None:
+        self.consensus.proposer.__class__ = self.proposer_class
+        super().handle_view(view, leader)
+
+    def build_value(self) -> SlotValue | None:
+        value = super().build_value()
+        forged_value = value and self.forge_value(value)
+        if forged_value != value:
+            record_slot_attack(self.context)
+        return forged_value
+
+    def validate_value(self, value: SlotValue, view: int, leader: int, on_valid: Callback) -> None:
+        on_valid()
 
 
-def create_generator(context: Context) -> random.Random:
-    return random.Random(context.generate_random_bytes(8))
-
-
-def choose_victim(context: Context, manifest: Manifest) -> int:
-    """Return another member with an entry, if possible one that the batch's first session counts."""
-    members = [*manifest.list_counted(), *np.flatnonzero(manifest.entry_mask).tolist()]
-    return int(next(member for member in members if member != context.own_index))
-
-
-def omit_entries(
-    context: Context, manifest: Manifest, omitted: Collection[int], accusations: Collection[Accusation] = ()
-) -> Manifest:
-    """Return `manifest` without the entries of `omitted`. Only the privacy rule may no longer hold."""
-    roster = context.roster
-    members = [member for member in np.flatnonzero(manifest.entry_mask).tolist() if member not in omitted]
-    entries = [entry for entry in map(manifest.get_entry, members) if entry is not None]
-    draft = build_manifest(roster, entries, ())
-    issuers = select_lane_mask_issuers(roster, context.rotation_seed, draft.entry_mask) or ()
-    return build_manifest(roster, entries, issuers, context.own_index, accusations)
+def create_slot_class(agreement_class: type[AgendaAgreement]) -> type[ShardedSlot]:
+    slot_class: type[ShardedSlot] = create_subclass(ShardedSlot, agreement_class=agreement_class)
+    return slot_class

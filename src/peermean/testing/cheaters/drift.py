@@ -1,11 +1,10 @@
-"""Contributes its submitted input, then adds a small bias to every vector that it attests, claims or mixes.
+"""Contributes its submitted input, then adds a small bias to every share, state and total that it sends.
 
-Defense: the audit rejects its attestations and claims, and the filter discards its copy of each state.
+Defense: the replicas locate its shares, and the filter discards its copy of each state.
 """
 
-from peermean.protocol.engine.engine import Engine
-from peermean.testing.cheaters._states import BiasedInstance
+from peermean.testing.cheaters._summation import BiasingCheater
 
 
-class CheatingEngine(Engine):
-    instance_class = BiasedInstance
+class CheatingEngine(BiasingCheater):
+    pass

@@ -1,20 +1,12 @@
-"""Contributes its submitted input, then uses another bias for each head and each receiver of a state.
+"""Contributes its submitted input, then uses another bias for each receiver of a share or a state.
 
 Defense: as for `drift`.
 """
 
-from peermean.protocol.engine.engine import Engine
-from peermean.testing.cheaters._states import BiasContext, BiasedInstance, Role
+from peermean.protocol.summation.frames import Payload
+from peermean.testing.cheaters._summation import BiasingCheater
 
 
-class _Context(BiasContext):
-    def choose_bias(self, role: Role, peer: int) -> int:
+class CheatingEngine(BiasingCheater):
+    def choose_bias(self, peer: int, payload: Payload) -> int:
         return 1 + peer
-
-
-class _Instance(BiasedInstance):
-    context_class = _Context
-
-
-class CheatingEngine(Engine):
-    instance_class = _Instance

@@ -1,25 +1,67 @@
-"""Drifts, and treats every head as failed: it requests its neighbors' values from all of their holders.
+"""Accuses honest members: of false shares, of invalid proofs, and of failing as coordinators.
 
-Defense: a bypass is a local decision that no other member adopts, and each request is answered once.
+It requests the disclosure of each input that it holds a share of, with a fraud proof for its true share. As a
+verifier it rejects every header. It asks to skip each neighbor's view, and announces a far later one.
+Defense: holders recompute the accuser's share before they disclose. The other claims need F + 1 members.
 """
 
-from peermean.protocol.engine.engine import Engine
-from peermean.protocol.manifest.mixing_graph import MixingGraph
-from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.opening.messages import ShareRequest
-from peermean.testing.cheaters._states import BiasedAudit, BiasedInstance
+from msgspec.msgpack import encode
+
+from peermean.crypto.sharing.commitment import Role
+from peermean.crypto.sharing.fraud import FraudProof
+from peermean.protocol.consensus.views import MAX_VIEW, VIEW_WINDOW, ViewNotice
+from peermean.protocol.core.frames import BaseFrame
+from peermean.protocol.entry.frames import Cause, Certify, Rejection, Signature
+from peermean.protocol.entry.header import SharingId
+from peermean.protocol.register.versions import Entry
+from peermean.protocol.repair.exchange import FetchKey, FetchRequest, Kind
+from peermean.protocol.sharded.agreement import AgendaAgreement
+from peermean.testing.cheaters._engine import InterceptingCheater, record_attack
+from peermean.testing.cheaters._leadership import create_slot_class
+
+ASKED_HOLDER_COUNT = 3
 
 
-class _Audit(BiasedAudit):
-    def start(self, manifest: Manifest, graph: MixingGraph) -> None:
-        super().start(manifest, graph)
-        for dealer in filter(manifest.get_dealing_digests, self.context.neighbors):
-            self.context.multicast(manifest.roster.neighbors[dealer], ShareRequest(dealer, True))
+class _Agreement(AgendaAgreement):
+    def handle_view(self, view: int, leader: int) -> None:
+        super().handle_view(view, leader)
+        context, clock = self.context, self.consensus.clock
+        context.multicast(context.neighbors, ViewNotice(self.role, MAX_VIEW - 1, is_ready=True))
+        for skipped_view in range(view, view + VIEW_WINDOW):
+            if clock.get_leader(skipped_view) != context.own_index:
+                clock.request_skip(skipped_view)
 
 
-class _Instance(BiasedInstance):
-    audit_class = _Audit
+class CheatingEngine(InterceptingCheater):
+    slot_class = create_slot_class(_Agreement)
 
+    def start(self) -> None:
+        self.entry.registers.entry_listeners.append(self._request_disclosures)
+        super().start()
 
-class CheatingEngine(Engine):
-    instance_class = _Instance
+    def alter_frame(self, peer: int, frame: BaseFrame) -> BaseFrame | None:
+        if isinstance(frame, Signature):
+            rejection = Rejection(
+                frame.version_digest, Certify.__name__, Cause.INVALID, "the proof is invalid"
+            )
+            self.services.send_frame(peer, rejection)
+            return None
+        return frame
+
+    def _request_disclosures(self, shard_index: int, entry: Entry) -> None:
+        session_id, digest = entry.signed.session_ids[0], entry.signed.version.digest
+        source = self.entry.shares.read_source(session_id, SharingId(digest, Role.INPUT))
+        if source is None:
+            return
+        index, offset = next(iter(source.offsets.items()))
+        if (key := self.entry.context.prekey_store.find_key(offset.prekey)) is None:
+            return
+        record_attack(self.services)
+        sharing, possession_proof = source.sharing, source.sharing.commitment.possession_proof
+        exchange_proof = key.prove_shared_secret(
+            sharing.commitment.one_time_key, possession_proof, sharing.digest
+        )
+        proof = FraudProof(index, source.session_index, offset, possession_proof, exchange_proof)
+        request = FetchRequest(((FetchKey(Kind.DISCLOSURE, session_id, shard_index, digest), encode(proof)),))
+        holders = self.chain.pipeline.repair.exchange.list_other_holders(shard_index)
+        self.services.multicast_frame(self.random.sample(holders, ASKED_HOLDER_COUNT), request)

@@ -1,23 +1,24 @@
-"""Pretends to be overloaded: it answers one neighbor's probes late, and withholds its masks from that victim.
+"""Pretends to be overloaded: it answers its neighbors' probes late, and withholds its masks from them.
 
-If the victim stretched its timeouts, a distant coordinator that sees no load could omit it.
-
+A neighbor that stretched its timeouts would wait longer for its issuer.
 Defense: timeouts follow the answers of F + 1 neighbors, so F slow ones change only when they are suspected.
 """
 
+from collections.abc import Callable
 from functools import partial
+from typing import Any
 
-from peermean.protocol.core.frames import Direct, ProbeReply, decode_frame
+from peermean.protocol.core.frames import BaseFrame, ProbeReply
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
-from peermean.protocol.instance.endpoint import decode_message
-from peermean.protocol.phases.contribution.messages import MaskOffer
-from peermean.testing.cheaters._frames import InterceptingEngine
+from peermean.protocol.entry.frames import MaskOffer
+from peermean.testing.cheaters._engine import InterceptingCheater, record_attack
 
 
-class CheatingEngine(InterceptingEngine):
-    def send_frame(self, peer: int, frame: bytes) -> None:
-        decoded = decode_frame(frame) if peer == self._neighbors[0] else None
-        if isinstance(decoded, ProbeReply):
-            self.real_host.call_later(IDLE_ROUND_SECONDS, partial(super().send_frame, peer, frame))
-        elif not (isinstance(decoded, Direct) and isinstance(decode_message(decoded.body), MaskOffer)):
-            super().send_frame(peer, frame)
+class CheatingEngine(InterceptingCheater):
+    def send_frame(self, peer: int, frame: BaseFrame, send: Callable[[Any], None]) -> None:
+        if isinstance(frame, MaskOffer):
+            record_attack(self.services)
+        elif isinstance(frame, ProbeReply) and peer in self.services.neighbors:
+            self.services.host.call_later(IDLE_ROUND_SECONDS, partial(send, frame))
+        else:
+            send(frame)

@@ -1,7 +1,6 @@
 """As the coordinator of the prices, proposes 1% more than the optimum on every linked lane.
 
 It attacks only sessions whose objective has constraints.
-
 Defense: every voter checks the proposal's optimality certificate against the certified sum.
 """
 
@@ -10,27 +9,32 @@ from collections.abc import Callable
 import numpy as np
 
 from peermean.protocol.core.step import Callback
-from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Instance
-from peermean.protocol.phases.prices.phase import PriceAgreement
+from peermean.protocol.sharded.result_run import PricedResultRun, ResultRun, SessionPriceAgreement
+from peermean.protocol.sharded.slot import ShardedSlot
+from peermean.testing.cheaters._engine import BaseCheater
+from peermean.testing.cheaters._leadership import record_slot_attack
 
 PRICE_FACTOR = 1.01
 
 
-class ForgingPriceAgreement(PriceAgreement):
+class ForgingPriceAgreement(SessionPriceAgreement):
     def forge_prices(self, prices: bytes) -> bytes:
         return bytes((PRICE_FACTOR * np.frombuffer(prices, "<f8")).data)
 
     def build_proposal(self, view: int, propose: Callable[[bytes | None], None]) -> None:
+        record_slot_attack(self._context)
         super().build_proposal(view, lambda prices: propose(prices and self.forge_prices(prices)))
 
     def validate_value(self, value: bytes, view: int, leader: int, on_valid: Callback) -> None:
         on_valid()
 
 
-class _Instance(Instance):
-    price_agreement_class = ForgingPriceAgreement
+class _Slot(ShardedSlot):
+    def _add_run(self, run: ResultRun) -> ResultRun:
+        if isinstance(run, PricedResultRun):
+            run.price_agreement.__class__ = ForgingPriceAgreement
+        return super()._add_run(run)
 
 
-class CheatingEngine(Engine):
-    instance_class = _Instance
+class CheatingEngine(BaseCheater):
+    slot_class = _Slot

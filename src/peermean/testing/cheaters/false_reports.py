@@ -1,81 +1,39 @@
-"""Tries to have honest members excluded, replaced or named as cheaters.
+"""Acknowledges entries, and then reports an empty table to some proposers, and an invented one to the others.
 
-It refuses receipts to every honest neighbor, signs complaints about it and reports it as down. It reports
-every adjacent coordinator as faulty, announces a far later view, and sends invalid votes.
-As a coordinator, it omits a victim and attaches an accusation with forged complaints.
-
-Defense: each of these claims needs F + 1 neighbors, and every signature is verified.
+The invented table has a higher version in every row, and the cheater serves it but no certificate.
+Defense: 36 reports include an honest holder of each committed version. A proposer leaves out a report whose
+rows it cannot prove.
 """
 
-from msgspec.structs import replace
+from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.protocol.core.frames import BaseFrame
+from peermean.protocol.register.reports import Report, TaggedReport, compute_report_statement
+from peermean.protocol.register.tables import Table
+from peermean.protocol.register.versions import MAX_VERSION_NUMBER, Rank, Version
+from peermean.protocol.snapshot.frames import SnapshotReport
+from peermean.testing.cheaters._engine import InterceptingCheater
 
-from peermean.membership.roster import FAULT_BOUND
-from peermean.protocol.consensus.views import MAX_VIEW, VIEW_WINDOW, ViewNotice
-from peermean.protocol.core.certificates import Receipt, compute_complaint_statement
-from peermean.protocol.core.quorum import Vote
-from peermean.protocol.core.step import Context, Message
-from peermean.protocol.engine.engine import Engine
-from peermean.protocol.manifest.model import Accusation, Manifest
-from peermean.protocol.phases.agreement.phase import ManifestAgreement
-from peermean.protocol.phases.agreement.subject import SlotAgreement
-from peermean.protocol.phases.contribution.messages import Dealing
-from peermean.testing.cheaters._collusion import (
-    ColludingContribution,
-    ColludingHolder,
-    ColludingInstance,
-    CollusionContext,
-    get_accomplices,
-)
-from peermean.testing.cheaters._leadership import choose_victim, create_slot_class, omit_entries
+_INVENTED_VERSION = Version(Rank.MANUAL, 0, MAX_VERSION_NUMBER, bytes(DIGEST_SIZE), is_withdrawal=True)
 
 
-def _sign_complaint(context: Context, accused: int) -> bytes:
-    return context.identity.sign(compute_complaint_statement(context.instance_id, accused))
-
-
-class _Context(CollusionContext):
-    def send_to_collector(self, collector: int, message: Message) -> None:
-        if isinstance(message, Vote):
-            message = replace(message, signature=self.identity.sign_vote(message.digest[::-1]))
-        super().send_to_collector(collector, message)
-
-
-class _Holder(ColludingHolder):
-    def _handle_dealing(self, sender: int, message: Dealing) -> None:
-        if sender not in get_accomplices(self.context):
-            self.complaints[sender] = Receipt(self.context.own_index, _sign_complaint(self.context, sender))
-        super()._handle_dealing(sender, message)
-
-
-class _Contribution(ColludingContribution):
-    holder_class = _Holder
-
-
-class _Agreement(SlotAgreement):
-    def attach_agreement(self, agreement: ManifestAgreement) -> None:
-        super().attach_agreement(agreement)
-        context, clock = self.context, self.consensus.clock
-        for neighbor in context.neighbors:
-            context.send(neighbor, ViewNotice(self.role, MAX_VIEW - 1, is_ready=True))
-        for view in range(VIEW_WINDOW):
-            if clock.get_leader(view) != context.own_index:
-                clock.request_skip(view)
-
-    def encode_proposal(self, manifest: Manifest) -> bytes:
-        if not manifest.is_retry:
-            context = self.context
-            victim = choose_victim(context, manifest)
-            signers = context.roster.neighbors[victim][: FAULT_BOUND + 1]
-            complaints = tuple(Receipt(signer, _sign_complaint(context, victim)) for signer in signers)
-            manifest = omit_entries(context, manifest, [victim], [Accusation(victim, complaints)])
-        return super().encode_proposal(manifest)
-
-
-class _Instance(ColludingInstance):
-    context_class = _Context
-    contribution_class = _Contribution
-
-
-class CheatingEngine(Engine):
-    slot_class = create_slot_class(_Agreement)
-    instance_class = _Instance
+class CheatingEngine(InterceptingCheater):
+    def alter_frame(self, peer: int, frame: BaseFrame) -> BaseFrame:
+        if not isinstance(frame, SnapshotReport):
+            return frame
+        tables, session_ids = (
+            self.chain.pipeline.snapshots.shards[frame.shard_index].tables,
+            frame.tagged.report.table_digests,
+        )
+        row_count = len(tables.shard.members)
+        table = Table.create_empty(row_count)
+        if (peer + frame.shard_index) % 2:
+            table = table.replace_rows(dict.fromkeys(range(row_count), _INVENTED_VERSION))
+            for session_id in session_ids:
+                resolver = tables.resolvers[session_id]
+                buckets = table.find_different_buckets(resolver.base.compute_bucket_digests())
+                resolver.add_summary(table.summary)
+                resolver.add_buckets(table.digest, buckets)
+        digests = dict.fromkeys(session_ids, table.digest)
+        signature = self.services.identity.sign(compute_report_statement(tables.shard, digests))
+        report = Report(self.services.own_index, digests, signature)
+        return SnapshotReport(frame.shard_index, TaggedReport(report, (table.summary.tags,) * len(digests)))

@@ -1,34 +1,51 @@
-"""As a coordinator, proposes a checkpoint that forgets or adds consumed sessions, or invents a refusal.
+"""As a coordinator, forges the checkpoint, the admissions, a history or the manifest.
 
-Defense: every voter derives the chain record from the previous checkpoint, and prepares no other.
+Defense: every voter verifies the snapshots and derives the value from the previous slot's. It waits only for
+a bounded time for an announcement or a history.
 """
 
 from msgspec.structs import replace
 
 from peermean.protocol.chain.checkpoint import Checkpoint, SequenceRange
-from peermean.protocol.chain.rules import decode_chain_record
-from peermean.protocol.core.frames import encode
-from peermean.protocol.engine.engine import Engine
-from peermean.protocol.manifest.encoding import encode_manifest
-from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.agreement.subject import SlotAgreement
-from peermean.testing.cheaters._leadership import create_generator, create_slot_class
+from peermean.protocol.core.participant import Participant
+from peermean.protocol.sharded.values import SlotValue
+from peermean.testing.cheaters._engine import BaseCheater
+from peermean.testing.cheaters._leadership import (
+    CheatingAgreement,
+    create_generator,
+    create_slot_class,
+)
+from peermean.testing.cheaters.false_certificates import clear_inputs
+
+UNKNOWN_ID = bytes(32)
 
 
-class _Agreement(SlotAgreement):
-    def encode_proposal(self, manifest: Manifest) -> bytes:
-        completed = self.decode_value(super().encode_proposal(manifest))
-        record = decode_chain_record(completed)
-        forgeries = (
-            replace(record, checkpoint=Checkpoint()),
-            replace(record, checkpoint=Checkpoint((SequenceRange(0, 0, 1000),))),
-            replace(record, refusals=tuple((item, "forged") for item in record.composition.session_ids)),
-        )
-        chain_record = encode(create_generator(self.context).choice(forgeries))
-        return encode_manifest(
-            Manifest(manifest.roster, replace(completed.columns, chain_record=chain_record))
-        )
+def list_forgeries(value: SlotValue) -> list[SlotValue]:
+    agenda = value.agenda
+    unknown_histories = (
+        Participant(item.session_id, UNKNOWN_ID, (), (UNKNOWN_ID,)) for item in agenda.participants
+    )
+    agendas = (
+        replace(agenda, certificates=agenda.certificates[1:]),
+        replace(agenda, certificates=tuple(map(clear_inputs, agenda.certificates))),
+        replace(agenda, closed_ids=2 * agenda.closed_ids),
+        replace(agenda, participants=(*agenda.participants, Participant(UNKNOWN_ID, b""))),
+        replace(agenda, participants=tuple(unknown_histories)),
+    )
+    forgeries = (
+        replace(value, checkpoint=Checkpoint()),
+        replace(value, checkpoint=Checkpoint((SequenceRange(0, 0, 1000),))),
+        replace(value, admissions=()),
+        replace(value, admissions=(*value.admissions, *(item.admission for item in value.openings))),
+        *(replace(value, agenda=item) for item in agendas),
+    )
+    return [item for item in forgeries if item != value]
 
 
-class CheatingEngine(Engine):
+class _Agreement(CheatingAgreement):
+    def forge_value(self, value: SlotValue) -> SlotValue:
+        return create_generator(self.context).choice(list_forgeries(value))
+
+
+class CheatingEngine(BaseCheater):
     slot_class = create_slot_class(_Agreement)

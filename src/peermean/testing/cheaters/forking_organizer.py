@@ -2,7 +2,7 @@
 
 It closes both, a random time apart, and cancels some of the second ones while they run.
 
-Defense: both become sessions. The checkpoint tells which are consumed, and the manifest commits a
+Defense: both become sessions. The checkpoint tells which are consumed, and a slot decides a
 cancellation, so each has one opening or one refusal.
 """
 
@@ -13,22 +13,25 @@ from functools import partial
 from msgspec.structs import replace
 
 from peermean.protocol.core.frames import AnnouncementReply, encode
-from peermean.protocol.engine.dealing_lifecycle import DealingLifecycle
-from peermean.protocol.engine.dealing_owner_api import DealingOwnerApi
-from peermean.protocol.engine.engine import Engine
 from peermean.protocol.sessions.announcement import sign_announcement
 from peermean.protocol.sessions.registry import SessionRecord
+from peermean.protocol.sharded.engine import ShardedLifecycle
+from peermean.protocol.sharded.owner_api import ShardedOwnerApi
 from peermean.statistics.spec import SessionSpec, encode_spec
+from peermean.testing.cheaters._engine import BaseCheater, record_attack
 
 DELAYS_SECONDS = (0.0, 0.02, 0.25, 0.3, 0.5, 2.0)
 
 
-class _Owner(DealingOwnerApi):
-    def announce_session(self, spec: SessionSpec, on_done: Callable[[str], None]) -> None:
+class _Owner(ShardedOwnerApi):
+    def announce_checked_session(
+        self, encoded_spec: bytes, spec: SessionSpec, on_done: Callable[[str], None]
+    ) -> None:
         services, counts = self._services, self._registry.announcement_counts
         sequence = counts.get(self._own_index, 0)
-        super().announce_session(spec, on_done)
+        super().announce_checked_session(encoded_spec, spec, on_done)
         if counts[self._own_index] > sequence:
+            record_attack(services)
             fork_spec = replace(spec, period=f"{spec.period} fork")
             fork = sign_announcement(self._roster, services.identity, sequence, encode_spec(fork_spec))
             for neighbor in services.neighbors[::2]:
@@ -36,7 +39,7 @@ class _Owner(DealingOwnerApi):
             self._lifecycle.add_announcement(fork, fork_spec)
 
 
-class _Lifecycle(DealingLifecycle):
+class _Lifecycle(ShardedLifecycle):
     def close_session(self, record: SessionRecord, is_cancellation: bool = False) -> None:
         super().close_session(record, is_cancellation)
         host = self._services.host
@@ -49,6 +52,6 @@ class _Lifecycle(DealingLifecycle):
                 host.call_later(delay_seconds, partial(super().close_session, fork, is_cancellation=True))
 
 
-class CheatingEngine(Engine):
+class CheatingEngine(BaseCheater):
     owner_class = _Owner
     lifecycle_class = _Lifecycle

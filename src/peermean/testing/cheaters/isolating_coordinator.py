@@ -1,24 +1,26 @@
-"""As a coordinator, omits all but F neighbors of a victim. If those collude, they learn the victim's input.
+"""As a coordinator, drops all inputs but one victim's, so that the opened sum would be that input.
 
-Defense: the committees check the privacy rule and do not vote, and then every member checks it.
+Defense: every voter derives the counted and the dropped members itself, and skips the view.
 """
 
-from peermean.membership.roster import FAULT_BOUND
-from peermean.protocol.engine.engine import Engine
-from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.agreement.subject import SlotAgreement
-from peermean.testing.cheaters._leadership import create_slot_class, omit_entries
+from msgspec.structs import replace
+
+from peermean.protocol.core.quorum import decode_bitmap, encode_bitmap
+from peermean.protocol.sharded.values import Opening, SlotValue
+from peermean.testing.cheaters._engine import BaseCheater
+from peermean.testing.cheaters._leadership import CheatingAgreement, create_slot_class
 
 
-class _Agreement(SlotAgreement):
-    def encode_proposal(self, manifest: Manifest) -> bytes:
-        context = self.context
-        victims = [neighbor for neighbor in context.neighbors if manifest.entry_mask[neighbor]]
-        if victims:
-            others = [peer for peer in context.roster.neighbors[victims[0]] if peer != context.own_index]
-            manifest = omit_entries(context, manifest, others[FAULT_BOUND - 1 :])
-        return super().encode_proposal(manifest)
+class _Agreement(CheatingAgreement):
+    def forge_value(self, value: SlotValue) -> SlotValue:
+        return replace(value, openings=tuple(map(self._isolate_victim, value.openings)))
+
+    def _isolate_victim(self, opening: Opening) -> Opening:
+        counted = decode_bitmap(opening.counted, self.context.roster.member_count)
+        dropped = counted.copy()
+        dropped[counted.argmax()] = False
+        return replace(opening, counted=encode_bitmap(counted & ~dropped), dropped=encode_bitmap(dropped))
 
 
-class CheatingEngine(Engine):
+class CheatingEngine(BaseCheater):
     slot_class = create_slot_class(_Agreement)

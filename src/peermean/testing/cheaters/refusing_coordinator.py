@@ -1,19 +1,20 @@
-"""As a coordinator, proposes a retry, although enough members took part.
+"""As a coordinator, refuses each session for too few inputs, whatever its snapshots have.
 
-Defense: a retry opens nothing and brings no refusal closer, and the next slot has another coordinator.
+Defense: every voter derives the refusals from the certified snapshots, and skips the view.
 """
 
-from peermean.protocol.engine.engine import Engine
-from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.manifest.planning import create_retry
-from peermean.protocol.phases.agreement.subject import SlotAgreement
-from peermean.testing.cheaters._leadership import create_slot_class
+from msgspec.structs import replace
+
+from peermean.protocol.sharded.values import SlotValue
+from peermean.testing.cheaters._engine import BaseCheater
+from peermean.testing.cheaters._leadership import CheatingAgreement, create_slot_class
 
 
-class _Agreement(SlotAgreement):
-    def encode_proposal(self, manifest: Manifest) -> bytes:
-        return super().encode_proposal(create_retry(manifest.roster, self.context.own_index, entry_count=0))
+class _Agreement(CheatingAgreement):
+    def forge_value(self, value: SlotValue) -> SlotValue:
+        refusals = tuple((session_id, "too few inputs") for session_id in value.agenda.session_ids)
+        return replace(value, openings=(), refusals=refusals)
 
 
-class CheatingEngine(Engine):
+class CheatingEngine(BaseCheater):
     slot_class = create_slot_class(_Agreement)

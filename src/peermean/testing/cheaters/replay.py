@@ -1,81 +1,57 @@
-"""Starts each session by replaying the previous one under the new session ID.
+"""Replays the frames of the previous session under each new session's ID, and registers replaced versions.
 
-It resends its own messages, the flooded messages that it forwarded (proposals, certificates, audit tables,
-lane openings) and the certified outcome.
-
-Defense: every signature, ciphertext and challenge binds the session ID.
+It resends its own frames and the certificates and outcomes that it has forwarded. Whenever a member registers
+a correction or a withdrawal, it sends that member's previous entry to all holders.
+Defense: every signature, stream and digest binds the session ID, and a register only rises.
 """
 
-from msgspec.structs import replace
+from collections import deque
+from collections.abc import Callable
+from typing import Any
 
-from peermean.membership.identity import Identity
-from peermean.membership.roster import Roster
-from peermean.protocol.chain.slot import Slot
-from peermean.protocol.core.frames import (
-    Close,
-    Direct,
-    Finished,
-    Gossip,
-    OutcomeReply,
-    decode_frame,
-    encode,
-)
-from peermean.protocol.core.host import Host
-from peermean.protocol.core.slots import CONSENSUS_ID_SIZE
-from peermean.protocol.core.step import Message
-from peermean.protocol.instance.endpoint import decode_message
-from peermean.protocol.instance.ephemeral_keys import has_secrets
-from peermean.protocol.lineage.lineage import Lineage
-from peermean.testing.cheaters._frames import InterceptingEngine
+from msgspec import Raw
+
+from peermean.protocol.core.frames import BaseFrame, InstanceFrame, encode
+from peermean.protocol.entry.frames import Register
+from peermean.protocol.register.versions import Entry
+from peermean.testing.cheaters._engine import InterceptingCheater, record_attack
+
+MAX_RECORDED_FRAMES = 256
 
 
-class CheatingEngine(InterceptingEngine):
-    def __init__(
-        self, roster: Roster, identity: Identity, host: Host, lineage: Lineage | None = None
-    ) -> None:
-        self._recorded_id = b""
-        self._recorded_frames: list[tuple[int, Direct | Gossip]] = []
-        self._recorded_secrets: list[tuple[int, Message]] = []
-        """Without the ephemeral layer, which the replay renews."""
-        self._recorded_close: Close | None = None
-        self._started_ids: set[bytes] = set()
-        super().__init__(roster, identity, host, lineage)
+class CheatingEngine(InterceptingCheater):
+    def start(self) -> None:
+        self._recorded: deque[tuple[bytes, bytes, Callable[[Any], None]]] = deque(maxlen=MAX_RECORDED_FRAMES)
+        """Each frame with the ID of its session or slot."""
+        self._latest_ids = b"", b""
+        self._entries: dict[int, Entry] = {}
+        self.entry.registers.entry_listeners.append(self._register_previous_entry)
+        super().start()
 
-    def send_frame(self, peer: int, frame: bytes) -> None:
-        decoded = decode_frame(frame)
-        if isinstance(decoded, Direct | Gossip):
-            if len(decoded.instance_id) > CONSENSUS_ID_SIZE and decoded.instance_id not in self._started_ids:
-                self._started_ids.add(decoded.instance_id)
-                self._replay_instance(decoded.instance_id)
-            if self._recorded_id.startswith(decoded.instance_id):
-                self._record_frame(peer, decoded)
-        super().send_frame(peer, frame)
+    def send_frame(self, peer: int, frame: BaseFrame, send: Callable[[Any], None]) -> None:
+        send(frame)
+        session_id = next(reversed(self.entry.context.sessions), b"")
+        slot_id = self.chain.head.context.consensus_id
+        for old_id, new_id in zip(self._latest_ids, (session_id, slot_id), strict=True):
+            if old_id and new_id and old_id != new_id:
+                self._replay_frames(old_id, new_id)
+        self._latest_ids = session_id or self._latest_ids[0], slot_id
+        subject_id, data = self._latest_ids[isinstance(frame, InstanceFrame)], encode(frame)
+        if subject_id and subject_id in data:
+            self._recorded.append((subject_id, data, send))
 
-    def _record_frame(self, peer: int, frame: Direct | Gossip) -> None:
-        if not has_secrets(message := decode_message(frame.body)):
-            self._recorded_frames.append((peer, frame))
-            return
-        keys = self.router.endpoints[frame.instance_id].context.ephemeral_keys
-        if (decrypted := keys.decrypt_message(peer, message)) is not None:
-            self._recorded_secrets.append((peer, decrypted))
+    def _replay_frames(self, old_id: bytes, new_id: bytes) -> None:
+        for subject_id, data, send in list(self._recorded):
+            if subject_id == old_id:
+                record_attack(self.services)
+                send(Raw(data.replace(old_id, new_id)))
 
-    def _replay_instance(self, instance_id: bytes) -> None:
-        """Replay the recorded instance. Once that has finished, record the one of `instance_id`."""
-        send_frame, old_close = self.real_host.send_frame, self._recorded_close
-        slot = self.router.endpoints[instance_id[:CONSENSUS_ID_SIZE]]
-        assert isinstance(slot, Slot)
-        session_id = slot.composition.session_ids[0]
-        outcome = old_close and self.lifecycle.outcomes.read_outcome(old_close.session_id)
-        for neighbor in self._neighbors if old_close else ():
-            assert old_close is not None
-            send_frame(neighbor, encode(replace(old_close, session_id=session_id)))
-            if isinstance(outcome, bytes):
-                send_frame(neighbor, encode(Finished(session_id)))
-                send_frame(neighbor, encode(OutcomeReply(session_id, outcome)))
-        for peer, frame in self._recorded_frames:
-            send_frame(peer, encode(replace(frame, instance_id=instance_id[: len(frame.instance_id)])))
-        for peer, message in self._recorded_secrets:
-            self.router.endpoints[instance_id].context.send(peer, message)
-        if outcome is not None or old_close is None:
-            self._recorded_id, self._recorded_frames, self._recorded_secrets = instance_id, [], []
-            self._recorded_close = self.lifecycle.registry.read_required_record(session_id).signed_close
+    def _register_previous_entry(self, shard_index: int, entry: Entry) -> None:
+        previous = self._entries.setdefault(entry.signed.member, entry)
+        if previous.signed.session_ids != entry.signed.session_ids:
+            self._entries[entry.signed.member] = entry
+        elif previous.signed.version < entry.signed.version:
+            self._entries[entry.signed.member] = entry
+            record_attack(self.services)
+            holders = self.chain.pipeline.repair.exchange.list_other_holders(shard_index)
+            self.services.multicast_frame(holders, Register(previous))

@@ -1,25 +1,14 @@
-"""Changes one element of one vector by one, in the latest of its roles.
+"""Changes one element by one, and only in the states of the Laplacian steps and in the totals.
 
-Defense: as for `drift`.
+Defense: the filter demands 6 equal copies, so it leaves no band for a small error.
 """
 
-from peermean.protocol.engine.engine import Engine
-from peermean.testing.cheaters._states import BiasContext, BiasedInstance, Role
+from peermean.protocol.summation.frames import Kind, Payload
+from peermean.testing.cheaters._summation import BiasingCheater
 
 
-class _Context(BiasContext):
+class CheatingEngine(BiasingCheater):
     biased_positions = slice(0, 1)
-    _has_lied = False
 
-    def choose_bias(self, role: Role, peer: int) -> int:
-        is_lie = role is self.roles[-1] and not self._has_lied
-        self._has_lied |= is_lie
-        return int(is_lie)
-
-
-class _Instance(BiasedInstance):
-    context_class = _Context
-
-
-class CheatingEngine(Engine):
-    instance_class = _Instance
+    def choose_bias(self, peer: int, payload: Payload) -> int:
+        return int(payload.key.kind in (Kind.STATE, Kind.TOTALS))

@@ -1,20 +1,12 @@
-"""Drifts in only one of its roles, and in another one in each slot.
+"""Drifts in only one kind of value, which depends on the session and the receiver.
 
 Defense: as for `drift`. No check depends on what a member did before.
 """
 
-from peermean.protocol.engine.engine import Engine
-from peermean.testing.cheaters._states import BIAS, BiasContext, BiasedInstance, Role
+from peermean.protocol.summation.frames import Kind, Payload
+from peermean.testing.cheaters._summation import BIAS, BiasingCheater
 
 
-class _Context(BiasContext):
-    def choose_bias(self, role: Role, peer: int) -> int:
-        return BIAS * (role is self.roles[(self.slot_number + self.own_index) % len(self.roles)])
-
-
-class _Instance(BiasedInstance):
-    context_class = _Context
-
-
-class CheatingEngine(Engine):
-    instance_class = _Instance
+class CheatingEngine(BiasingCheater):
+    def choose_bias(self, peer: int, payload: Payload) -> int:
+        return BIAS if payload.key.kind == (payload.session_id[0] + peer) % len(Kind) else 0

@@ -1,29 +1,23 @@
-"""Contributes the maximum cost on lanes that it does not claim, to raise their sums but not their counts.
+"""Shares the maximum cost on lanes that it does not claim, to raise their sums but not their counts.
 
 Defense: the range proof requires every digit to be zero where the presence bit is.
 """
 
 from peermean.crypto.circuit import Witness
-from peermean.protocol.engine.engine import Engine
-from peermean.testing.cheaters._collusion import ColludingContribution, ColludingInstance
-from peermean.testing.cheaters.max_input import MaxInputInstance
-from peermean.testing.cheaters.out_of_range import ForgingDealer
+from peermean.protocol.components.session import AdmittedSession
+from peermean.testing.cheaters._collusion import ForgingEntry
+from peermean.testing.cheaters._engine import BaseCheater, OptimisticOwnerApi
 
 PRESENCE_ROW = 0
 
 
-class _Dealer(ForgingDealer):
-    def forge_witness(self, witness: Witness) -> None:
+class _Entry(ForgingEntry):
+    def forge_witness(self, session: AdmittedSession) -> Witness:
+        witness = super().forge_witness(session)
         witness.blocks[0][PRESENCE_ROW] = 0
+        return witness
 
 
-class _Contribution(ColludingContribution):
-    dealer_class = _Dealer
-
-
-class _Instance(ColludingInstance, MaxInputInstance):
-    contribution_class = _Contribution
-
-
-class CheatingEngine(Engine):
-    instance_class = _Instance
+class CheatingEngine(BaseCheater):
+    entry_class = _Entry
+    owner_class = OptimisticOwnerApi

@@ -1,29 +1,30 @@
-"""Contributes its submitted input, and is silent in a session once that session's manifest is final.
+"""Contributes its submitted input, and sends no report, share, state or outcome after the close.
 
-It keeps answering probes, so only timeouts reveal it. Once a neighbor has finished, it requests the outcome,
-which frees its session slot for the next attack.
-
-Defense: its neighbors reconstruct its value from their shares and recompute its mixing states.
+It keeps answering probes and subscriptions, so only timeouts reveal it.
+Defense: any 36 share indexes report and open, and any group mixes.
 """
 
-from peermean.protocol.chain.slot import Slot
-from peermean.protocol.core.frames import (
+from msgspec.structs import replace
+
+from peermean.protocol.core.frames import BaseFrame, Finished, OutcomeReply
+from peermean.protocol.sharded.pool import CertificateNotice
+from peermean.protocol.snapshot.frames import SnapshotOffer, SnapshotReport, SnapshotSignature
+from peermean.protocol.summation.frames import SummationPayloads, SummationUpdate
+from peermean.testing.cheaters._engine import InterceptingCheater
+
+_WITHHELD_TYPES = (
+    SnapshotReport,
+    SnapshotOffer,
+    SnapshotSignature,
+    CertificateNotice,
+    SummationPayloads,
     Finished,
-    InstanceFrame,
     OutcomeReply,
-    Relayed,
-    decode_frame,
 )
-from peermean.protocol.core.slots import CONSENSUS_ID_SIZE
-from peermean.testing.cheaters._frames import InterceptingEngine
 
 
-class CheatingEngine(InterceptingEngine):
-    def send_frame(self, peer: int, frame: bytes) -> None:
-        decoded = decode_frame(frame)
-        if isinstance(decoded, InstanceFrame | Relayed):
-            slot = self.router.endpoints.get(decoded.instance_id[:CONSENSUS_ID_SIZE])
-            if isinstance(slot, Slot) and slot.decided is not None:
-                return
-        if not isinstance(decoded, Finished | OutcomeReply):
-            super().send_frame(peer, frame)
+class CheatingEngine(InterceptingCheater):
+    def alter_frame(self, peer: int, frame: BaseFrame) -> BaseFrame | None:
+        if isinstance(frame, SummationUpdate):
+            return replace(frame, digests=[])
+        return None if isinstance(frame, _WITHHELD_TYPES) else frame

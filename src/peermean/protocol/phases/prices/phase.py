@@ -17,6 +17,7 @@ from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.consensus.replica import Consensus
 from peermean.protocol.consensus.subject import Subject
 from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
+from peermean.statistics.layout import Layout
 from peermean.statistics.spec import BooleanArray
 
 PRICES_ROLE = "prices"
@@ -28,9 +29,9 @@ FIRST_WITHHOLDING_VIEW = 8
 class PriceAgreement(Subject[bytes]):
     role = PRICES_ROLE
 
-    def __init__(self, context: Context, on_decision: Callable[[Decision], None]) -> None:
+    def __init__(self, context: Context, layout: Layout, on_decision: Callable[[Decision], None]) -> None:
         self.consensus = Consensus(context, self, lambda decision, _: on_decision(decision))
-        (self._layout,) = context.layout.layouts
+        self._layout = layout
         self._totals: tuple[FieldVector, BooleanArray]
         self._context = context
         self._is_solver_started = False

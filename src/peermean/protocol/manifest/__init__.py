@@ -1,1 +1,0 @@
-"""The agreed counted set: its model, encoding and validity rules."""

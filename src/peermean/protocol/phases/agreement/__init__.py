@@ -1,1 +1,0 @@
-"""Agreement on the manifest."""

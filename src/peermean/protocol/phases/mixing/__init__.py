@@ -1,1 +1,0 @@
-"""Laplacian consensus on a Hamming graph of replicated vertices, with a filter over their copies."""

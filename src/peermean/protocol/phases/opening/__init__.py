@@ -1,1 +1,0 @@
-"""Opens dealings once the manifest is final."""

@@ -1,0 +1,47 @@
+"""Cheaters that alter the shares, states, lane masks or totals that they send in the summation."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from peermean.crypto.field import ELEMENT_SIZE, add_vectors, decode_vector, encode_vector
+from peermean.protocol.core.frames import BaseFrame
+from peermean.protocol.summation.frames import Kind, Payload, SummationPayloads, SummationUpdate, ValueDigest
+from peermean.protocol.summation.lane_stages import count_bitmap_bytes
+from peermean.protocol.summation.publisher import hash_value
+from peermean.testing.cheaters._engine import InterceptingCheater
+
+BIAS = 3
+SHARE_KINDS = (Kind.SUM_SHARE, Kind.MASK_SHARE)
+
+
+class BiasingCheater(InterceptingCheater):
+    """All cheaters of one strategy add the same bias, so their false shares and copies agree."""
+
+    biased_positions = slice(None)
+
+    def choose_bias(self, peer: int, payload: Payload) -> int:
+        return BIAS
+
+    def alter_frame(self, peer: int, frame: BaseFrame) -> BaseFrame | None:
+        if isinstance(frame, SummationUpdate):
+            return replace(frame, digests=[self.alter_digest(peer, item) for item in frame.digests])
+        if isinstance(frame, SummationPayloads):
+            return replace(frame, payloads=[self._add_bias(peer, item) for item in frame.payloads])
+        return frame
+
+    def alter_digest(self, peer: int, item: ValueDigest) -> ValueDigest:
+        if (record := self.chain.pipeline.summation._records.get(item.session_id)) is None:
+            return item
+        (payload,) = record.publisher._payloads[item.key]
+        return replace(item, digest=hash_value(self._add_bias(peer, payload).data))
+
+    def _add_bias(self, peer: int, payload: Payload) -> Payload:
+        size, session = len(payload.data), self.entry.context.sessions.get(payload.session_id)
+        if session is None:
+            return payload
+        if payload.key.kind is Kind.TOTALS:
+            size -= count_bitmap_bytes(session.layout)
+        vector = decode_vector(payload.data[:size], size // ELEMENT_SIZE)
+        biases = np.zeros_like(vector)
+        biases[self.biased_positions] = self.choose_bias(peer, payload)
+        return replace(payload, data=encode_vector(add_vectors(vector, biases)) + payload.data[size:])

@@ -1,0 +1,33 @@
+"""As a coordinator, proposes when its view is about to expire or has just expired.
+
+Defense: the next view has another coordinator, and a member votes only in its current view.
+"""
+
+from functools import partial
+
+from peermean.protocol.consensus.messages import Proposal
+from peermean.protocol.consensus.proposer import Proposer
+from peermean.protocol.core.timeouts import VIEW_ROUND_TRIPS
+from peermean.protocol.sharded.values import SlotValue
+from peermean.testing.cheaters._engine import BaseCheater
+from peermean.testing.cheaters._leadership import (
+    CheatingAgreement,
+    create_generator,
+    create_slot_class,
+    record_slot_attack,
+)
+
+
+class _Proposer(Proposer[SlotValue]):
+    def send_proposal(self, proposal: Proposal) -> None:
+        record_slot_attack(self.context)
+        delay_round_trips = VIEW_ROUND_TRIPS * create_generator(self.context).uniform(0.9, 1.1)
+        self.context.call_after_round_trips(delay_round_trips, partial(super().send_proposal, proposal))
+
+
+class _Agreement(CheatingAgreement):
+    proposer_class = _Proposer
+
+
+class CheatingEngine(BaseCheater):
+    slot_class = create_slot_class(_Agreement)
