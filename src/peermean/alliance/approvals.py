@@ -33,9 +33,10 @@ def approve_draft(identity: Identity, draft: RosterDraft, previous: Roster | Non
     """Check `draft` and sign it. The caller ensures that a member approves one draft per version."""
     review_draft(draft, previous)
     old, new = previous.draft.get_extension() if previous else DraftExtension(), draft.get_extension()
-    if new.applied_proposals != old.applied_proposals or new.board_change_counts not in (
-        old.board_change_counts,
-        (0, 0),
+    allowed_counts = (old.board_change_counts, old.board_base_counts), ((0, 0), None)
+    if (
+        new.applied_proposals != old.applied_proposals
+        or (new.board_change_counts, new.board_base_counts) not in allowed_counts
     ):
         raise InvalidInputError("the draft alters applied_proposals or board_change_counts")
     records = {member.name: member for member in _get_voters(draft, previous)}

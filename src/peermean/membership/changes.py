@@ -36,6 +36,8 @@ def apply_changes(previous: Roster, changes: RosterChanges) -> RosterDraft:
     light_members = [item for item in records.values() if isinstance(item, LightMember)]
     members = tuple(item for item in full_members if item.name in active_names)
     extension = previous.draft.get_extension()
+    if changes.renews_board:
+        extension = replace(extension, board_change_counts=(0, 0), board_base_counts=None)
     draft = RosterDraft(
         alliance=previous.draft.alliance,
         version=previous.version + 1,
@@ -48,7 +50,6 @@ def apply_changes(previous: Roster, changes: RosterChanges) -> RosterDraft:
             light_members=tuple(item for item in light_members if item.name in active_names),
             suspended_light_members=tuple(item for item in light_members if item.name not in active_names),
             key_generations=compute_key_generations(previous.draft, records),
-            board_change_counts=(0, 0) if changes.renews_board else extension.board_change_counts,
         ),
     )
     return separate_outbound_only(draft)

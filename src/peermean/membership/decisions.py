@@ -9,7 +9,10 @@ import msgspec
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError
 
+SLOT_ROLE = "manifest"
+"""That of the chain's consensus. A test pins it to `protocol.core.slots`."""
 _COMMIT_PHASE = 2
+_NIL = msgspec.Raw(msgspec.msgpack.encode(None))
 
 
 class _ValuePrefix(msgspec.Struct, array_like=True, frozen=True):
@@ -37,9 +40,16 @@ class RosterDecision(
         )
 
     def decode_value(self) -> tuple[bytes, msgspec.Raw]:
-        """Return the decided roster's ID and the encoded amendment."""
+        """Return the decided roster's ID and the encoded amendment.
+
+        A quorum also commits values that prove no version: price vectors, and the seals that name a file.
+        """
+        if self.role != SLOT_ROLE:
+            raise InvalidInputError(f"the decision has the role {self.role!r}, expected {SLOT_ROLE!r}")
         try:
             prefix = msgspec.msgpack.decode(self.value, type=_ValuePrefix)
         except (msgspec.DecodeError, RecursionError) as error:
             raise InvalidInputError(f"the decision names no roster version: {error}") from error
+        if prefix.amendment == _NIL:
+            raise InvalidInputError("the decision has no amendment")
         return prefix.roster_id, prefix.amendment

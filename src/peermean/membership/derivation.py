@@ -28,9 +28,10 @@ def derive_document(
     previous: Roster | None,
 ) -> RosterDocument:
     """Return the document of `draft`. It checks no signature."""
-    signed = draft, approvers, approval_signature, seed_signature
+    approved = draft, approvers, approval_signature
     if draft.extension is UNSET:
-        return RosterDocument(*signed, derive_graph(draft, seed_signature, previous))
+        return RosterDocument(*approved, seed_signature, derive_graph(draft, seed_signature, previous))
+    signed = *approved, _normalize_signature(seed_signature)
     seed, outbound_only = _compute_seed(seed_signature), draft.find_outbound_only_members()
     if previous is not None and _get_graph_inputs(previous.draft) == _get_graph_inputs(draft):
         neighbors, shards = previous.neighbors, previous.shard_assignment
@@ -58,9 +59,13 @@ def derive_graph(draft: RosterDraft, seed_signature: bytes, previous: Roster | N
     return neighbors
 
 
+def _normalize_signature(signature: bytes) -> bytes:
+    """Decoding and encoding again gives each signature a single encoding, and so each draft a single seed."""
+    return aggregate_signatures([signature])
+
+
 def _compute_seed(seed_signature: bytes) -> bytes:
-    # Decoding and encoding again gives each signature a single encoding, and so each draft a single seed.
-    return compute_digest("graph seed", aggregate_signatures([seed_signature]))
+    return compute_digest("graph seed", _normalize_signature(seed_signature))
 
 
 def _get_graph_inputs(draft: RosterDraft) -> object:

@@ -10,6 +10,7 @@ proposal may contain is checked here, without a clock, when it is applied.
 import math
 from collections.abc import Iterable
 from enum import StrEnum
+from fractions import Fraction
 from functools import cached_property
 
 import msgspec
@@ -179,7 +180,11 @@ def apply_proposal(previous: Roster, proposal: Proposal, seed_signers: tuple[str
         raise InvalidInputError(f"the proposal does not differ from roster version {previous.version}")
     extension = replace(draft.get_extension(), applied_proposals=applied_proposals)
     if proposal.authority is Authority.BOARD:
-        extension = replace(extension, board_change_counts=_count_board_changes(previous, proposal))
+        extension = replace(
+            extension,
+            board_change_counts=_count_board_changes(previous, proposal),
+            board_base_counts=extension.board_base_counts or _count_members(previous),
+        )
     elif proposal.authority is Authority.OWN_KEY:
         _check_own_rotation(previous, proposal)
     seed_signers = seed_signers or tuple(previous.members[index].name for index in previous.neighbors[0])
@@ -213,10 +218,18 @@ def has_changes(previous: RosterDraft, draft: RosterDraft) -> bool:
 
 
 def get_board_allowance(roster: Roster) -> tuple[int, int]:
-    """Return how many full and light members the board may change between two renewals."""
-    share = roster.policy.membership_policy.board_change_share
-    total_count = roster.member_count + len(roster.light_members)
-    return math.ceil(share * roster.member_count), math.ceil(share * total_count)
+    """Return how many full and light members the board may change between two renewals.
+
+    It falls with the number of members, and does not rise with the board's own admissions.
+    """
+    share = Fraction(str(roster.policy.membership_policy.board_change_share))
+    counts = _count_members(roster)
+    full_count, total_count = map(min, counts, roster.draft.get_extension().board_base_counts or counts)
+    return math.ceil(share * full_count), math.ceil(share * total_count)
+
+
+def _count_members(roster: Roster) -> tuple[int, int]:
+    return roster.member_count, roster.member_count + len(roster.light_members)
 
 
 def _is_address_change(old: Record, new: Record) -> bool:

@@ -89,7 +89,13 @@ def _verify_authorization(
 
 def _verify_derivation(document: RosterDocument, previous: Roster | None) -> None:
     derived = derive_document(document.draft, (), b"", document.seed_signature, previous)
-    for field, noun in (("neighbors", "graph"), ("shards", "shard assignment"), ("light_seeds", "placement")):
+    nouns = {
+        "neighbors": "graph",
+        "shards": "shard assignment",
+        "light_seeds": "placement",
+        "seed_signature": "ID",
+    }
+    for field, noun in nouns.items():
         if getattr(document, field) != getattr(derived, field):
             raise InvalidInputError(
                 f"the {noun} of roster version {document.draft.version} does not derive from its seed"

@@ -50,6 +50,8 @@ class DraftExtension(
     """The recent proposals, none of which may apply again. Older ones have expired."""
     board_change_counts: tuple[int, int] = (0, 0)
     """The full and the light members that the board has changed since its allowance was renewed."""
+    board_base_counts: tuple[int, int] | None = None
+    """The numbers of the full and of all active members before the first of those changes."""
 
 
 class RosterDraft(
@@ -120,11 +122,17 @@ class RosterDocument(
 
 
 def compute_roster_id(document: RosterDocument) -> bytes:
-    """It excludes the approvers: any quorum of approvals of one draft gives the same roster."""
+    """It excludes the approvers: any quorum of approvals of one draft gives the same roster.
+
+    The coordinators and the next seed signers derive from it. So in format 2 it covers the seed, without
+    which the proposer of a change that keeps the graph could try proposals until it likes those.
+    """
     parts = document.draft.compute_statement(), document.neighbors
     if document.draft.extension is UNSET:
         return compute_digest("roster", *parts)
-    return compute_digest("roster", *parts, document.shards or None, document.light_seeds or b"")
+    return compute_digest(
+        "roster", *parts, document.shards or None, document.light_seeds or b"", document.seed_signature
+    )
 
 
 class Roster:

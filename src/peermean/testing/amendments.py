@@ -7,7 +7,7 @@ import numpy as np
 
 from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.membership.amendments import Amendment, apply_amendment, compute_seed_statement, list_seed_sets
-from peermean.membership.decisions import RosterDecision
+from peermean.membership.decisions import SLOT_ROLE, RosterDecision
 from peermean.membership.identity import Identity
 from peermean.membership.proposals import Proposal
 from peermean.membership.roster import Roster
@@ -43,6 +43,8 @@ def decide_amendment(roster: Roster, identities: Identities, amendment: Amendmen
     """Return a commit certificate for `amendment`, without a chain. Its version starts a new chain."""
     roster_id = apply_amendment(roster, amendment).roster_id
     value = msgspec.msgpack.encode(("sharded", roster_id, amendment, Succession(seal=Seal(roster_id, ()))))
-    statement = compute_vote_statement(roster.roster_id, "slot", 0, Phase.COMMIT, compute_value_digest(value))
+    statement = compute_vote_statement(
+        roster.roster_id, SLOT_ROLE, 0, Phase.COMMIT, compute_value_digest(value)
+    )
     certificate = sign_jointly(roster, identities, statement, range(roster.quorum))
-    return RosterDecision(roster.roster_id, "slot", 0, value, *certificate)
+    return RosterDecision(roster.roster_id, SLOT_ROLE, 0, value, *certificate)

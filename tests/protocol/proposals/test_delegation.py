@@ -81,3 +81,40 @@ def test_a_rotation_needs_no_operator_and_keeps_the_proposals_and_approvals_of_t
     network.simulation.run_for(10)
     assert network.roster.get_key_generation("member-0007") == 1
     assert (list_approvers(network, own_id), list_approvers(network, other_id)) == ([7, 11], [7, 8])
+
+
+def test_a_veto_period_does_not_run_while_the_proposal_is_blocked(network):
+    """`roster pending` shows no changes of a blocked proposal, so nobody has had a reason to veto it."""
+    light_member = Identity.from_seed("light", b"l" * 32).describe_light_member()
+    addition_id = network.propose_changes(1, added=[light_member])
+    identity, now_seconds = network.simulation.identities[1], int(network.get_unix_seconds())
+    hidden = create_proposal(network.roster, identity, RosterChanges(suspended=["member-0009"]), now_seconds)
+    hidden = sign_proposal(replace(hidden, suspended=("member-0009", "light")), identity)
+    network.get_component(1)._pool.add_proposal(hidden, 1)
+    network.wait_until_known(hidden.proposal_id, network.members)
+    for member in (1, 2):
+        component = network.get_component(member)
+        component._sign_opinion(component.tallies[hidden.proposal_id], Verdict.APPROVAL)
+    network.give_verdicts(addition_id, [2])
+    advance_clocks(network, 48)
+    assert network.get_component(20).tallies[hidden.proposal_id].review_proposal()[0] == []
+    network.install_amendment(network.wait_for_amendment(), restarts=False)
+    advance_clocks(network, 47)
+    assert list_approvers(network, hidden.proposal_id) == [1, 2]
+    advance_clocks(network, 1)
+    assert network.wait_for_amendment().proposal == hidden
+
+
+def test_a_vetoed_proposal_does_not_apply_when_a_vetoer_changes_its_key(network):
+    proposal_id = network.propose_changes(1, suspended=["member-0009"])
+    network.give_verdicts(proposal_id, [2])
+    advance_clocks(network, 1)
+    network.give_verdicts(proposal_id, [5, 6, 7], Verdict.VETO)
+    advance_clocks(network, 48)
+    identity = Identity.from_seed("member-0007", b"n" * 32)
+    network.propose_changes(7, updated=[identity.describe_member(network.roster.members[7].address)])
+    amendment = network.wait_for_amendment()
+    network.simulation.crash(7)  # A node restarts to load its new key.
+    network.install_amendment(amendment, identity)
+    network.simulation.run_for(10)
+    assert list_approvers(network, proposal_id) == [1, 2]

@@ -11,7 +11,7 @@ from peermean.membership.changes import RosterChanges
 from peermean.membership.proposals import Authority, Proposal, create_proposal, sign_proposal
 from peermean.membership.roster import Roster
 from peermean.protocol.components.component import Component, FrameHandlers
-from peermean.protocol.proposals.delegation import find_approval_time, has_board_approval
+from peermean.protocol.proposals.delegation import find_approval_time, has_board_approval, is_vetoed
 from peermean.protocol.proposals.frames import Opinion, ProposalInventory, ProposalUpdate, Verdict
 from peermean.protocol.proposals.pool import ProposalPool
 from peermean.protocol.proposals.tally import Tally
@@ -110,12 +110,15 @@ class ProposalComponent(Component):
             return
         self._pool.gossip.handle_round()
         now_seconds, can_review = self.services.host.get_unix_seconds(), True
-        for tally in list(self.tallies.values()):
+        for tally in sorted(self.tallies.values(), key=self._get_review_priority, reverse=True):
             if now_seconds >= tally.proposal.expires_at:
                 self._pool.remove_proposal(tally.proposal_id)
-            elif self._is_approval_due(tally) and (tally.is_reviewed or can_review):
+            elif self._get_review_priority(tally) and (tally.is_reviewed or can_review):
                 can_review &= tally.is_reviewed  # A review takes time in proportion to the roster.
-                if tally.review_proposal()[1] is None:
+                applies = tally.review_proposal()[1] is None
+                if has_board_approval(tally):
+                    self._set_veto_period(tally, is_running=applies)
+                if applies and self._is_approval_due(tally):
                     self._sign_opinion(tally, Verdict.APPROVAL)
                     self._advance_tally(tally)
         self._sign_seed()
@@ -174,9 +177,8 @@ class ProposalComponent(Component):
             self._pool.add_opinion(tally, own_index, opinion, own_index)
 
     def _advance_tally(self, tally: Tally) -> None:
-        if tally.board_approved_at is None and has_board_approval(tally):
-            tally.board_approved_at = self.services.host.get_unix_seconds()
-            self._pool.storage.write_board_approval_time(tally)
+        if is_vetoed(tally):
+            self._set_veto_period(tally, is_running=False)
         if (
             tally.certificate is None
             and not tally.is_withdrawn
@@ -187,6 +189,19 @@ class ProposalComponent(Component):
             self._sign_seed()
             if tally.find_amendment():
                 self._notify_listeners()
+
+    def _set_veto_period(self, tally: Tally, is_running: bool) -> None:
+        if is_running != (tally.veto_period_started_at is not None):
+            started_at = self.services.host.get_unix_seconds() if is_running else None
+            self._pool.storage.write_veto_period_start(tally, started_at)
+
+    def _get_review_priority(self, tally: Tally) -> int:
+        """Return 3 for a due approval, 2 to start a veto period, 1 to check a running one, and else 0."""
+        if self._is_approval_due(tally):
+            return 3
+        if tally.certificate or tally.is_withdrawn or is_vetoed(tally) or not has_board_approval(tally):
+            return 0
+        return 2 if tally.veto_period_started_at is None else 1
 
     def _is_approval_due(self, tally: Tally) -> bool:
         if tally.certificate or any(self.services.own_index in item for item in tally.opinions.values()):

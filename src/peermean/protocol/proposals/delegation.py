@@ -23,13 +23,14 @@ def is_vetoed(tally: Tally) -> bool:
 def find_approval_time(tally: Tally, now_seconds: float) -> float | None:
     """Return the Unix time from which this node approves by itself, or None if that is not scheduled.
 
-    The veto period starts when this node has the board's approvals, so the board cannot backdate it.
+    The veto period starts when this node has the board's approvals, so the board cannot backdate it. It
+    starts again after any time in which the proposal was blocked or vetoed, and so gave no reason to object.
     """
     proposal = tally.proposal
     if tally.is_withdrawn or is_vetoed(tally):
         return None
     if proposal.authority is Authority.OWN_KEY:
         return now_seconds if now_seconds < proposal.created_at + MAX_OWN_ROTATION_AGE_SECONDS else None
-    if tally.board_approved_at is None or not has_board_approval(tally):
+    if tally.veto_period_started_at is None or not has_board_approval(tally):
         return None
-    return tally.board_approved_at + 3600 * tally.roster.policy.membership_policy.board_veto_hours
+    return tally.veto_period_started_at + 3600 * tally.roster.policy.membership_policy.board_veto_hours

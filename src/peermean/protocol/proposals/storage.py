@@ -47,8 +47,8 @@ class ProposalStorage:
             index = roster.find_index(item.name)
             if index is not None and roster.members[index].signing_key == item.signing_key:
                 tally.opinions[item.opinion.verdict][index] = item.opinion
-        if stored_time := self._read_detail(tally.proposal_id, "board-approved-at"):
-            tally.board_approved_at = float(stored_time)
+        if stored_time := self._read_detail(tally.proposal_id, "veto-period-start"):
+            tally.veto_period_started_at = float(stored_time)
         if stored_verdict := self._read_detail(tally.proposal_id, "own-verdict"):
             tally.own_verdict = Verdict(int(stored_verdict))
         return tally
@@ -58,10 +58,10 @@ class ProposalStorage:
         key = _get_key(tally.proposal_id, f"opinion/{opinion.verdict.value}/{member.name}")
         self._host.write(key, encode(_StoredOpinion(member.name, member.signing_key, opinion)))
 
-    def write_board_approval_time(self, tally: Tally) -> None:
-        self._host.write(
-            _get_key(tally.proposal_id, "board-approved-at"), repr(tally.board_approved_at).encode()
-        )
+    def write_veto_period_start(self, tally: Tally, unix_seconds: float | None) -> None:
+        tally.veto_period_started_at = unix_seconds
+        value = b"" if unix_seconds is None else repr(unix_seconds).encode()
+        self._host.write(_get_key(tally.proposal_id, "veto-period-start"), value)
 
     def write_own_verdict(self, tally: Tally, verdict: Verdict) -> None:
         """With it, the member signs again after a key rotation."""

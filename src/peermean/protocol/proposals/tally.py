@@ -18,8 +18,8 @@ class Tally:
         self.proposal_id = proposal.proposal_id
         self.opinions: dict[Verdict, dict[int, Opinion]] = {verdict: {} for verdict in Verdict}
         self.certificate: QuorumCertificate | None = None
-        self.board_approved_at: float | None = None
-        """The Unix time at which this member first had the board's approvals."""
+        self.veto_period_started_at: float | None = None
+        """The Unix time since which the proposal has the board's approvals, applies and is not vetoed."""
         self.own_verdict: Verdict | None = None
         """The operator's latest one. An approval by the node alone is none."""
         self._invalid_voters: set[int] = set()

@@ -6,11 +6,11 @@ from typing import Annotated
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
-from peermean.decoding import decode_peer_data
+from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.membership.amendments import Amendment
 from peermean.protocol.chain.checkpoint import Checkpoint
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
-from peermean.protocol.core.frames import Close
+from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.participant import Participant
 from peermean.protocol.lineage.succession import MAX_RESERVED_COUNT, Deferral, Succession
 from peermean.protocol.sharded.admission import AdmissionRequest
@@ -146,4 +146,8 @@ _value_decoder = msgspec.msgpack.Decoder(SlotValue)
 
 
 def decode_slot_value(data: bytes) -> SlotValue:
-    return decode_peer_data(data, _value_decoder, "slot value")
+    """The decoder skips surplus array elements, which every member would keep in a roster version's proof."""
+    value = decode_peer_data(data, _value_decoder, "slot value")
+    if len(data) > len(encode(value)):
+        raise ProtocolViolationError("the slot value has surplus bytes")
+    return value
