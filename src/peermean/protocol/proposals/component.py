@@ -116,8 +116,7 @@ class ProposalComponent(Component):
             elif self._get_review_priority(tally) and (tally.is_reviewed or can_review):
                 can_review &= tally.is_reviewed  # A review takes time in proportion to the roster.
                 applies = tally.review_proposal()[1] is None
-                if has_board_approval(tally):
-                    self._set_veto_period(tally, is_running=applies)
+                self._update_veto_period(tally)
                 if applies and self._is_approval_due(tally):
                     self._sign_opinion(tally, Verdict.APPROVAL)
                     self._advance_tally(tally)
@@ -177,8 +176,7 @@ class ProposalComponent(Component):
             self._pool.add_opinion(tally, own_index, opinion, own_index)
 
     def _advance_tally(self, tally: Tally) -> None:
-        if is_vetoed(tally):
-            self._set_veto_period(tally, is_running=False)
+        self._update_veto_period(tally)
         if (
             tally.certificate is None
             and not tally.is_withdrawn
@@ -190,7 +188,11 @@ class ProposalComponent(Component):
             if tally.find_amendment():
                 self._notify_listeners()
 
-    def _set_veto_period(self, tally: Tally, is_running: bool) -> None:
+    def _update_veto_period(self, tally: Tally) -> None:
+        """It starts no review, so that a frame costs no time in proportion to the roster."""
+        if not (is_vetoed(tally) or (tally.is_reviewed and has_board_approval(tally))):
+            return
+        is_running = not is_vetoed(tally) and tally.review_proposal()[1] is None
         if is_running != (tally.veto_period_started_at is not None):
             started_at = self.services.host.get_unix_seconds() if is_running else None
             self._pool.storage.write_veto_period_start(tally, started_at)

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
+from peermean.protocol.components.component import FrameHandlers
 from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core import frames
@@ -21,11 +22,13 @@ from peermean.protocol.entry.issuer import Issuer
 from peermean.protocol.entry.lane_masks import LaneMasks
 from peermean.protocol.entry.verifier import Verifier
 from peermean.protocol.lineage.lineage import Lineage
+from peermean.protocol.repair.component import RepairComponent
 from peermean.protocol.sharded.chain import ShardedChain
 from peermean.protocol.sharded.engine import ShardedEngine, ShardedLifecycle
 from peermean.protocol.sharded.pipeline import Pipeline, SessionManifest
 from peermean.protocol.sharded.slot import ShardedSlot
 from peermean.protocol.sharded.values import SlotValue
+from peermean.protocol.snapshot.component import SnapshotComponent
 
 _REFUSAL = "this member has replaced the key that the session's roster version lists"
 
@@ -63,8 +66,25 @@ class _WriterEntry(EntryComponent):
             self.reader.read_register(session_id)
 
 
+def _drop_frames(handlers: FrameHandlers) -> FrameHandlers:
+    """These handlers expect each session of the entry to be open in their own component too."""
+    return dict.fromkeys(handlers, lambda peer, frame: None)
+
+
+class _AbsentRepair(RepairComponent):
+    def get_frame_handlers(self) -> FrameHandlers:
+        return _drop_frames(super().get_frame_handlers())
+
+
+class _AbsentSnapshots(SnapshotComponent):
+    def get_frame_handlers(self) -> FrameHandlers:
+        return _drop_frames(super().get_frame_handlers())
+
+
 class _WriterPipeline(Pipeline):
     entry_class = _WriterEntry
+    repair_class = _AbsentRepair
+    snapshot_class = _AbsentSnapshots
 
     def open_session(self, session: AdmittedSession) -> None:
         self.entry.open_session(session)
