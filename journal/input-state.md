@@ -33,8 +33,8 @@ Asking only the holders would be cheaper, but they lag behind an acknowledgement
 
 ## Absence in the participation report
 
-No step waits for a member, so no result says who was absent, and the report was always empty. It now counts `no input` as an absence.
-That includes a live member that submits nothing, and misses one that submits and switches off. The signers of the result's certificate were rejected as evidence: the collector stops at a quorum, so live members would be named at random.
+No step waits for a member, so no result says who was absent, and the report was always empty. Counting `no input` as an absence named every live member that submits nothing.
+The signers of the result's certificate alone are no evidence either: the collector stops at a quorum, so live members would be named at random. [The report](alerts.md#the-report) combines both.
 
 ## Period locks after a lost disk
 

@@ -45,7 +45,7 @@ from peermean.api.documents import (
     SubmissionReceipt,
     Turnout,
 )
-from peermean.api.monitoring import Alert, AlertList
+from peermean.api.monitoring import Alert, AlertList, LinkedMember, LinkedMemberList
 from peermean.api.proposals import CreatedInvitation, ProposalInfo, ProposalList, ProposalRequest
 from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError, PeermeanError, UnavailableError
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
@@ -397,6 +397,10 @@ class Client:
     def list_alerts(self) -> list[Alert]:
         """Return the conditions of sessions that need the operator now."""
         return self._get_document("/v1/alerts", AlertList).alerts
+
+    def list_linked_members(self) -> list[LinkedMember]:
+        """Return what this member and each outbound-only one say about their nodes."""
+        return self._get_document("/v1/linked-members", LinkedMemberList).members
 
     def get_report(self, session_count: int = 20) -> ParticipationReport:
         """Return the members that were absent or accused in the last `session_count` finished sessions."""

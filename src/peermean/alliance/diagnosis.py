@@ -1,10 +1,12 @@
 """The checks of `peermean doctor`. They need no running node, and do not disturb one."""
 
 import asyncio
+import contextlib
 import errno
 import math
 import os
 import shutil
+import statistics
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
@@ -15,19 +17,26 @@ import msgspec
 from peermean.alliance.collusion import compute_exposure, compute_shift_risk
 from peermean.alliance.member_directory import MemberDirectory, is_listed
 from peermean.alliance.risks import estimate_tolerated_absence
+from peermean.alliance.survey import (
+    QuorumMargin,
+    compute_margins,
+    describe_member,
+    probe_members,
+    request_linked_members,
+)
 from peermean.api.config import NodeConfig
 from peermean.api.documents import Health, NodeInfo
+from peermean.api.monitoring import MAX_CLOCK_OFFSET_SECONDS, Alert, LinkedMember, describe_clock_offset
 from peermean.client import Client
-from peermean.errors import PeermeanError
+from peermean.errors import PeermeanError, UnavailableError
 from peermean.membership.identity import Identity
 from peermean.membership.member import Member
 from peermean.membership.roster import FAULT_BOUND, Roster
-from peermean.network.probe import Prober, ProbeResult, ProbeStatus, RosterSummary
+from peermean.network.probe import ProbeResult, ProbeStatus, RosterSummary
 from peermean.network.tls import VERSION_MISMATCH_MESSAGE
 
 MIN_FREE_BYTES = 256 * 2**20
 LOW_FREE_BYTES = 2 * 2**30
-MAX_CONCURRENT_PROBES = 64
 ASSUMED_CHEATER_SHARE = 0.05
 REQUIRED_NEIGHBOR_COUNT = 2 * FAULT_BOUND + 1
 
@@ -71,7 +80,9 @@ def diagnose_member(
             member.config.api_url, member.config.token, timeout_seconds, member.config.api_certificate_file
         ) as client:
             node, health = client.get_node(), client.get_health()
-        findings += check_node(member.config, node, health)
+            findings += check_node(member.config, node, health)
+            with contextlib.suppress(UnavailableError):  # A starting node has not loaded its sessions.
+                findings += map(describe_alert, client.list_alerts())
         neighbor_health = node.neighbors
     except PeermeanError as error:
         findings.append(Finding("error", "node-down", "node", str(error)))
@@ -82,9 +93,10 @@ def diagnose_member(
     findings.append(check_membership(roster, member.identity))
     if roster is not None and is_listed(roster, member.identity):
         findings += describe_risks(roster)
+        linked = request_linked_members(member, timeout_seconds) if probes_all_members else None
         try:
             findings += asyncio.run(
-                check_peers(roster, member.identity, timeout_seconds, probes_all_members, neighbor_health)
+                check_peers(roster, member.identity, timeout_seconds, linked, neighbor_health)
             )
         except OSError as error:  # Loading the TLS key needs a temporary file.
             findings.append(Finding("error", "disk-error", "peers", f"cannot probe the peers: {error}"))
@@ -130,6 +142,13 @@ def check_node(config: NodeConfig, node: NodeInfo, health: Health) -> Iterator[F
         yield Finding("warning", "node-warning", "node", warning)
 
 
+def describe_alert(alert: Alert) -> Finding:
+    severity: Severity = "error" if alert.kind == "delayed" else "warning"
+    return Finding(
+        severity, alert.kind, f"session {alert.session[:12]}", f"{alert.topic} {alert.period}: {alert.reason}"
+    )
+
+
 def check_membership(roster: Roster | None, identity: Identity) -> Finding:
     if roster is None:
         return Finding(
@@ -170,17 +189,17 @@ async def check_peers(
     roster: Roster,
     identity: Identity,
     timeout_seconds: float,
-    probes_all_members: bool,
+    linked: Mapping[str, LinkedMember] | None,
     neighbor_health: Mapping[str, str],
 ) -> list[Finding]:
-    """Probe this member's own public address, and its neighbors or all members.
+    """Probe this member's own public address, and its neighbors. With `linked`, probe all members.
 
     An outbound-only neighbor cannot be probed, so the node's `neighbor_health` judges it.
     """
     own_index = roster.get_index(identity.name)
     neighbors = roster.neighbors[own_index]
-    indexes = range(roster.member_count) if probes_all_members else (own_index, *neighbors)
-    results = await _probe_members(identity, [roster.members[index] for index in indexes], timeout_seconds)
+    indexes = (own_index, *neighbors) if linked is None else range(roster.member_count)
+    results = await probe_members(identity, [roster.members[index] for index in indexes], timeout_seconds)
     findings = [
         _interpret_probe(roster, roster.members[index], result, neighbor_health)
         for index, result in zip(indexes, results, strict=True)
@@ -193,20 +212,37 @@ async def check_peers(
     if usable_count < REQUIRED_NEIGHBOR_COUNT:
         message = f"{usable_count} of {len(neighbors)} are usable; a session needs {REQUIRED_NEIGHBOR_COUNT}"
         findings.append(Finding("error", "too-few-neighbors", "neighbors", message))
+    findings += check_clock(results)
+    if linked is not None:
+        members = [
+            describe_member(roster, *pair, linked) for pair in zip(roster.members, results, strict=True)
+        ]
+        findings.append(check_quorums(compute_margins(roster, members)))
     return findings
 
 
-async def _probe_members(
-    identity: Identity, members: Sequence[Member], timeout_seconds: float
-) -> list[ProbeResult]:
-    prober = Prober(identity, timeout_seconds)
-    slots = asyncio.Semaphore(MAX_CONCURRENT_PROBES)
+def check_clock(results: Sequence[ProbeResult]) -> Iterator[Finding]:
+    offsets = [-item.clock_offset_seconds for item in results if item.clock_offset_seconds is not None]
+    if (
+        len(offsets) >= REQUIRED_NEIGHBOR_COUNT
+        and abs(offset := statistics.median(offsets)) > MAX_CLOCK_OFFSET_SECONDS
+    ):
+        message = (
+            f"this host's clock is {describe_clock_offset(offset)} compared with the peers'; synchronize it"
+        )
+        yield Finding("error", "wrong-clock", "clock", message)
 
-    async def probe_member(member: Member) -> ProbeResult:
-        async with slots:
-            return await prober.probe_member(member)
 
-    return await asyncio.gather(*map(probe_member, members))
+def check_quorums(quorums: Sequence[QuorumMargin]) -> Finding:
+    hint = "see `peermean alliance status`"
+    if missing := [quorum for quorum in quorums if quorum.is_missing]:
+        message = f"{len(missing)} of {len(quorums)} are missing, such as {missing[0].describe_counts()}"
+        return Finding("error", "no-quorum", "quorum", f"{message}; {hint}")
+    smallest = min(quorums, key=lambda quorum: quorum.margin)
+    message = f"the smallest margin has {smallest.describe_counts()}"
+    if smallest.margin <= 0:
+        return Finding("warning", "quorum-at-risk", "quorum", f"{message}; {hint}")
+    return Finding("ok", "ok", "quorum", message)
 
 
 def _interpret_probe(

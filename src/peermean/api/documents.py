@@ -199,6 +199,8 @@ class MemberRecord(msgspec.Struct, frozen=True, kw_only=True):
     is_persistently_absent: bool
     accusations: list[str]
     observations: list[str]
+    delays: dict[str, int] = {}
+    """By role, how often it made this node wait in the last year although it seemed to run."""
 
 
 class ParticipationReport(msgspec.Struct, frozen=True):

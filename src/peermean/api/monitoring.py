@@ -28,6 +28,23 @@ class AlertList(msgspec.Struct, frozen=True):
     alerts: list[Alert]
 
 
+class LinkedMember(msgspec.Struct, frozen=True):
+    """What a member says about its node. Without an answer, `release` is null."""
+
+    name: str
+    release: str | None = None
+    is_ready: bool = False
+    roster_version: int = 0
+    roster_id: str = ""
+    clock_offset_seconds: float | None = None
+
+
+class LinkedMemberList(msgspec.Struct, frozen=True):
+    """This member, and the outbound-only members, which only a running node can reach."""
+
+    members: list[LinkedMember]
+
+
 def describe_clock_offset(offset_seconds: float) -> str:
     """`offset_seconds` is positive for a fast clock."""
     size = abs(offset_seconds)

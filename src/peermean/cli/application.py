@@ -59,6 +59,7 @@ def create_application(command_name: str | None) -> typer.Typer:
     if command_name == "session":
         return app
     from peermean.cli import (
+        alliance,
         backups,
         cluster,
         demo,
@@ -75,6 +76,7 @@ def create_application(command_name: str | None) -> typer.Typer:
     node.app.command("backup-key")(backups.write_backup_key)
     node.app.command("decrypt-backup")(backups.write_decrypted_backup)
     app.add_typer(node.app, name="node")
+    app.add_typer(alliance.app, name="alliance")
     app.add_typer(tokens.app, name="token")
     app.add_typer(cluster.app, name="cluster")
     roster.app.command("propose")(proposals.propose_changes)

@@ -13,18 +13,19 @@ from peermean.cli.common import (
     print_table,
 )
 
+DEFAULT_PROBE_SECONDS = 5.0
+ProbeTimeoutOption = Annotated[float, typer.Option("--timeout", min=0.1, help="Seconds for each probe.")]
+
 
 def run_doctor(
     probes_all_members: Annotated[
-        bool, typer.Option("--all", help="Probe every member, not only the neighbors.")
+        bool, typer.Option("--all", help="Probe every member, and check the quorums.")
     ] = False,
-    timeout_seconds: Annotated[
-        float, typer.Option("--timeout", min=0.1, help="Seconds for each probe.")
-    ] = 5.0,
+    timeout_seconds: ProbeTimeoutOption = DEFAULT_PROBE_SECONDS,
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
     as_json: JsonOption = False,
 ) -> None:
-    """Check the keys, disk, roster, node and neighbors. Exits with 1 if a finding is an error."""
+    """Check the keys, disk, roster, node, alerts and neighbors. Exits with 1 if a finding is an error."""
     from peermean.alliance.diagnosis import diagnose_member
 
     findings = diagnose_member(config_file, timeout_seconds, probes_all_members)

@@ -15,6 +15,7 @@ from peermean.cli.common import (
     print_json,
     print_table,
 )
+from peermean.cli.doctor import DEFAULT_PROBE_SECONDS
 from peermean.cli.sessions import SHORT_ID_LENGTH
 from peermean.client import Client
 from peermean.node.http.openapi import build_openapi_document
@@ -76,25 +77,22 @@ def show_report(
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
     as_json: JsonOption = False,
 ) -> None:
-    """List the members that were absent or accused in recent sessions: candidates for suspension."""
+    """List the members that cheated, were slow or stayed off, and what to do about each."""
     with Client.from_config(config_file) as client:
         report = client.get_report(session_count)
     if as_json:
         print_json(report)
         return
-    print(f"Sessions covered: {report.session_count}. Members absent or accused: {len(report.members)}")
-    rows = [
-        (
-            member.name,
-            f"{member.absent_count} of {member.session_count}",
-            "yes" if member.is_persistently_absent else "no",
-            len(member.accusations),
-            "; ".join(member.observations),
-        )
-        for member in report.members
-    ]
+    from peermean.alliance.advice import advise_on_members
+
+    rows = advise_on_members(config_file, report.members, DEFAULT_PROBE_SECONDS)
+    print(f"Sessions covered: {report.session_count}. Members that need attention: {len(rows)}")
     if rows:
-        print_table(("member", "absent", "persistently", "certified accusations", "seen by this node"), rows)
+        print_table(("member", "action", "cause"), rows)
+    if other_count := len(report.members) - len(rows):
+        print(
+            f"{other_count} others missed a session or were slow, which needs no action; --json lists them."
+        )
 
 
 @app.command("exposure")

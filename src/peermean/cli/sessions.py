@@ -275,6 +275,8 @@ def _print_session(session: SessionInfo, as_json: bool) -> None:
     if session.age_seconds is not None:
         awaited_names = ", ".join(session.awaited_members) or "no particular member"
         lines.append(f"Waiting:   {session.age_seconds} s since the close, now for {awaited_names}")
+    if session.status == "delayed":
+        lines.append("           `peermean alliance status` lists every unreachable member")
     if session.finished_at is not None:
         lines.append(f"Finished:  {datetime.fromtimestamp(session.finished_at, UTC):%Y-%m-%d %H:%M:%S} UTC")
     lines += [f"Observed:  {item.member}: {item.description}" for item in session.observations]

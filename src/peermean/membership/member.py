@@ -9,7 +9,7 @@ import msgspec
 from nacl.bindings import crypto_scalarmult
 from nacl.exceptions import CryptoError
 
-from peermean.addresses import parse_address
+from peermean.addresses import WILDCARD_HOSTS, parse_address
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.multisignatures import verify_possession
 from peermean.crypto.signatures import verify_signature
@@ -21,7 +21,6 @@ MAX_LIGHT_MEMBER_COUNT = 131_072
 EXCHANGE_KEY_SIZE = 32
 MEMBER_ID_SIZE = 8
 
-_WILDCARD_HOSTS = ("0.0.0.0", "::")
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 
 
@@ -94,7 +93,7 @@ def validate_name(name: str) -> None:
 
 def validate_public_address(address: str) -> None:
     host, port = parse_address(address)
-    if host in _WILDCARD_HOSTS or port == 0:
+    if host in WILDCARD_HOSTS or port == 0:
         raise InvalidInputError(
             f"other members cannot dial the address {address}; give the public host and port"
         )

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable
 
-from peermean.addresses import parse_address
+from peermean.addresses import parse_listen_address
 from peermean.membership.member import Member
 from peermean.network.framing import HELLO_FRAME
 from peermean.network.guests import GuestServer
@@ -38,9 +38,11 @@ class Listener:
 
     async def start(self, address: str) -> int:
         """Listen on `address` and return the bound port."""
+        host, port = parse_listen_address(address)
         self._server = await asyncio.get_running_loop().create_server(
             lambda: _InboundConnection(self._accept_connection),
-            *parse_address(address),
+            host,
+            port,
             backlog=ACCEPT_BACKLOG,
         )
         return int(self._server.sockets[0].getsockname()[1])

@@ -20,6 +20,7 @@ from peermean.node.automation.schedules import ScheduleStore
 from peermean.node.automation.webhooks import WebhookSender
 from peermean.node.monitoring.alerts import AlertMonitor
 from peermean.node.monitoring.clock_monitor import ClockMonitor
+from peermean.node.monitoring.delay_log import DelayLog
 from peermean.node.owner.earlier_results import EarlierResultExchange
 from peermean.node.owner.private_text import render_message
 from peermean.node.owner.proposals import list_veto_warnings
@@ -74,6 +75,7 @@ class Node:
         self.engines.transport.is_node_ready = lambda: self.get_health().status == "ready"
         self.clock = ClockMonitor(self.engines)
         self.alerts = AlertMonitor(self.engines, self.sessions, self.clock, config.closing_alert_hours)
+        self.delays = DelayLog(self.engines, self.store)
         self.webhooks = [
             WebhookSender(webhook, identity.name, self.sessions, self.store, self.engines, self.alerts)
             for webhook in config.webhooks
@@ -106,6 +108,7 @@ class Node:
             for roster_version in self.engines.versions:
                 self.engines.session_log.log_slow_sessions(roster_version.engine.owner)
             self._reclaim_instances()
+            self.delays.collect_delays()
             self.sessions.record_catch_ups()
             if (status := self.get_health().status) in ("ready", "starting"):
                 await self._automation.run_due_actions(can_announce=status == "ready")

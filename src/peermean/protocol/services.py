@@ -1,6 +1,6 @@
 """What all components and slots of one engine share."""
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -20,6 +20,7 @@ from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.liveness.vote_witnesses import VoteWitnesses
 
 MAX_OBSERVATIONS = 64
+MAX_QUEUED_DELAYS = 256
 
 
 @dataclass(frozen=True)
@@ -40,6 +41,8 @@ class Services:
     queue_own_frame: Callable[[BaseFrame], None]
     lineage: Lineage
     observation_listeners: list[Callable[[int, str], None]] = field(default_factory=list)
+    delays: deque[tuple[int, str]] = field(default_factory=lambda: deque(maxlen=MAX_QUEUED_DELAYS))
+    """Each member that was slow while it seemed to run, with its role. The host drains it for the owner."""
 
     @cached_property
     def own_index(self) -> int:

@@ -32,7 +32,7 @@ from peermean.api.documents import (
     TemplateQuery,
     TopicQuery,
 )
-from peermean.api.monitoring import AlertList
+from peermean.api.monitoring import AlertList, LinkedMemberList
 from peermean.api.proposals import InvitationQuery, ProposalList, ProposalQuery
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError, LimitExceededError
@@ -55,6 +55,7 @@ from peermean.node.http.requests import (
     decompress_body,
     estimate_arrival_time,
 )
+from peermean.node.monitoring.linked_members import list_linked_members
 from peermean.node.node import SOFTWARE_VERSION, Node
 from peermean.node.owner.invitations import InvitationService
 from peermean.node.owner.proposals import ProposalService
@@ -131,9 +132,14 @@ class _Handlers:
     async def list_alerts(self, request: web.Request) -> web.Response:
         return _encode_response(AlertList(self._node.alerts.list_alerts()))
 
+    async def list_linked_members(self, request: web.Request) -> web.Response:
+        members = await list_linked_members(self._node.engines, self._node.clock)
+        return _encode_response(LinkedMemberList(members))
+
     async def get_report(self, request: web.Request) -> web.Response:
         session_count = _parse_query(request, ReportQuery).sessions
-        return _encode_response(await build_participation_report(self._sessions, session_count))
+        delays = self._node.delays.count_delays()
+        return _encode_response(await build_participation_report(self._sessions, session_count, delays))
 
     async def get_exposure(self, request: web.Request) -> web.Response:
         return _encode_response(self._sessions.build_exposure_report())

@@ -28,6 +28,7 @@ _VIEWER_OPERATIONS = {
     "get_spec",
     "get_template",
     "list_alerts",
+    "list_linked_members",
     "list_proposals",
     "list_schedules",
     "list_sessions",

@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from peermean.api import documents, proposals
-from peermean.api.monitoring import AlertList
+from peermean.api.monitoring import AlertList, LinkedMemberList
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.files.reports.comparisons import Comparison
@@ -58,9 +58,16 @@ ENDPOINTS = (
     Endpoint("GET", "/v1/alerts", "list_alerts", "The sessions that need the operator now.", (AlertList,)),
     Endpoint(
         "GET",
+        "/v1/linked-members",
+        "list_linked_members",
+        "The releases, clocks and readiness of this member and the outbound-only ones.",
+        (LinkedMemberList,),
+    ),
+    Endpoint(
+        "GET",
         "/v1/report",
         "get_report",
-        "The members that were absent or accused in recent sessions.",
+        "The members that were absent, accused or slow in recent sessions.",
         (documents.ParticipationReport,),
         queries=(documents.ReportQuery,),
     ),

@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain.base import BaseChain
-from peermean.protocol.core.quorum import RECEIPT_THRESHOLD, format_member_names
+from peermean.protocol.core.quorum import format_member_names
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, OUTAGE_SECONDS
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.services import Services
@@ -49,7 +49,10 @@ def build_status(
         phase, reason, closed_seconds, endpoints = get_running_state()
         if reason and record.signed_cancellation is not None:
             reason += "; the organizer's cancellation takes effect when a quorum agrees before any opening"
-        age_seconds, awaited_names = int(closed_seconds), _list_awaited_names(services, endpoints)
+        age_seconds, awaited_names = (
+            int(closed_seconds),
+            _list_awaited_names(services, endpoints, bool(reason)),
+        )
         status = "delayed" if reason else "running"
     else:
         status, phase = "open", "submission"
@@ -87,12 +90,12 @@ def describe_delay(services: Services, step_reason: str | None, elapsed_seconds:
     return "; ".join(filter(None, reasons)) or None
 
 
-def _list_awaited_names(services: Services, endpoints: Iterable[Endpoint]) -> list[str]:
-    """Every vote also awaits the neighbors that are down, if too few others can witness it."""
-    down_neighbors = services.failure_detector.list_down_neighbors()
-    members = down_neighbors if len(services.neighbors) - len(down_neighbors) < RECEIPT_THRESHOLD else []
-    for endpoint in endpoints:
-        members += endpoint.list_missing_members()
+def _list_awaited_names(services: Services, endpoints: Iterable[Endpoint], is_delayed: bool) -> list[str]:
+    """A delayed session names only members that are down, because the live ones are waiting too."""
+    if is_delayed:
+        members = [member for member, state in services.failure_detector.peers.items() if state.is_down]
+    else:
+        members = [member for endpoint in endpoints for member in endpoint.list_missing_members()]
     members = [member for member in dict.fromkeys(members) if member != services.own_index]
     return [services.roster.members[member].name for member in members[:MAX_AWAITED_MEMBER_COUNT]]
 

@@ -360,6 +360,8 @@ class Submitter:
             self._issuers.record_outage(scope)
             self._remove_operation(operation)
         elif age > (0 if is_down else timeout):
+            if not (is_down or has_offered):  # After the offer, the holders can be the cause too.
+                self._services.delays.append((scope.issuer, "mask issuer"))
             self._replace_issuer(operation, dealing, Cause.INVALID)
 
     def _replace_issuer(self, operation: _Operation, dealing: InputDealing, cause: Cause) -> None:

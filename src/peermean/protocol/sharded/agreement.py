@@ -6,6 +6,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from peermean.crypto.hashing import compute_digest
+from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain.parts import PartLoader
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.consensus.replica import Consensus
@@ -14,12 +15,15 @@ from peermean.protocol.core.frames import encode
 from peermean.protocol.core.quorum import QuorumCertificate
 from peermean.protocol.core.slots import MANIFEST_ROLE
 from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
+from peermean.protocol.core.timeouts import VIEW_ROUND_TRIPS
 from peermean.protocol.sharded.released_values import ReleasedValue, decode_any_slot_value
 from peermean.protocol.sharded.rules import SlotRules
 from peermean.protocol.sharded.values import Agenda, SlotValue
 
 MAX_EXEMPTING_PROPOSALS = 2
 """Members can disagree on `Agenda.exempt_ids`. After this many failed proposals, a slot may omit them."""
+SLOW_VIEW_ROUND_TRIPS = VIEW_ROUND_TRIPS // 4
+"""It is below the timeout of a view's voting, and above the time to skip a coordinator that is down."""
 
 
 class AgendaAgreement(Subject[SlotValue]):
@@ -38,6 +42,10 @@ class AgendaAgreement(Subject[SlotValue]):
         self.has_work = False
         """Whether this member expects a decision, and therefore replaces a silent coordinator."""
         self.proposed_views: set[int] = set()
+        self.slow_leaders: list[int] = []
+        """The coordinators of the ended views that took `SLOW_VIEW_ROUND_TRIPS` or more."""
+        self._view_start: tuple[int, float] | None = None
+        """The current view's coordinator, and the monotonic time at which it began."""
         self._parts = parts
         self._cancelled_ids: set[bytes] = set()
         """Those whose cancellation had arrived when the view began. Its coordinator has had it too."""
@@ -62,7 +70,17 @@ class AgendaAgreement(Subject[SlotValue]):
         self.context.call_soon(self.consensus.start)  # A member also votes on what it would not propose yet.
         return value
 
+    def end_view(self) -> None:
+        if self._view_start is not None and len(self.slow_leaders) <= FAULT_BOUND:
+            leader, started_seconds = self._view_start
+            elapsed_seconds = self.context.get_monotonic_seconds() - started_seconds
+            if elapsed_seconds >= SLOW_VIEW_ROUND_TRIPS * self.context.get_round_trip_seconds():
+                self.slow_leaders.append(leader)
+        self._view_start = None
+
     def handle_view(self, view: int, leader: int) -> None:
+        self.end_view()
+        self._view_start = leader, self.context.get_monotonic_seconds()
         self._propose = self._pending_validation = None
         self._cancelled_ids = set(self.rules.list_cancelled_sessions())
 

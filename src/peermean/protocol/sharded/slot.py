@@ -10,6 +10,7 @@ from functools import partial
 
 import numpy as np
 
+from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain.refusals import HALF_OPENED_REASON
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.quorum import decode_bitmap, encode_bitmap
@@ -78,6 +79,7 @@ class ShardedSlot(Endpoint):
     def apply_decision(self, decision: Decision, value: SlotValue) -> None:
         self.decided = value
         self.agreement.consensus.adopt_decision(decision)
+        self._record_delays()
         if joint_ids := [
             item.admission.session_id for item in value.openings if not item.needs_price_agreement
         ]:
@@ -129,6 +131,15 @@ class ShardedSlot(Endpoint):
         for endpoint in (*self.runs, self):
             self._shared.router.remove_endpoint(endpoint)
         self._shared.services.counters["ended_instances"] += bool(self.runs)
+
+    def _record_delays(self) -> None:
+        """Many slow views in one slot mean that a quorum was missing, which is no coordinator's fault."""
+        self.agreement.end_view()
+        if len(leaders := self.agreement.slow_leaders) <= FAULT_BOUND:
+            services = self._shared.services
+            services.delays.extend(
+                (leader, "coordinator") for leader in leaders if leader != services.own_index
+            )
 
     def _split_run(self, value: SlotValue, joint_run: ResultRun) -> None:
         self._is_joint_run_late = True

@@ -26,9 +26,16 @@ function formatAbsences(absentCount, member) {
   ];
 }
 
+function formatDelays(delays) {
+  return Object.entries(delays)
+    .map(([role, count]) => `${formatCount(count, "time")} as ${role}`)
+    .join("; ");
+}
+
 const REPORT_COLUMNS = [
   { title: "Member", key: "name", isText: true },
   { title: "Absent", key: "absent_count", format: formatAbsences },
+  { title: "Slow", key: "delays", isText: true, format: formatDelays },
   { title: "Certified accusations", key: "accusations", isText: true, format: (texts) => texts.join("; ") },
   { title: "Seen by this node only", key: "observations", isText: true, format: (texts) => texts.join("; ") },
 ];
@@ -43,8 +50,8 @@ function createReport() {
     const scope = `in the last ${formatCount(sessionCount, "finished session")}`;
     summary.textContent =
       members.length === 0
-        ? `No member was absent or accused ${scope}.`
-        : `Members that were absent or accused ${scope}. ${ADVICE}`;
+        ? `No member was absent, slow or accused ${scope}.`
+        : `Members that were absent, slow or accused ${scope}. ${ADVICE}`;
     table.element.hidden = members.length === 0;
     if (JSON.stringify(members) !== shownText) table.setRows(members);
     shownText = JSON.stringify(members);

@@ -1,0 +1,163 @@
+"""The state of the alliance as one member sees it now, and the margin to each quorum.
+
+The command's own process probes the members, so a survey works while the node is down, and neither opens nor
+delays any of its links. Only outbound-only members are asked through the node, which has a link to each.
+Light members are off most of the time and belong to no quorum, so they are only counted.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Literal
+
+import msgspec
+
+from peermean.alliance.member_directory import MemberDirectory, is_listed
+from peermean.api.monitoring import LinkedMember
+from peermean.client import Client
+from peermean.crypto.sharing.parameters import READ_QUORUM, WRITE_QUORUM
+from peermean.errors import ForbiddenError, PeermeanError
+from peermean.membership.identity import Identity
+from peermean.membership.member import Member
+from peermean.membership.roster import Roster
+from peermean.network.limits import reserve_descriptors
+from peermean.network.probe import Prober, ProbeResult, ProbeStatus
+from peermean.node.monitoring.linked_members import describe_response
+
+MAX_CONCURRENT_PROBES = 512
+"""All members that are down then time out together, in an alliance of 1,000 that still has its quorums."""
+NODE_POLL_SECONDS = 5.0
+"""How long the node waits for a paused outbound-only member."""
+
+MemberState = Literal["ready", "not ready", "other roster", "unreachable", "unknown"]
+
+
+class MemberStatus(msgspec.Struct, frozen=True):
+    """`release` and the clock are the member's own claims. The offset is relative to this host's clock."""
+
+    name: str
+    state: MemberState
+    detail: str = ""
+    release: str | None = None
+    clock_offset_seconds: float | None = None
+
+
+class QuorumMargin(msgspec.Struct, frozen=True):
+    """The vote counts members, and a shard counts share indexes, of which one member can hold several.
+
+    The quorum is missing if `margin` plus `unknown_count` is negative.
+    """
+
+    name: str
+    available_count: int
+    required_count: int
+    margin: int
+    unknown_count: int
+
+    @property
+    def is_missing(self) -> bool:
+        return self.margin + self.unknown_count < 0
+
+    def describe_counts(self) -> str:
+        return f"{self.name}: {self.available_count} available, {self.required_count} required"
+
+
+class AllianceStatus(msgspec.Struct, frozen=True):
+    roster_version: int
+    light_member_count: int
+    members: list[MemberStatus]
+    quorums: list[QuorumMargin]
+
+
+def survey_alliance(member: MemberDirectory, timeout_seconds: float) -> AllianceStatus:
+    roster = load_own_roster(member)
+    members = survey_members(member, roster, roster.members, timeout_seconds)
+    margins = compute_margins(roster, members)
+    return AllianceStatus(roster.version, len(roster.light_members), members, margins)
+
+
+def survey_members(
+    member: MemberDirectory, roster: Roster, members: Sequence[Member], timeout_seconds: float
+) -> list[MemberStatus]:
+    """Return the status of each of `members`, which are full members of `roster`."""
+    with ThreadPoolExecutor(1) as executor:
+        request = executor.submit(request_linked_members, member, timeout_seconds)
+        results = asyncio.run(probe_members(member.identity, members, timeout_seconds))
+    linked = request.result()
+    return [describe_member(roster, *pair, linked) for pair in zip(members, results, strict=True)]
+
+
+async def probe_members(
+    identity: Identity, members: Sequence[Member], timeout_seconds: float
+) -> list[ProbeResult]:
+    prober = Prober(identity, timeout_seconds)
+    probe_count = max(reserve_descriptors(MAX_CONCURRENT_PROBES), 1)
+    semaphore = asyncio.Semaphore(probe_count)
+    # A probe resolves and connects in a thread, and the default pool has at most 32.
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(probe_count))
+
+    async def probe_member(member: Member) -> ProbeResult:
+        async with semaphore:
+            return await prober.probe_member(member)
+
+    return await asyncio.gather(*map(probe_member, members))
+
+
+def request_linked_members(member: MemberDirectory, timeout_seconds: float) -> dict[str, LinkedMember]:
+    """Return the node's view of itself and of the outbound-only members, or nothing if it is down."""
+    config = member.config
+    with (
+        contextlib.suppress(PeermeanError),
+        Client(
+            config.api_url, config.token, timeout_seconds + NODE_POLL_SECONDS, config.api_certificate_file
+        ) as client,
+    ):
+        return {item.name: item for item in client.list_linked_members()}
+    return {}
+
+
+def describe_member(
+    roster: Roster, member: Member, result: ProbeResult, linked: Mapping[str, LinkedMember]
+) -> MemberStatus:
+    """`linked` takes precedence, because a router may not forward the probe of the member's own address."""
+    if item := linked.get(member.name):
+        if item.release is None:
+            return MemberStatus(member.name, "unreachable", "outbound-only, and silent")
+    elif result.status is ProbeStatus.OUTBOUND_ONLY:
+        return MemberStatus(member.name, "unknown", "outbound-only, and this node has no link to ask it")
+    elif result.response is None:
+        cause = "no TCP connection" if result.status is ProbeStatus.UNREACHABLE else result.status
+        return MemberStatus(member.name, "unreachable", ": ".join(filter(None, (cause, result.detail))))
+    else:
+        item = describe_response(member.name, result.response, result.clock_offset_seconds or 0.0)
+    state: MemberState = "ready" if item.is_ready else "not ready"
+    detail, version = "", item.roster_version
+    if version < roster.version or (version == roster.version and item.roster_id != roster.roster_id.hex()):
+        state, detail = "other roster", f"version {version} ({item.roster_id[:16]})"
+    return MemberStatus(member.name, state, detail, item.release, item.clock_offset_seconds)
+
+
+def compute_margins(roster: Roster, members: Sequence[MemberStatus]) -> list[QuorumMargin]:
+    """`members` are all full members, in the roster's order."""
+    ready, unknown = (
+        [index for index, member in enumerate(members) if member.state == state]
+        for state in ("ready", "unknown")
+    )
+    margins = [QuorumMargin("vote", len(ready), roster.quorum, len(ready) - roster.quorum, len(unknown))]
+    for index, shard in enumerate(roster.shard_assignment.shards):
+        count, unknown_count = shard.count_share_indexes(ready), shard.count_share_indexes(unknown)
+        margins += [
+            QuorumMargin(f"shard {index} {name}", count, quorum, count - quorum, unknown_count)
+            for name, quorum in (("read", READ_QUORUM), ("write", WRITE_QUORUM))
+        ]
+    return margins
+
+
+def load_own_roster(member: MemberDirectory) -> Roster:
+    roster = member.load_latest_roster()
+    if roster is None or not is_listed(roster, member.identity):
+        raise ForbiddenError(
+            "only a full member of the newest roster can probe the others; run `peermean doctor`"
+        )
+    return roster

@@ -1,0 +1,150 @@
+"""`alliance status`, `doctor --all`, `session status` and `node report` on node processes."""
+
+import asyncio
+import json
+import signal
+import socket
+import subprocess
+from importlib.metadata import version
+
+import pytest
+
+from peermean.alliance.survey import MAX_CONCURRENT_PROBES, MemberStatus, compute_margins, probe_members
+from peermean.cli.common import ExitCode
+from peermean.membership.identity import Identity
+from peermean.membership.roster import create_local_roster
+from peermean.network.probe import Prober, ProbeStatus
+from tests.alliance.support import run_alliance
+from tests.alliance.test_live_changes import COMMAND, kill_nodes, open_directory, run_doctor
+from tests.cli.support import run_command
+from tests.node.support import finish_session, open_session, run_cluster, wait_until
+from tests.node.test_acknowledged_inputs import pause_nodes
+from tests.node.test_alerts import CLOCK_OFFSET_SECONDS, shift_clock
+from tests.node.test_recovery import stop_node
+
+
+def run_status(node, *options, expected_code=ExitCode.SUCCESS):
+    arguments = [*COMMAND, "alliance", "status", "--config", node.config_file, *options]
+    process = subprocess.run(arguments, capture_output=True, text=True)
+    assert process.returncode == expected_code, process.stdout + process.stderr
+    return json.loads(process.stdout) if "--json" in options else process.stdout
+
+
+def get_states(status):
+    return {member["name"]: member["state"] for member in status["members"] if member["state"] != "ready"}
+
+
+def test_every_diagnostic_names_the_stopped_members_of_a_delayed_session(tmp_path):
+    with run_cluster(tmp_path, node_count=16) as cluster:
+        node, clients = cluster.nodes[0], [item.create_client() for item in cluster.nodes]
+        status = run_status(node, "--json")
+        assert {(item["state"], item["release"]) for item in status["members"]} == {
+            ("ready", version("peermean"))
+        }
+        assert [item["margin"] for item in status["quorums"]] == [16 - 11] + [64 - 36, 64 - 45] * 4
+        session_id, market = open_session(clients, seed=1)
+        stopped_names = {item.name for item in cluster.nodes[10:]}
+        kill_nodes(cluster.nodes[10:])
+        clients[0].close_session(session_id)
+        for item, client in zip(cluster.nodes[:10], clients, strict=False):
+            wait_until(lambda client=client: client.get_session(session_id).status == "delayed")
+            awaited_names = set(client.get_session(session_id).awaited_members)
+            assert stopped_names & set(item.neighbors) <= awaited_names <= stopped_names
+
+        findings = run_doctor(node, ExitCode.FAILURE)
+        assert (findings[f"session {session_id[:12]}"], findings["quorum"]) == ("delayed", "no-quorum")
+        status = run_status(node, "--json", expected_code=ExitCode.FAILURE)
+        assert get_states(status) == dict.fromkeys(stopped_names, "unreachable")
+        shards = open_directory(node).load_latest_roster().shard_assignment.shards
+        counts = [sum(holder < 10 for holder in shard.holders) for shard in shards]
+        expected = [10 - 11] + [count - quorum for count in counts for quorum in (36, 45)]
+        assert [item["margin"] for item in status["quorums"]] == expected
+        output = run_status(node, expected_code=ExitCode.FAILURE)
+        assert "10 ready, 6 unreachable" in output
+        assert "alliance status" in run_command("session", "status", session_id, "--config", node.config_file)
+        cluster.start()
+        finish_session(clients, session_id, market)
+
+
+def test_status_shows_a_wrong_clock_and_asks_the_node_about_outbound_only_members(tmp_path, monkeypatch):
+    with run_alliance(tmp_path, node_count=12) as alliance:
+        observer, fast, outbound = alliance.nodes[0], alliance.nodes[1], alliance.nodes[11]
+        alliance.install_version(
+            alliance.assemble_amendment(updated=[open_directory(outbound).create_request(None)])
+        )
+        with shift_clock(alliance.cluster, fast, tmp_path, CLOCK_OFFSET_SECONDS):
+            status = wait_until(lambda: not get_states(item := run_status(observer, "--json")) and item)
+            offsets = {item["name"]: round(item["clock_offset_seconds"], -1) for item in status["members"]}
+            assert offsets == dict.fromkeys(offsets, 0) | {fast.name: CLOCK_OFFSET_SECONDS}
+            assert "8.0 h fast" in run_status(observer)
+            with monkeypatch.context() as patch:
+                patch.setenv("PYTHONPATH", str(tmp_path))
+                assert run_doctor(fast, ExitCode.FAILURE)["clock"] == "wrong-clock"
+        alliance.cluster.start()
+        with pause_nodes([outbound]):
+            assert get_states(run_status(observer, "--json")) == {outbound.name: "unreachable"}
+        stop_node(observer, signal.SIGTERM)
+        assert get_states(run_status(observer, "--json")) == {
+            observer.name: "unreachable",
+            outbound.name: "unknown",
+        }
+
+
+def test_report_advises_suspension_only_for_a_node_that_stays_off(tmp_path):
+    with run_cluster(tmp_path / "cluster", node_count=12) as cluster:
+        observer, paused, gone = cluster.nodes[1], cluster.nodes[10], cluster.nodes[11]
+        clients = [node.create_client() for node in cluster.nodes[:9]]  # Member 9 runs, and never submits.
+        stop_node(gone, signal.SIGTERM)
+        for seed, day in enumerate((-2, -1)):
+            with shift_clock(cluster, observer, tmp_path, 86_400 * day):
+                finish_session(clients, *open_session(clients, seed))
+        cluster.start([observer.name])
+        assert not any(member.is_persistently_absent for member in clients[1].get_report().members)
+        with pause_nodes([paused]):
+            for seed in range(2, 6):
+                finish_session(clients, *open_session(clients, seed))
+        wait_until(lambda: paused.create_client().get_health().status == "ready")
+        output = run_command("node", "report", "--config", observer.config_file)
+        assert [line.split()[0] for line in output.splitlines() if "suspension" in line] == [gone.name]
+
+
+def test_report_names_a_coordinator_that_only_wastes_time(tmp_path):
+    with run_cluster(tmp_path, cheaters={"stalling-leader": 1}) as cluster:
+        (cheater,) = [node for node in cluster.nodes if node.cheater]
+        clients = [node.create_client() for node in cluster.nodes if node is not cheater]
+        for seed in range(40):  # Each session has two slots, whose first coordinators are drawn.
+            finish_session(clients, *open_session(clients, seed, lane_count=10))
+            records = {member.name: member for member in clients[1].get_report(1).members}
+            if cheater.name in records and records[cheater.name].delays.get("coordinator"):
+                break
+        else:
+            pytest.fail("the report never named the stalling coordinator")
+        assert records[cheater.name].accusations == records[cheater.name].observations == []
+
+
+def test_light_members_belong_to_no_quorum():
+    full, light = ([Identity.generate(f"{kind}-{index}") for index in range(9)] for kind in ("full", "light"))
+    roster = create_local_roster(
+        full, [f"127.0.0.1:{index + 1}" for index in range(9)], light_identities=light
+    )
+    margins = compute_margins(roster, [MemberStatus(member.name, "ready") for member in roster.members])
+    assert [item.available_count for item in margins] == [9] + [64] * 8
+
+
+def test_silent_members_time_out_together(monkeypatch):
+    member_count = 1000
+    running_counts, probe_member = [0], Prober.probe_member
+
+    async def count_probe(prober, member):
+        running_counts.append(running_counts[-1] + 1)
+        result = await probe_member(prober, member)
+        running_counts.append(running_counts[-1] - 1)
+        return result
+
+    monkeypatch.setattr(Prober, "probe_member", count_probe)
+    with socket.create_server(("127.0.0.1", 0), backlog=member_count) as server:
+        identity = Identity.generate("silent")
+        members = [identity.describe_member(f"127.0.0.1:{server.getsockname()[1]}")] * member_count
+        results = asyncio.run(probe_members(identity, members, 1))
+    assert {result.status for result in results} <= {ProbeStatus.UNRESPONSIVE, ProbeStatus.UNREACHABLE}
+    assert max(running_counts) == MAX_CONCURRENT_PROBES > member_count // 2
