@@ -134,8 +134,9 @@ def test_closes_at_needs_most_clocks_but_not_the_organizer(network):
 @pytest.mark.parametrize("grace_seconds", [0, 5])
 def test_grace_period_lets_a_request_in_flight_complete(network, grace_seconds):
     session_id = network.open_session(OTHERS, grace_seconds=grace_seconds)
-    network.simulation.partition([MEMBER], OTHERS)
     call = network.submit_input(MEMBER, session_id)
+    network.simulation.run_for(2 * network.simulation.max_delay_seconds)
+    network.simulation.partition([MEMBER], OTHERS)
     network.close_session(session_id)
     network.simulation.run_for(1)
     network.simulation.heal()

@@ -58,6 +58,8 @@ class SessionState:
     stage: SessionStage = SessionStage.ADMITTED
     session: AdmittedSession | None = None
     terms: SessionTerms | None = None
+    min_wait_seconds: float = 0.0
+    """From the close to the freeze, for the reports of pending requests to arrive."""
 
 
 class AdmittedSessions:
@@ -137,20 +139,29 @@ class AdmittedSessions:
             self._host.job_guard.run_job(partial(self._open_session, session_id), ("session", session_id))
         return session_ids
 
-    def close_sessions(self, eligibility: Eligibility, migrating_ids: Container[bytes]) -> None:
-        """Freeze the sessions with a valid close after their grace period, except for `migrating_ids`."""
+    def close_sessions(
+        self, eligibility: Eligibility, migrating_ids: Container[bytes], is_awaited: Callable[[bytes], bool]
+    ) -> None:
+        """Freeze the sessions with a valid close, except for `migrating_ids`.
+
+        Within its grace period, a session waits for the reports of pending requests, and while `is_awaited`.
+        """
+        report_seconds = ANSWER_ROUND_TRIPS * self._services.clock.round_trip_seconds
         for session_id in self.list_sessions(SessionStage.OPEN):
             if eligibility.is_closed(self._registry.unfinished[session_id]):
                 self._registry.mark_closed(session_id)  # A clock that is set back must not reopen it.
                 self._apply_event(session_id, SessionEvent.CLOSE_VERIFIED)
                 if grace_seconds := self._get_grace_seconds(session_id):
-                    self._host.call_later(grace_seconds, self._on_timeout)
-        session_ids = [
-            session_id
-            for session_id in self.list_sessions(SessionStage.CLOSING)
-            if self.get_stage_seconds(session_id) >= self._get_grace_seconds(session_id)
-            and session_id not in migrating_ids
-        ]
+                    self.states[session_id].min_wait_seconds = min(report_seconds, grace_seconds)
+                    for delay_seconds in (self.states[session_id].min_wait_seconds, grace_seconds):
+                        self._host.call_later(delay_seconds, self._on_timeout)
+        session_ids = []
+        for session_id in self.list_sessions(SessionStage.CLOSING):
+            wait_seconds = self.states[session_id].min_wait_seconds
+            if is_awaited(session_id):
+                wait_seconds = self._get_grace_seconds(session_id)
+            if self.get_stage_seconds(session_id) >= wait_seconds and session_id not in migrating_ids:
+                session_ids.append(session_id)
         for session_id in session_ids:
             self._apply_event(session_id, SessionEvent.GRACE_ENDED)
         if session_ids:

@@ -21,6 +21,7 @@ from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.protocol.sharded.admission import AdmissionRequests
 from peermean.protocol.sharded.admitted_sessions import AdmittedSessions
 from peermean.protocol.sharded.counted_members import CountedMembers
+from peermean.protocol.sharded.grace_period import PendingRequestReports
 from peermean.protocol.sharded.input_migration import InputMigration
 from peermean.protocol.sharded.inputs import InputRequests
 from peermean.protocol.sharded.migration_barrier import MigrationBarrier
@@ -65,6 +66,9 @@ class ShardedChain(BaseChain[ShardedSlot]):
             self.pipeline.entry,
             self.sessions.find_session,
             self.may_count_lost_input,
+        )
+        self.pending_requests = PendingRequestReports(
+            services, registry, self.inputs.is_settled, self.queue_update
         )
         self.migration = InputMigration(
             services, registry, submissions, self.inputs, self.sessions.find_session, self.queue_update
@@ -190,7 +194,9 @@ class ShardedChain(BaseChain[ShardedSlot]):
         self.migration.update_state()
         self.barrier.update_state()
         self.request_admissions()
-        self.sessions.close_sessions(self.eligibility, self.barrier.distances)
+        self.sessions.close_sessions(
+            self.eligibility, self.barrier.distances, self.pending_requests.is_awaited
+        )
         for session_id, record in self._registry.unfinished.items():
             if record.is_half_opened:
                 self._close_times.pop(session_id, None)

@@ -53,8 +53,8 @@ class ShardedEngine(BaseEngine):
         self.add_request_handlers({CountedVersionQuery: counted_versions.handle_query})
         self.chain.pipeline.snapshots.summand_listeners.append(self.chain.inputs.retain_counted_versions)
         self.add_components(ObservationRecorder(self.services, self.lifecycle.registry, self.chain.sessions))
-        self.add_components(self.chain.barrier, self.chain.admission_requests)
-        self.owner.input_listeners.append(self.chain.request_admissions)
+        self.add_components(self.chain.barrier, self.chain.admission_requests, self.chain.pending_requests)
+        self.owner.input_listeners += self.chain.request_admissions, self.chain.pending_requests.send_report
 
     def _create_sessions(self) -> tuple[ShardedLifecycle, ShardedOwnerApi]:
         lifecycle = self.lifecycle_class(self.services)
