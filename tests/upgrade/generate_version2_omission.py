@@ -9,8 +9,9 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-from peermean.membership.roster import save_roster
 from tests.protocol.test_omissions import omission
+
+from peermean.membership.roster import save_roster
 
 ARCHIVE_PATH = Path(__file__).parent / "fixtures" / "version2-omission.tar.xz"
 

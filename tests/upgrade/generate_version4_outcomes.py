@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from tests.protocol.test_omissions import omission
 
 from peermean.membership.roster import save_roster
 from peermean.protocol.sessions.contributions import build_contribution_report
@@ -20,7 +21,6 @@ from peermean.protocol.sessions.outcome import describe_omissions, render_result
 from peermean.statistics.curves import tabulate_curves
 from peermean.statistics.spec import STATISTIC_NAMES, Constraint, Coupling, Objective
 from peermean.testing.simulator import Simulation
-from tests.protocol.test_omissions import omission
 from tests.statistics.support import create_spec, create_submissions
 
 MEMBER_COUNT, SERVED_LANE_COUNT = 20, 8
