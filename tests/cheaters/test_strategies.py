@@ -21,6 +21,7 @@ from tests.cheaters.evidence import (
     MIN_DELAY_SECONDS,
     assert_attack,
     create_trial,
+    list_required_members,
     run_checked_sessions,
 )
 
@@ -93,7 +94,8 @@ def test_maximal_coalition_in_the_smallest_alliance_or_with_a_quarter_outbound_o
 
 @pytest.mark.parametrize("strategies", MIXED_STRATEGIES, ids="+".join)
 def test_mixed_coalition_cannot_change_concurrent_sessions(strategies):
-    trial = Trial(9, dict(zip((3, 4), strategies, strict=True)), seed=2)
+    members = list_required_members(trials.get_roster(9), "false-lane-masks")
+    trial = Trial(9, dict(zip(members, strategies, strict=True)), seed=2)
     report = run_checked_sessions(trial, session_count=2)
     for strategy in strategies:
         assert_attack(trial, strategy, report)

@@ -102,7 +102,7 @@ class Trial(ShardedNetwork):
         calls = [(member, self.submit_input(member, key)) for key in session_ids for member in members]
 
         def are_answered() -> bool:
-            return all(call.has_ended for member, call in calls if member in honest_members)
+            return all(call.has_ended for _, call in calls)
 
         self.simulation.run_until(are_answered)
         corrector, withdrawer = self.simulation.random.sample(honest_members, 2)
