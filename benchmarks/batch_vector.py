@@ -15,10 +15,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from peermean.crypto.field import FieldVector
 from peermean.crypto.range_proof import Prover, verify_proof
+from peermean.crypto.sharing.layout import BatchCircuit
 from peermean.node.runtime.memory import configure_allocator
-from peermean.protocol.core.batch_layout import BatchLayout, encode_sessions
 from peermean.statistics.plan import Plan
 from peermean.statistics.spec import SessionSpec, decode_spec
 from peermean.statistics.submission import Submission
@@ -35,11 +34,9 @@ class Session:
     spec: SessionSpec
     history: bytes
     submission: Submission
-    total: FieldVector
 
 
 def create_session(kind: str, lane_count: int, seed: int) -> Session:
-    """Run the session in advance, so that the total of its first pass is known."""
     market = generate_market(SIMULATED_MEMBER_COUNT, lane_count, seed, dense=True)
     mode = "exact" if kind == "exact" else "protected"
     spec = decode_spec(json.dumps(market.get_spec_document(f"topic {seed}", "1", mode=mode)))
@@ -48,12 +45,11 @@ def create_session(kind: str, lane_count: int, seed: int) -> Session:
     if kind == "history":
         topic.run_session(spec, submissions)
     history = topic.history
-    total = topic.run_session(spec, submissions).totals.total
     submission = generate_market(MEMBER_COUNT, lane_count, seed).get_submission(seed)
-    return Session(spec, history, submission, total)
+    return Session(spec, history, submission)
 
 
-def run_batch(sessions: list[Session], durations: dict[str, list[float]]) -> BatchLayout:
+def run_batch(sessions: list[Session], durations: dict[str, list[float]]) -> BatchCircuit:
     @contextmanager
     def measure_step(name):
         started_at = time.process_time()
@@ -68,7 +64,7 @@ def run_batch(sessions: list[Session], durations: dict[str, list[float]]) -> Bat
         ]
         layouts = [plan.layout for plan in plans]
     with measure_step("Compile"):
-        batch = BatchLayout(layouts)
+        batch = BatchCircuit([layout.circuit for layout in layouts])
         _ = batch.circuit.constraint_system
     with measure_step("Witness"):
         witness = batch.merged_circuit.merge_witnesses(
@@ -85,20 +81,6 @@ def run_batch(sessions: list[Session], durations: dict[str, list[float]]) -> Bat
     with measure_step("Verify"):
         if not verify_proof(batch.circuit, prover.commitment, seed, fingerprint, proof):
             raise RuntimeError(f"a valid proof with {batch.circuit.parameters} was rejected")
-    with measure_step("Bitmap"):
-        batch.get_circuit(encode_sessions(index % 3 == 1 for index in range(len(sessions))))
-    total = np.zeros(batch.length, np.uint32)
-    for index, session in enumerate(sessions):
-        batch.merged_circuit.insert_output(
-            total, index, session.total[: layouts[index].circuit.blinding_offset]
-        )
-    with measure_step("Select"):
-        opened_groups = batch.select_count_groups(np.ones(len(sessions), np.bool_))
-        while (groups := batch.select_groups(total, opened_groups)).any():
-            opened_groups |= groups
-    with measure_step("Finish"):
-        for index, plan in enumerate(plans):
-            plan.summarize_history(batch.extract_totals(index, total, opened_groups), MEMBER_COUNT)
     return batch
 
 
@@ -113,7 +95,8 @@ def print_measurement(kind: str, sessions: list[Session], repeat_count: int) -> 
     parameters = batch.circuit.parameters
     timings = ", ".join(f"{name} {statistics.median(values):.1f}" for name, values in durations.items())
     print(
-        f"{kind}: {timings} ms; {batch.length} elements; proof {parameters.proof_size / 1000:.0f} KB,"
+        f"{kind}: {timings} ms; {batch.circuit.output_length} elements;"
+        f" proof {parameters.proof_size / 1000:.0f} KB,"
         f" {parameters.soundness_bits:.1f} bits, {tuple(parameters)}; peak {peak_bytes / 1e6:.1f} MB"
     )
 

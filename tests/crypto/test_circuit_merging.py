@@ -55,8 +55,10 @@ def test_merged_output_is_a_permutation_of_the_outputs():
     output, inserted = merged.circuit.compute_output(witness), np.zeros(merged.circuit.output_length)
     for index, (source, source_witness) in enumerate(build_sources()):
         expected = source.compute_output(source_witness)
-        assert np.array_equal(merged.extract_output(output, index), expected)
-        merged.insert_output(inserted, index, expected)
+        extracted = np.zeros_like(expected)
+        for source_range, merged_range in merged.get_position_ranges(index):
+            extracted[source_range], inserted[merged_range] = output[merged_range], expected[source_range]
+        assert np.array_equal(extracted, expected)
     assert np.array_equal(inserted, output)
     assert is_provable(merged.circuit, witness)
 
@@ -66,15 +68,6 @@ def test_invalid_witness_of_one_source_is_rejected(index):
     merged, witnesses = merge_sources(build_sources())
     witnesses[index].blocks[-1][0, -1] = 2
     assert not is_provable(merged.circuit, merged.merge_witnesses(witnesses))
-
-
-@pytest.mark.parametrize("index", range(7))
-def test_restricted_source_can_prove_only_a_zero_output(index):
-    merged, witnesses = merge_sources(build_sources())
-    circuit = merged.restrict_outputs(np.arange(len(witnesses)) == index)
-    assert not is_provable(circuit, merged.merge_witnesses(witnesses))
-    witnesses[index] = None
-    assert is_provable(circuit, merged.merge_witnesses(witnesses))
 
 
 def test_padding_lane_has_no_output():
@@ -90,14 +83,3 @@ def test_proof_of_many_sources_is_sublinear_and_as_sound():
     parameters = merge_sources(map(build_bits, range(936, 1064)))[0].circuit.parameters
     assert parameters.proof_size < 5 * single.proof_size
     assert parameters.soundness_bits >= SECURITY_BITS
-
-
-@pytest.mark.parametrize("value", [1, 256, 70_000])
-def test_narrowed_witnesses_merge_to_the_same_rows(value):
-    merged, witnesses = merge_sources(map(build_bits, (4, 6)))
-    witnesses[1].blocks[0][0, 0] = value
-    expected = merged.circuit.build_rows(merged.merge_witnesses(witnesses))
-    for witness in witnesses:
-        witness.narrow_blocks()
-    assert witnesses[0].blocks[0].itemsize == 1
-    assert np.array_equal(merged.circuit.build_rows(merged.merge_witnesses(witnesses)), expected)

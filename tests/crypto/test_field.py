@@ -7,7 +7,6 @@ from blake3 import blake3
 from peermean.crypto import extension, field, merkle, polynomials
 from peermean.crypto.batch_hashing import (
     decode_key,
-    expand_keys,
     find_stream_block,
     hash_columns,
     hash_names,
@@ -197,14 +196,6 @@ def test_batch_hashes_match_library(word_count):
     expected = [hash_reference(row.tobytes(), 5) for row in words]
     assert [digest.tobytes() for digest in hash_columns(words[:48].T.copy(), 5).T] == expected[:48]
     assert [digest.tobytes() for digest in hash_rows(words[:, :4].copy(), words[:, 4:].copy(), 5)] == expected
-
-
-def test_expand_keys_matches_library():
-    keys = np.random.default_rng(0).integers(0, 2**32, (3, 8), np.uint32)
-    streams = [row.reshape(16, 16).T.tobytes() for row in expand_keys(keys)]
-    assert streams == [blake3(key=key.tobytes()).digest(1024) for key in keys]
-    with pytest.raises(ValueError, match="8 columns"):
-        expand_keys(keys[:, :7].copy())
 
 
 @pytest.mark.parametrize("start", [0, 3, 2**32 - 100])

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from peermean.network.limits import TransportLimits
 from peermean.network.rate_limiter import RateLimiter
-from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import (
     Direct,
     Gossip,
@@ -23,6 +22,7 @@ from peermean.protocol.core.frames import (
 )
 from peermean.protocol.core.host import DeferrableFrame
 from peermean.protocol.core.quorum import QuorumCertificate
+from peermean.protocol.core.slots import MAX_SESSION_COUNT
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS
 from peermean.protocol.delivery import gossip

@@ -7,14 +7,11 @@ from peermean.protocol.core.quorum import (
     QuorumCertificate,
     Vote,
     decode_bitmap,
-    encode_bitmap,
-    find_uncovered_vertices,
     get_leader,
     send_vote,
     verify_quorum,
 )
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS
 from peermean.protocol.delivery.collector import MAX_EARLY_VOTES, VoteCollector
 from tests.protocol.consensus_harness import MemoryContext, Network, create_members
 
@@ -54,20 +51,6 @@ def test_malformed_bitmap_is_rejected(bitmap):
     assert not verify_quorum(create_members(12)[1], DIGEST, QuorumCertificate(bitmap, bytes(96)))
 
 
-def test_uncovered_vertices_match_a_direct_count():
-    roster, generator = create_members(40)[1], np.random.default_rng(0)
-    signers, vertex_mask = generator.random(40) < 0.65, generator.random(40) < 0.8
-    expected = [
-        vertex
-        for vertex in range(40)
-        if vertex_mask[vertex] and sum(signers[neighbor] for neighbor in roster.neighbors[vertex]) < 5
-    ]
-    assert (
-        find_uncovered_vertices(roster, QuorumCertificate(encode_bitmap(signers), b""), vertex_mask)
-        == expected
-    )
-
-
 @pytest.mark.parametrize("later_count", [MAX_EARLY_VOTES - 1, MAX_EARLY_VOTES])
 def test_only_the_latest_distinct_early_votes_of_a_member_are_kept(network, later_count):
     certificates = []
@@ -101,21 +84,3 @@ def test_only_valid_votes_of_the_role_count(network):
     assert list_signers(certificate) == [*range(15), 23]
     assert verify_quorum(network.roster, DIGEST, certificate)
     assert not verify_quorum(network.roster, bytes([1]) * 32, certificate)
-
-
-@pytest.mark.parametrize(
-    ("uncovered_count", "delay_round_trips", "is_awaited"),
-    [(1, 4, False), (1000, 4, True), (1000, 3 * STALL_ROUND_TRIPS, False)],
-)
-def test_collector_waits_in_proportion_to_the_uncovered_vertices(
-    network, uncovered_count, delay_round_trips, is_awaited
-):
-    certificates = []
-    network.collector.collect_votes(
-        DIGEST, certificates.append, lambda signers: 0 if signers[23] else uncovered_count
-    )
-    cast_votes(network, range(23))
-    network.run_for(delay_round_trips)
-    cast_votes(network, [23])
-    network.run_for(30)
-    assert (23 in list_signers(certificates[0])) == is_awaited

@@ -247,16 +247,3 @@ def find_stream_block(key: WordVector, bound: int, start: int, stop: int) -> int
             if state[0, offset] < bound:
                 return min(first_block + offset, stop)
     return stop
-
-
-@compile_kernel(INPUT_MATRIX)
-def expand_keys(keys: WordMatrix) -> WordMatrix:
-    """Return a row with the first 16 stream blocks of each row of `keys`, in transposed order."""
-    if keys.shape[1] != KEY_WORD_COUNT:
-        raise ValueError("keys must have 8 columns")
-    state, streams = create_state(), np.empty((len(keys), BLOCK_WORD_COUNT * PACK_SIZE), np.uint32)
-    for index in range(len(keys)):
-        compute_stream_blocks(state, keys[index], 0)
-        for word in range(BLOCK_WORD_COUNT):
-            store_pack(streams, (index, word * PACK_SIZE), load_pack(state, (word, 0)))
-    return streams

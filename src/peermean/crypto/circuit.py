@@ -48,12 +48,10 @@ needs one more row if it has a product, a constant term or per-lane constants.
 """
 
 from collections.abc import Sequence
-from copy import copy
 from functools import cached_property
-from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike, DTypeLike, NDArray
+from numpy.typing import ArrayLike
 
 from peermean.crypto.constraint_system import BlockDefinition, ConstraintSystem
 from peermean.crypto.expression import Expression, Variable
@@ -125,14 +123,10 @@ class CircuitBuilder:
 class Witness:
     """The value of each variable on each lane. `blocks[b][v]` is the row of variable v of block b."""
 
-    def __init__(self, blocks: Sequence[BlockDefinition], dtype: DTypeLike = np.uint32) -> None:
-        self.blocks: list[NDArray[Any]] = [
-            np.zeros((block.variable_count, block.lane_count), dtype) for block in blocks
+    def __init__(self, blocks: Sequence[BlockDefinition]) -> None:
+        self.blocks: list[FieldMatrix] = [
+            np.zeros((block.variable_count, block.lane_count), np.uint32) for block in blocks
         ]
-
-    def narrow_blocks(self) -> None:
-        """Store the complete witness in the smallest types that hold it. Most variables are bits."""
-        self.blocks = [block.astype(np.min_scalar_type(block.max(initial=0))) for block in self.blocks]
 
     def __getitem__(self, variable: Variable) -> FieldVector:
         row: FieldVector = self.blocks[variable.block_index][variable.index]
@@ -174,13 +168,6 @@ class Circuit:
     def empty_circuit(self) -> "Circuit":
         """The circuit with the same output positions, all of them zero except for the blinding."""
         return Circuit((), self.blinding_offset)
-
-    def require_zero_outputs(self, is_zero: NDArray[np.bool_]) -> "Circuit":
-        """Return a copy in which the lanes of each source with `is_zero` must have zero outputs."""
-        system = self.constraint_system.require_zero_outputs(is_zero)
-        restricted = copy(self)
-        restricted.constraint_system = system
-        return restricted
 
     def release_constraints(self) -> None:
         """Free the constraints. Afterwards no proof of this circuit can be created or verified."""

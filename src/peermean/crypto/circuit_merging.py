@@ -16,15 +16,12 @@ from collections import defaultdict
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from itertools import accumulate, pairwise
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from peermean.crypto.circuit import BLINDING_LENGTH, Circuit, Witness
+from peermean.crypto.circuit import Circuit, Witness
 from peermean.crypto.constraint_system import PADDING_SOURCE, BlockDefinition
-from peermean.crypto.field import FieldVector
-from peermean.crypto.proof_parameters import select_parameters
 
 
 class _Component(NamedTuple):
@@ -61,7 +58,6 @@ class MergedCircuit:
 
     def __init__(self, sources: Sequence[Circuit], alignment: int = 1) -> None:
         self._alignment = alignment
-        self._source_lengths = [source.output_length for source in sources]
         self._blocks: list[BlockDefinition] = []
         self._length = 0
         self._lane_starts: list[dict[int, tuple[int, int]]] = [{} for _ in sources]
@@ -80,36 +76,13 @@ class MergedCircuit:
                 source.release_constraints()
         del self._blocks
 
-    def restrict_outputs(self, is_zero: NDArray[np.bool_]) -> Circuit:
-        """Return the circuit that also requires a zero output of each source with `is_zero`."""
-        if is_zero.all():
-            return self.circuit.empty_circuit
-        return self.circuit.require_zero_outputs(is_zero) if is_zero.any() else self.circuit
-
-    def merge_witnesses(self, witnesses: Sequence[Witness | None]) -> Witness:
-        """Return the witness for the circuit in which the sources with None are restricted."""
-        if not any(witnesses):
-            return self.circuit.empty_circuit.create_witness()
-        dtypes = {block.dtype for witness in filter(None, witnesses) for block in witness.blocks}
-        merged = Witness(self.circuit.blocks, np.result_type(*dtypes))
+    def merge_witnesses(self, witnesses: Sequence[Witness]) -> Witness:
+        merged = self.circuit.create_witness()
         for lane_starts, witness in zip(self._lane_starts, witnesses, strict=True):
-            if witness is not None:
-                for index, (merged_index, start) in lane_starts.items():
-                    values = witness.blocks[index]
-                    merged.blocks[merged_index][:, start : start + values.shape[1]] = values
+            for index, (merged_index, start) in lane_starts.items():
+                values = witness.blocks[index]
+                merged.blocks[merged_index][:, start : start + values.shape[1]] = values
         return merged
-
-    def insert_output(self, vector: NDArray[Any], index: int, values: NDArray[Any]) -> None:
-        """Write `values`, one per output position of source `index` up to its blinding, into `vector`."""
-        for source_range, merged_range in self._position_ranges[index]:
-            vector[merged_range] = values[source_range]
-
-    def extract_output(self, vector: FieldVector, index: int) -> FieldVector:
-        """Return the output vector of source `index`, with a zero blinding."""
-        values = np.zeros(self._source_lengths[index], np.uint32)
-        for source_range, merged_range in self._position_ranges[index]:
-            values[source_range] = vector[merged_range]
-        return values
 
     def get_position_ranges(self, index: int) -> list[tuple[slice, slice]]:
         """Return the regions of source `index` in its own order, each with its range in the merged vector."""
@@ -148,20 +121,6 @@ class MergedCircuit:
     def _add_range(self, source_index: int, source_start: int, merged_start: int, length: int) -> None:
         ranges = slice(source_start, source_start + length), slice(merged_start, merged_start + length)
         self._position_ranges[source_index].append(ranges)
-
-
-def compute_merged_proof_size(sources: Sequence[Circuit]) -> int:
-    """Return the proof size of `MergedCircuit(sources)`, without consuming `sources`."""
-    unmerged_indexes, groups = _group_components(sources, len(sources) > 1)
-    shapes = [
-        (block.lane_count, block.variable_count)
-        for index in unmerged_indexes
-        for block in sources[index].blocks
-    ]
-    for components in groups:
-        lane_count = sum(component.lane_count for component in components)
-        shapes += [(lane_count, block.variable_count) for block in components[0].blocks.values()]
-    return select_parameters((*shapes, (BLINDING_LENGTH, 1))).proof_size
 
 
 def _group_components(

@@ -10,7 +10,6 @@ fingerprint coefficient of a position that belongs to another output.
 """
 
 from collections.abc import Sequence
-from copy import copy
 from dataclasses import dataclass, field
 from itertools import chain, pairwise
 
@@ -99,14 +98,8 @@ class ConstraintSystem:
         self._chunks = _split_blocks(blocks, row_length)
         self.row_count = parameters.row_count
         compiler = _Compiler(self.row_count, row_length)
-        self._chunk_sources: list[tuple[NDArray[np.int16], slice]] = []
-        """The source of each lane of a chunk, and the chunk's output terms."""
         for chunk in self._chunks:
-            block, first_term = blocks[chunk.block_index], len(compiler.output_terms)
-            compiler.add_chunk(block, chunk)
-            if block.lane_sources is not None:
-                terms = slice(first_term, len(compiler.output_terms))
-                self._chunk_sources.append((block.lane_sources[chunk.lanes], terms))
+            compiler.add_chunk(blocks[chunk.block_index], chunk)
         self.constraint_count = compiler.constraint_count
         public_rows = compiler.get_public_rows()
         self.public_polynomials = interpolate_polynomials(public_rows)
@@ -119,24 +112,6 @@ class ConstraintSystem:
         self.digest = compute_digest(
             "constraint-system", self.row_count, row_length, output_length, *map(encode_vector, tables)
         )
-
-    def require_zero_outputs(self, is_zero: NDArray[np.bool_]) -> "ConstraintSystem":
-        """Return a copy that constrains each output to zero on the lanes of the sources with `is_zero`."""
-        compiler = _Compiler(self.row_count + len(self.public_polynomials), self.row_length)
-        tables = [self._constraint_terms]
-        for lane_sources, term_slice in self._chunk_sources:
-            if (is_lane_zero := is_zero[lane_sources]).any():
-                terms = self._output_terms[term_slice].copy()
-                terms[:, 0] += self.constraint_count
-                terms[:, 3] = compiler.add_public_row(is_lane_zero)
-                tables.append(terms)
-        system = copy(self)
-        system.constraint_count += len(self._output_offsets)
-        system._constraint_terms = np.concatenate(tables)
-        polynomials = interpolate_polynomials(compiler.get_public_rows())
-        system.public_polynomials = np.concatenate((self.public_polynomials, polynomials))
-        system.digest = compute_digest("zero outputs", self.digest, is_zero.tobytes())
-        return system
 
     def build_rows(self, block_values: Sequence[FieldMatrix], out: FieldMatrix | None = None) -> FieldMatrix:
         """Split the variables of each block into witness rows, and compute the derived variables."""

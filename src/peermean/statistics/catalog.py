@@ -136,10 +136,6 @@ class Catalog(Sequence[LaneSpec]):
             raise ValueError(f"the catalog has {len(shared.names)} names for {len(self)} ranges")
         return shared
 
-    def release_names(self) -> None:
-        """Free the decoded names, which take over 100 bytes per lane, until their next use."""
-        vars(self).pop("shared_names", None)
-
     @property
     def names(self) -> list[str]:
         return self.shared_names.names

@@ -71,7 +71,6 @@ class Layout(ABC):
         self.length = circuit.output_length
         self.position_groups = position_groups
         self.group_count = group_count
-        self._prepared_witness: tuple[tuple[bytes, bytes, bytes], Witness] | None = None
 
     @property
     def needs_price_agreement(self) -> bool:
@@ -88,17 +87,7 @@ class Layout(ABC):
         """
         if submission is None:
             return self.circuit.empty_circuit.create_witness()
-        prepared = self._prepared_witness
-        if prepared is not None and prepared[0] == (submission.to_bytes(), random_seed, member_secret):
-            return prepared[1]
         return self._encode_submission(submission, random_seed, member_secret)
-
-    def prepare_witness(self, submission: Submission, random_seed: bytes, member_secret: bytes) -> None:
-        """Do the work of every later `build_witness` with these arguments. Its callers share the result."""
-        witness = self.build_witness(submission, random_seed, member_secret)
-        witness.narrow_blocks()
-        self._prepared_witness = ((submission.to_bytes(), random_seed, member_secret), witness)
-        self.spec.catalog.release_names()
 
     @abstractmethod
     def compute_contribution(

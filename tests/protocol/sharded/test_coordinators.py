@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from peermean.protocol.core.frames import Close, HeadQuery, encode
+from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.quorum import encode_bitmap
 from peermean.protocol.sharded.pool import CertificateNotice, CertificateQuery
@@ -159,12 +159,6 @@ def test_session_that_only_coordinators_confirm_blocks_no_other(network):
     assert network.wait_for_result(other_id) == MEMBERS
     assert slot.decided.opened_ids == [bytes.fromhex(other_id)]
     assert slot.agreement.consensus.clock.view <= 2
-
-
-def test_frame_of_the_other_engine_is_a_violation(network):
-    engine = network.get_engine(MEMBER)
-    engine.receive_frames(0, [encode(HeadQuery(b""))])
-    assert engine.counters["protocol_violations"] == 1
 
 
 def test_pool_rejects_forged_certificates_and_strangers(network):

@@ -75,15 +75,12 @@ class PeriodLookup:
     ) -> None:
         """Lock the session's period for each session of another version that counts this member.
 
-        The locks of discarded inputs go first, because the lookup may find that one of them is counted.
         A correction awaits no single neighbor, because its delay or rejection would keep the earlier input.
         """
         lifecycle = version.engine.lifecycle
         record = lifecycle.registry.unfinished.get(bytes.fromhex(session_id))
         if record is None or version.engine.chain.is_session_closed(record):
             return
-        for other_version in self._engines.versions:
-            other_version.engine.owner.release_discarded_locks(record.compute_period_digest(), is_standing)
         is_correction, is_checked_by_chain = record.has_input, self._is_checked_by_chain(version)
         sessions = await self._fetch_sessions(
             version,
@@ -110,7 +107,7 @@ class PeriodLookup:
                     "withdraw from it, or ask its organizer to close or cancel it"
                 )
             is_unchecked = item.state == "running" and item.roster_version not in ready_versions
-            if is_unchecked and not (is_checked_by_chain or self._is_closed_without_input(item.session_id)):
+            if is_unchecked and not is_checked_by_chain:
                 raise _create_lagging_error(item)
             if is_standing:
                 self._check_withdrawal_known(item)
@@ -120,8 +117,7 @@ class PeriodLookup:
 
     def _is_checked_by_chain(self, version: RosterEngine) -> bool:
         """Whether the manifest drops a counted member anyway. The lookup then only spares it a vain input."""
-        lineage, number = self._engines.lineage, version.roster.version
-        return number in lineage.chains and not lineage.summaries.list_missing_versions(number)
+        return not self._engines.lineage.summaries.list_missing_versions(version.roster.version)
 
     def _list_counting_ids(self, version: RosterEngine, record: SessionRecord) -> list[bytes]:
         """Return the period's sessions in earlier chains that have counted this member."""
@@ -162,10 +158,6 @@ class PeriodLookup:
         """A version that lists a replaced key does not count, since its disk lacks that key's requests."""
         versions = (item for item in self._engines.versions if not item.is_key_replaced)
         return next((item for item in versions if item.roster.version == roster_version), None)
-
-    def _is_closed_without_input(self, session_id: bytes) -> bool:
-        records = (item.engine.lifecycle.registry.get_record(session_id) for item in self._engines.versions)
-        return any(record.is_closed_without_input for record in filter(None, records))
 
     async def find_earlier_announcement(self, version: RosterEngine, spec: SessionSpec) -> str | None:
         """Return the session, unless refused, that this member has announced with `spec` before `version`."""

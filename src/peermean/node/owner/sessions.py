@@ -427,7 +427,6 @@ class SessionService:
         self, session_id: str, parsed: ParsedFile, allow_repeat: bool, request: InputRequest
     ) -> SubmissionReceipt:
         await self._prepare_locks(session_id, parsed.submission, allow_repeat, standing=None)
-        needs_confirmation = self._find_version(session_id).engine.owner.needs_confirmation(session_id)
         receipt = self._store_input(session_id, parsed, allow_repeat, request, standing=None)
         spec = self.get_spec(session_id)
         self._consent.approve_terms(session_id, spec)
@@ -436,7 +435,7 @@ class SessionService:
         self.standing_notices.delete_notice(spec.topic, session_id)
         if parsed.options_to_save is not None:
             self.uploads.save_options(spec.topic, parsed.options_to_save)
-        await (self._wait_until_confirmed(session_id) if needs_confirmation else self.wait_until_durable())
+        await self._wait_until_confirmed(session_id)
         return receipt
 
     def _store_input(

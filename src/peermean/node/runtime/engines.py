@@ -197,8 +197,7 @@ class EngineGroup(EngineSet):
             listener(roster)
 
     def _send_roster_frame(self, name: str, frame: bytes) -> None:
-        if self.lineage.chains:  # Only a chain of the sharded engine can decide on a version.
-            self.transport.send_frames(name, [encode(Batch(ROSTER_EXCHANGE_TAG, [frame]))])
+        self.transport.send_frames(name, [encode(Batch(ROSTER_EXCHANGE_TAG, [frame]))])
 
     def _run_exchange_job(self, job: Callable[[], None]) -> None:
         if self.is_loaded and self.lineage.rosters:

@@ -85,8 +85,6 @@ class BaseChain(ABC, Generic[SlotType]):
             Eligibility, services.host, registry, histories, deadlines, lineage=services.lineage
         )
         self.eligibility = self._create_eligibility(0, Checkpoint())
-        self._skipped_checkpoint = Checkpoint()
-        """That of the latest decision to which this process has jumped. It covers the skipped slots."""
         self._finish_round_trips: dict[int, float] = {}
         """Per lingering slot, the clock's count when its sessions had ended."""
         self._is_update_queued = False
@@ -232,10 +230,7 @@ class BaseChain(ABC, Generic[SlotType]):
         if number < 0 or not decision.verify(roster, compute_consensus_id(roster, number), MANIFEST_ROLE):
             raise ProtocolViolationError(f"the decision of slot {number} has no valid quorum")
         if number >= self.head.number or self.needs_decision(compute_consensus_id(roster, number)):
-            skips_slots = number > self.head.number
             self._adopt_decision(number, decision)
-            if skips_slots:
-                self._skipped_checkpoint = self.eligibility.checkpoint
 
     def queue_update(self) -> None:
         """React to changed sessions, histories or time, once for all changes that are already queued."""

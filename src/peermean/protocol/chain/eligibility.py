@@ -4,9 +4,9 @@ from collections.abc import Collection, Sequence
 
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.checkpoint import Checkpoint
-from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import Close
 from peermean.protocol.core.host import Host
+from peermean.protocol.core.slots import MAX_SESSION_COUNT
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, PROPAGATION_SECONDS
 from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.sessions.announcement import verify_close
@@ -58,10 +58,6 @@ class Eligibility:
 
     def is_closed(self, record: SessionRecord) -> bool:
         return record.is_closed or self._deadlines.is_due(record)
-
-    def may_deal(self, record: SessionRecord) -> bool:
-        is_closed = record.is_closed or self._deadlines.may_deal(record)
-        return is_closed and self._registry.is_period_checked(record)
 
     def may_propose(self, record: SessionRecord, is_half_opened: bool = False) -> bool:
         """Beyond the limit of forks, members hold different ones, and could not all run a shared slot."""

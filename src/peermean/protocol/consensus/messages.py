@@ -9,7 +9,7 @@ from peermean.protocol.core.step import Message
 
 class Phase(IntEnum):
     PREPARE = 0
-    """The voter validated the value itself. The certificate needs coverage or evidence."""
+    """The voter validated the value itself."""
     PREPARE_AGAIN = 1
     """The voter verified a prepare certificate of the value from an earlier view."""
     COMMIT = 2
@@ -23,6 +23,7 @@ class Certificate(Message, tag=43, frozen=True):
     value_digest: bytes
     quorum: QuorumCertificate
     evidence: bytes = b""
+    """Empty, except in a lock that release 0.3.0 or 0.4.0 has stored."""
 
     @property
     def rank(self) -> tuple[bool, int]:

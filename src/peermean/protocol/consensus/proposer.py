@@ -13,7 +13,7 @@ from peermean.protocol.consensus.messages import Certificate, Phase, Proposal
 from peermean.protocol.consensus.subject import Subject, Value
 from peermean.protocol.consensus.views import ViewClock
 from peermean.protocol.consensus.voter import Voter
-from peermean.protocol.core.quorum import CoverageRule, QuorumCertificate
+from peermean.protocol.core.quorum import QuorumCertificate
 from peermean.protocol.core.step import Context
 from peermean.protocol.delivery.collector import VoteCollector
 
@@ -56,13 +56,8 @@ class Proposer(Generic[Value]):
     def send_proposal(self, proposal: Proposal) -> None:
         """Publish `proposal` and collect its prepare votes."""
         digest = compute_value_digest(proposal.value)
-        if proposal.justification is None:
-            value = self.subject.decode_value(proposal.value)
-            count_awaited = partial(self.subject.count_awaited_vertices, value)
-            build_evidence = partial(self.subject.build_evidence, value)
-            self._collect_votes(proposal.view, Phase.PREPARE, digest, count_awaited, build_evidence)
-        else:
-            self._collect_votes(proposal.view, Phase.PREPARE_AGAIN, digest)
+        phase = Phase.PREPARE if proposal.justification is None else Phase.PREPARE_AGAIN
+        self._collect_votes(proposal.view, phase, digest)
         self.publish(proposal)
 
     def send_certificate(self, certificate: Certificate) -> None:
@@ -93,19 +88,11 @@ class Proposer(Generic[Value]):
         else:
             self.clock.request_skip(view)
 
-    def _collect_votes(
-        self,
-        view: int,
-        phase: Phase,
-        value_digest: bytes,
-        count_awaited: CoverageRule | None = None,
-        build_evidence: Callable[[QuorumCertificate], bytes] | None = None,
-    ) -> None:
+    def _collect_votes(self, view: int, phase: Phase, value_digest: bytes) -> None:
         role = self.subject.role
 
         def certify(quorum: QuorumCertificate) -> None:
-            evidence = build_evidence(quorum) if build_evidence else b""
-            self.send_certificate(Certificate(role, view, phase, value_digest, quorum, evidence))
+            self.send_certificate(Certificate(role, view, phase, value_digest, quorum))
 
         statement = compute_vote_statement(self.context.consensus_id, role, view, phase, value_digest)
-        self.collector.collect_votes(statement, certify, count_awaited)
+        self.collector.collect_votes(statement, certify)

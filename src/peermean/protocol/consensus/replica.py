@@ -47,9 +47,7 @@ class Consensus(Step, Generic[Value]):
         self.subject = subject
         self.role = subject.role
         self.voter = Voter(context, self.role)
-        self.clock = ViewClock(
-            context, self.role, self._handle_view, may_delay_proposal=subject.may_delay_proposal
-        )
+        self.clock = ViewClock(context, self.role, self._handle_view)
         self.proposer = self.create_proposer()
         self.steps: tuple[Step, ...] = (self.proposer.collector, self, self.clock)
         self._on_decision = on_decision
@@ -266,11 +264,9 @@ class Consensus(Step, Generic[Value]):
             raise ProtocolViolationError("a certificate came with another value")
         self._verify_signers(certificate)
         value = self._decode_value(certificate.value_digest, candidate.value)
-        needs_coverage = certificate.phase is Phase.PREPARE
-        if needs_coverage and not self.subject.verify_evidence(
-            value, certificate.quorum, certificate.evidence
-        ):
-            raise ProtocolViolationError(f"the prepare certificate of view {certificate.view} lacks evidence")
+        is_prepared = certificate.phase is Phase.PREPARE
+        if is_prepared and not self.subject.verify_evidence(value, certificate.quorum, certificate.evidence):
+            raise ProtocolViolationError(f"the prepare certificate of view {certificate.view} has evidence")
         self.voter.update_lock(candidate)
         self._serve_value_requests()
         self._act_on_lock(candidate)

@@ -4,15 +4,13 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
-from peermean.protocol.core.quorum import MemberMask, QuorumCertificate
+from peermean.protocol.core.quorum import QuorumCertificate
 from peermean.protocol.core.step import Callback
 
 Value = TypeVar("Value")
 
 
 class Subject(ABC, Generic[Value]):
-    """The defaults suit a value that every voter can validate completely, so that it needs no coverage."""
-
     role: str
     """The name of the instance. It separates its messages, signatures, storage and leaders from others."""
 
@@ -35,18 +33,6 @@ class Subject(ABC, Generic[Value]):
         """React to a new view. Work on an earlier `build_proposal` or `validate_value` is now obsolete."""
         return
 
-    def may_delay_proposal(self) -> bool:
-        """Return whether an honest leader may now wait beyond the view timeout. It must become False."""
-        return False
-
-    def count_awaited_vertices(self, value: Value, signers: MemberMask) -> int:
-        """Count the vertices that `signers` leave uncovered and that further votes are likely to cover."""
-        return 0
-
-    def build_evidence(self, value: Value, certificate: QuorumCertificate) -> bytes:
-        """As the leader, return what verifiers need for the vertices that `certificate` leaves uncovered."""
-        return b""
-
     def verify_evidence(self, value: Value, certificate: QuorumCertificate, evidence: bytes) -> bool:
-        """Return whether the signers of `certificate` and `evidence` together prove that `value` is valid."""
+        """Return whether a prepare certificate of `value` may have `evidence`; see `Certificate`."""
         return not evidence

@@ -6,8 +6,7 @@ A member moves to a higher view when
 - its timeout expires. The timer starts only once this member and most of its neighbors are ready in the
   view, so a minority cannot run ahead and slow earlier steps cause no timeout. It grows with the time that
   this member took to become ready, which follows the batch and the load. Each expiry doubles it. The first
-  expiries end the view for all, so a member also adopts the factor that F + 1 neighbors announce.
-  While the leader may delay its proposal, the timer starts again instead of expiring;
+  expiries end the view for all, so a member also adopts the factor that F + 1 neighbors announce;
 - the leader of its current view skips it, or F + 1 neighbors of that leader report it as faulty.
   These notices are signed and flooded. A leader that falls silent in its view may be in a long job, so each
   later leader gets twice as long.
@@ -69,7 +68,6 @@ class ViewClock(Step):
         role: str,
         on_view: Callable[[int], None],
         timeout_round_trips: float = VIEW_ROUND_TRIPS,
-        may_delay_proposal: Callable[[], bool] = lambda: False,
     ) -> None:
         super().__init__(context)
         self.role = role
@@ -77,7 +75,6 @@ class ViewClock(Step):
         self.is_running = False
         self._on_view = on_view
         self._timeout_round_trips = timeout_round_trips
-        self._may_delay_proposal = may_delay_proposal
         self._backoff_factor = 1
         self._timeout_share = 1.0
         self._is_ready = False
@@ -125,11 +122,6 @@ class ViewClock(Step):
     def stop(self) -> None:
         self.is_running = False
         self._is_stopped = True
-        self._cancel_timer()
-
-    def disable_timeouts(self) -> None:
-        """From now on, change the view only after other members have."""
-        self._is_ready = False
         self._cancel_timer()
 
     def join_view(self, view: int) -> None:
@@ -192,14 +184,8 @@ class ViewClock(Step):
         if suspicion is self._suspicion and self.list_awaited_peers():
             self.request_skip(self.view)
 
-    def _is_timeout_postponed(self) -> bool:
-        return self._timeout_share != VOTING_TIMEOUT_SHARE and self._may_delay_proposal()
-
     def _mark_overdue(self) -> None:
-        if self._is_timeout_postponed():
-            self.context.call_after_round_trips(self._timeout_round_trips, self._mark_overdue)
-        else:
-            self._is_overdue = True
+        self._is_overdue = True
 
     def _enter_view(self, view: int) -> None:
         self.view, self._timeout_share, self._suspicion = view, 1.0, None
@@ -251,12 +237,7 @@ class ViewClock(Step):
         self._is_timer_running = False
 
     def _handle_timeout(self, timer_id: int) -> None:
-        if timer_id != self._timer_id:
-            return
-        if self._is_timeout_postponed():
-            self._cancel_timer()
-            self._start_timer()
-        else:
+        if timer_id == self._timer_id:
             self._backoff_factor = min(2 * self._backoff_factor, MAX_BACKOFF_FACTOR)
             self._enter_view(self.view + 1)
 

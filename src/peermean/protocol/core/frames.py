@@ -144,7 +144,7 @@ class Inventory(BaseFrame, tag=13, frozen=True):
     forked_ids: tuple[bytes, ...]
     """The sessions that share their organizer and sequence number with another one."""
     due_ids: tuple[bytes, ...] = ()
-    """Those of `open_ids` whose `closes_at` has passed on the sender's clock, or on which it has dealt."""
+    """Those of `open_ids` whose `closes_at` has passed on the sender's clock, or that are closed."""
     half_opened_ids: tuple[bytes, ...] = ()
     outdated_ids: tuple[bytes, ...] = ()
     """Those of `open_ids` that have the format of release 0.1.0, and reached the sender after its upgrade."""
@@ -199,18 +199,6 @@ class ChunkAcknowledgement(BaseFrame, tag=41, frozen=True):
     request: BulkRequest
     received_size: int | None
     """None declines the rest of the reply."""
-
-
-class HeadQuery(BaseFrame, tag=32, frozen=True):
-    nonce: bytes
-
-
-class HeadAnswer(BaseFrame, tag=33, frozen=True):
-    """The sender's undecided slot, and the sessions for which it may hold dealings there."""
-
-    nonce: bytes
-    slot_number: int
-    session_ids: tuple[bytes, ...]
 
 
 class ReplicationQuery(BaseFrame, tag=50, frozen=True):
@@ -325,8 +313,6 @@ Frame = (
     | AnnouncementReply
     | ReplyChunk
     | ChunkAcknowledgement
-    | HeadQuery
-    | HeadAnswer
     | ReplicationQuery
     | ReplicationAnswer
     | OutcomeQuery

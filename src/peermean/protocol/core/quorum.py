@@ -1,12 +1,9 @@
 """Quorum certificates, votes, and the rotation of leaders.
 
 A certificate is a BLS multi-signature of at least Q members. Any two such sets share an honest member.
-Where a vote also asserts a fact that only the neighbors of a vertex can check, the vertex is *covered* if
-2F + 1 of its neighbors signed. Uncovered vertices need evidence, which every verifier checks.
 """
 
 import math
-from collections.abc import Callable
 from functools import lru_cache
 
 import msgspec
@@ -18,8 +15,6 @@ from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.step import Context, Message, ProtocolViolationError
 
 MemberMask = NDArray[np.bool_]
-CoverageRule = Callable[[MemberMask], int]
-"""Maps a mask of signers to the number of uncovered vertices that are worth waiting for."""
 
 RECEIPT_THRESHOLD = 2 * FAULT_BOUND + 1
 """Among this many neighbors of one member, the honest ones are a majority."""
@@ -60,21 +55,6 @@ def verify_quorum(roster: Roster, digest: bytes, certificate: QuorumCertificate)
     return has_quorum and roster.vote_keys.verify(digest, signers, certificate.signature)
 
 
-def compute_coverage(roster: Roster, signers: MemberMask) -> MemberMask:
-    """Return the mask of the vertices with at least 2F + 1 neighbors among `signers`."""
-    coverage: MemberMask = signers[roster.neighbor_array].sum(axis=1) >= RECEIPT_THRESHOLD
-    return coverage
-
-
-def find_uncovered_vertices(
-    roster: Roster, certificate: QuorumCertificate, vertex_mask: MemberMask
-) -> list[int]:
-    """Return the vertices of `vertex_mask` that have fewer than 2F + 1 signing neighbors."""
-    coverage = compute_coverage(roster, decode_bitmap(certificate.signers, roster.member_count))
-    vertices: list[int] = np.flatnonzero(vertex_mask & ~coverage).tolist()
-    return vertices
-
-
 def get_leader(roster: Roster, rotation_seed: bytes, role: str, view: int) -> int:
     """Return the leader of `view`. Any n consecutive views of one role have n different leaders."""
     offset, stride = _derive_rotation(roster.roster_id, roster.member_count, rotation_seed, role)
@@ -100,12 +80,4 @@ def format_member_names(roster: Roster, members: list[int]) -> str:
     names = ", ".join(roster.members[member].name for member in members[:LISTED_NAME_COUNT])
     return (
         names if len(members) <= LISTED_NAME_COUNT else f"{names} and {len(members) - LISTED_NAME_COUNT} more"
-    )
-
-
-def describe_missing_quorum(roster: Roster, has_answered: MemberMask) -> str:
-    missing_names = format_member_names(roster, np.flatnonzero(~has_answered).tolist())
-    return (
-        f"no quorum: {np.count_nonzero(has_answered)} of the required {roster.quorum} members have answered; "
-        f"{missing_names} may be down, or waiting for their neighbors"
     )

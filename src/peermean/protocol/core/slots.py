@@ -7,7 +7,9 @@ MANIFEST_ROLE = "manifest"
 """The role of the consensus that decides a slot."""
 CONSENSUS_ID_SIZE = 24
 INSTANCE_ID_SIZE = CONSENSUS_ID_SIZE + DIGEST_SIZE
-"""An instance ID is the consensus ID of its slot, and the digest of its composition."""
+"""An instance ID is the consensus ID of its slot, and the digest of a result run's sessions."""
+MAX_SESSION_COUNT = 128
+"""Per list of sessions in a slot's agenda."""
 _PREFIX_SIZE = 16
 
 
@@ -23,5 +25,5 @@ def find_slot_number(roster: Roster, consensus_id: bytes) -> int | None:
 
 
 def compute_rotation_seed(roster: Roster, slot_number: int) -> bytes:
-    """The seed omits the composition, so a proposer cannot search for favorable coordinators."""
+    """The seed omits the slot's value, so nobody can search for favorable coordinators."""
     return compute_digest("rotation", roster.roster_id, 0, slot_number)

@@ -1,10 +1,9 @@
 """Requests for missing data, which move on to further sources after each timeout."""
 
 from collections.abc import Callable, Hashable, Iterable
-from functools import partial
 from typing import Generic, TypeVar
 
-from peermean.protocol.core.step import Callback, Context, Message
+from peermean.protocol.core.step import Callback
 
 Source = TypeVar("Source", bound=Hashable)
 
@@ -72,22 +71,3 @@ class Fetcher(Generic[Source]):
     def _handle_timeout(self, attempt: int) -> None:
         if attempt == self.attempt:
             self.start_next_attempt()
-
-
-MessageFetcher = Fetcher[tuple[int, Message]]
-
-
-def create_message_fetcher(
-    context: Context,
-    timeout_round_trips: float,
-    choose_requests: Callable[[int], Iterable[tuple[int, Message]]],
-    attempt_count: float = 2,
-) -> MessageFetcher:
-    """Return a fetcher of several items, whose sources are pairs of a member and the request to it."""
-    send = partial(send_requests, context)
-    return Fetcher(context.call_after_round_trips, timeout_round_trips, choose_requests, send, attempt_count)
-
-
-def send_requests(context: Context, requests: list[tuple[int, Message]]) -> None:
-    for member, request in requests:
-        context.send(member, request)

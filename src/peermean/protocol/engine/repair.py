@@ -15,14 +15,11 @@ them. A timeout discards nothing.
 | any other     | The roster version starts as on an empty disk, but with the locks and submissions   |
 """
 
-import msgspec
-
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.outcome_store import OUTCOME_PREFIX
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore, set_submission_aside
-from peermean.protocol.status import SessionStatus
 
 COUNTED_VERSIONS_PREFIX = "counted-versions/"
 """A lost key only costs a contribution report."""
@@ -38,15 +35,6 @@ _REPAIRABLE_PREFIXES = (
     COUNTED_VERSIONS_PREFIX,
     "liars",
 )
-_LOST_SUBMISSION_REASON = "this node's submission was damaged on its disk; submit it again before the close"
-_DISCARDED_SUBMISSION_REASON = (
-    "this node discarded its submission, because its disk may lack a correction or withdrawal; "
-    "submit again before the close"
-)
-_SUSPENDED_SUBMISSION_REASON = (
-    "this node's submission is suspended until more neighbors return to confirm that its disk is current"
-)
-_ABSTENTION_REASON = "this node lost data after it may have joined the session, so it abstains"
 
 
 def reset_unrepairable_store(host: Host) -> None:
@@ -99,24 +87,6 @@ class StoreRepair:
 
     def handle_input_change(self, record: SessionRecord) -> None:
         self._host.delete_prefix(_UNCHECKED_INPUT_PREFIX + record.session_id.hex())
-
-    def annotate_status(
-        self, record: SessionRecord, status: SessionStatus, is_abstaining: bool
-    ) -> SessionStatus:
-        """Return `status`, with any data loss that affects the unfinished session in its reason."""
-        if status.is_final:
-            return status
-        if is_abstaining:
-            reason = _ABSTENTION_REASON
-        elif self._host.list_lost_keys(_SUBMISSION_PREFIX + status.id):
-            reason = _LOST_SUBMISSION_REASON
-        elif self._submissions.is_discarded(record):
-            reason = _DISCARDED_SUBMISSION_REASON
-        elif self._rollback_detector.is_overdue and self._is_input_suspended(record):
-            reason = _SUSPENDED_SUBMISSION_REASON
-        else:
-            return status
-        return msgspec.structs.replace(status, reason="; ".join(filter(None, (status.reason, reason))))
 
     def _is_input_suspended(self, record: SessionRecord) -> bool:
         return record.has_input and record.finished_at is None and self.is_input_unchecked(record)

@@ -4,10 +4,9 @@
 |-------------------------------|------------------------------------------------------------------|
 | Rejects inputs                | Its own                                                          |
 | Proposes, or signs the close  | A majority of its neighborhood; see `_get_majority_count`        |
-| Deals on a proposed session   | F + 2, or its own and all live neighbors', or most live ones     |
 
-Only a signed close, a dealing and a decision are irreversible. Each follows the majority of a neighborhood,
-or a cheating proposer. A member that has dealt reports the session as due, so that slow neighbors follow.
+Only a signed close and a decision are irreversible. Each follows the majority of a neighborhood. A member
+that knows a session as closed reports it as due, so that slow neighbors follow.
 """
 
 from collections import Counter
@@ -72,16 +71,6 @@ class Deadlines:
 
     def is_due(self, record: SessionRecord) -> bool:
         return self._due_counts[record.session_id] + self._is_past(record) >= self._get_majority_count()
-
-    def may_deal(self, record: SessionRecord) -> bool:
-        """The proposer has had a majority, so fewer clocks suffice where neighbors are absent or slow."""
-        count = self._due_counts[record.session_id]
-        is_past = self._is_past(record)
-        return (
-            count + is_past > FAULT_BOUND + 1
-            or (is_past and 0 < count == self._live_count)
-            or count > max(FAULT_BOUND, self._live_count // 2)
-        )
 
     def may_sign_close(self, record: SessionRecord) -> bool:
         """If F + 1 clocks are past `closes_at`, those that have been set back count toward the majority."""

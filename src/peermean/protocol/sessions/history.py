@@ -21,7 +21,6 @@ from peermean.frozen import LAST_FROZEN_VERSION
 from peermean.frozen.histories import is_version2_history
 from peermean.frozen.histories import merge_histories as merge_frozen_histories
 from peermean.membership.roster import FAULT_BOUND, Roster
-from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import (
     HistoryOffer,
     HistoryRecordRequest,
@@ -31,6 +30,7 @@ from peermean.protocol.core.frames import (
 )
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.core.participant import MAX_HISTORY_COUNT
+from peermean.protocol.core.slots import MAX_SESSION_COUNT
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.delivery.uploader import Uploader

@@ -10,7 +10,6 @@ from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.lineage.roster_exchange import RosterExchange
 from peermean.protocol.lineage.succession import starts_chain
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
-from peermean.protocol.sharded.engine import ShardedEngine
 from peermean.protocol.sharded.writer_engine import WriterEngine
 
 STARTED_KEY = "node/started"
@@ -77,7 +76,7 @@ class EngineSet(ABC):
         if identity := self._identity.find_identity(roster.members[index].signing_key):
             return identity
         has_later_key = self._identity.signing_key in self.lineage.list_later_keys(roster, index).values()
-        return self._identity if has_later_key and issubclass(self._engine_class, ShardedEngine) else None
+        return self._identity if has_later_key else None
 
     def start_engines(self, is_new_member: bool) -> None:
         """Start the chains of the versions after `latest_roster`. A new member has used none of them."""

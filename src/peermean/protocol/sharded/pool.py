@@ -12,8 +12,8 @@ import msgspec
 
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.components.component import Component, FrameHandlers
-from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import BaseFrame
+from peermean.protocol.core.slots import MAX_SESSION_COUNT
 from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS
 from peermean.protocol.services import Services
 from peermean.protocol.sharded.admitted_sessions import AdmittedSessions

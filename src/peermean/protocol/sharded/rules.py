@@ -25,9 +25,9 @@ from peermean.membership.amendments import Amendment
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.chain.refusals import describe_cancellation
-from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.quorum import MemberMask, encode_bitmap
+from peermean.protocol.core.slots import MAX_SESSION_COUNT
 from peermean.protocol.lineage.succession import Succession
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sharded.admission import AdmissionRequests, OpenSessions

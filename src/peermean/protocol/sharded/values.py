@@ -9,9 +9,9 @@ from peermean.crypto.hashing import compute_digest
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.membership.amendments import Amendment
 from peermean.protocol.chain.checkpoint import Checkpoint
-from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.participant import Participant
+from peermean.protocol.core.slots import MAX_SESSION_COUNT
 from peermean.protocol.lineage.succession import MAX_RESERVED_COUNT, Deferral, Succession
 from peermean.protocol.sharded.admission import AdmissionRequest
 from peermean.protocol.snapshot.certificates import SnapshotCertificate
