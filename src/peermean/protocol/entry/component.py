@@ -49,6 +49,9 @@ class EntryComponent(Component):
         self.offset_server = OffsetServer(context)
         self.verifier = self.verifier_class(context, self.offset_server)
         self.lane_masks = self.lane_masks_class(context, self.distributions)
+        self._missed_slot_number = -1
+        """The last slot that was decided before this process saw one being proposed."""
+        self._has_observed_slot = False
         guard_handler = partial(self.guard.wrap_handler, get_subject=attrgetter("header.digest"))
         self.channel.add_handlers(
             {
@@ -100,6 +103,17 @@ class EntryComponent(Component):
             self.registers.open_session(session)
             self.lane_masks.open_session(session.session_id)
             self._read_register_if_lost(session)
+
+    def handle_decision(self, slot_number: int, is_observed: bool) -> None:
+        """Call it when the head advances. `is_observed` tells whether this process saw the slot's proposal.
+
+        A disk that was replaced may have been used in any session that was admitted before such a slot.
+        """
+        self._has_observed_slot |= is_observed
+        if not self._has_observed_slot:
+            self._missed_slot_number = slot_number
+        if is_observed:
+            self.registers.handle_observed_slot(slot_number)
 
     def finish_session(self, session_id: bytes) -> None:
         """Delete everything of a session at its outcome, and end its calls."""
@@ -176,7 +190,13 @@ class EntryComponent(Component):
             self._read_register_if_lost(session)
 
     def _read_register_if_lost(self, session: AdmittedSession) -> None:
-        if self.services.rollback_detector.is_state_lost(session.slot_number):
+        """A request is acknowledged without the witnesses, so their records need not cover its session."""
+        detector, slot_number = self.services.rollback_detector, session.slot_number
+        if (
+            detector.loss_cause
+            or slot_number <= self._missed_slot_number
+            or detector.is_state_lost(slot_number)
+        ):
             self.reader.read_register(session.session_id)
 
     def _handle_receipt(self, holder: int, receipt: frames.Receipt) -> None:

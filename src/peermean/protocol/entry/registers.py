@@ -29,6 +29,8 @@ VERSION_COST = 1
 """All versions of a session have one size, so the budget counts versions."""
 WITNESS_DELAY_SECONDS = IDLE_ROUND_SECONDS
 """The witnesses get the registers' writes in the background, with at most one record in this time."""
+_UNVERIFIED_KEY = "entry/unverified-slots"
+"""After an unverified disk: the first slot that this member has seen proposed since. Empty until then."""
 
 
 class Registers:
@@ -61,7 +63,10 @@ class Registers:
 
     def open_session(self, session: AdmittedSession) -> None:
         for holder in self.holders.values():
-            apply_writes(self._services.host, holder.open_session(session.session_id, VERSION_COST))
+            writes = holder.open_session(session.session_id, VERSION_COST)
+            if writes and self._may_predate_restore(session):
+                writes |= holder.abstain_from_sessions([session.session_id])
+            apply_writes(self._services.host, writes)
             is_open = holder.get_registers(session.session_id).state is TableState.OPEN
             if is_open and not self._services.rollback_detector.is_ready:
                 self._unchecked_ids.add(session.session_id)
@@ -72,6 +77,10 @@ class Registers:
         self._unchecked_ids.discard(session_id)
         for holder in self.holders.values():
             apply_writes(self._services.host, holder.finish_session(session_id))
+
+    def handle_observed_slot(self, slot_number: int) -> None:
+        if self._services.host.read(_UNVERIFIED_KEY) == b"":
+            self._services.host.write(_UNVERIFIED_KEY, b"%d" % slot_number)
 
     def handle_disk_check(self) -> None:
         if self._services.vote_witnesses.can_vote:
@@ -139,8 +148,14 @@ class Registers:
         """Witnesses that were restored together with this disk let it vote, but may hide lost answers."""
         detector = self._services.rollback_detector
         if detector.loss_cause == "unverified-disk" and not detector.is_start_confirmed:
+            self._services.host.write(_UNVERIFIED_KEY, b"")
             for holder in self.holders.values():
                 apply_writes(self._services.host, holder.abstain_from_sessions(sorted(self._unchecked_ids)))
+
+    def _may_predate_restore(self, session: AdmittedSession) -> bool:
+        """A member that was not restored can bring an admission that is later than the backups."""
+        stored = self._services.host.read(_UNVERIFIED_KEY)
+        return stored is not None and (not stored or session.slot_number < int(stored))
 
     def _mark_witnessed(self, session_id: bytes) -> None:
         if session_id in self._witnessed:

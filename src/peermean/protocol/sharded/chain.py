@@ -259,6 +259,7 @@ class ShardedChain(BaseChain[ShardedSlot]):
         self._store_decision(number, decision)
         slot.apply_decision(decision, value)
         if number >= self.head.number:
+            self.pipeline.entry.handle_decision(number, is_observed=bool(slot.agreement.proposed_views))
             if slot is not self.head:
                 self.slots.pop(self.head.number).stop()
             self.eligibility = self._create_eligibility(number + 1, value.checkpoint)
