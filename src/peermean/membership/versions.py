@@ -138,7 +138,8 @@ def compute_roster_id(document: RosterDocument) -> bytes:
 class Roster:
     """One roster version with its derived constants. Members are addressed by their index in `members`.
 
-    Those are the full members. Light members have their own indexes, in `light_members`.
+    Those are the full members. In `all_members`, the light members follow them. An input's owner, and a
+    bit in a bitmap of inputs, is an index there.
     """
 
     def __init__(self, document: RosterDocument) -> None:
@@ -149,6 +150,8 @@ class Roster:
         self.member_count = len(self.members)
         self.policy = self.draft.policy
         self.light_members = self.draft.get_extension().light_members
+        self.all_members: tuple[Record, ...] = self.members + self.light_members
+        self.total_member_count = len(self.all_members)
         self.light_liar_bound = math.floor(
             self.policy.membership_policy.light_liar_share * len(self.light_members)
         )
@@ -175,8 +178,14 @@ class Roster:
 
     @cached_property
     def member_ids(self) -> tuple[bytes, ...]:
-        """The stable ID of each full member; see `compute_member_id`."""
-        return tuple(compute_member_id(member.name) for member in self.members)
+        """The stable ID of each of `all_members`; see `compute_member_id`."""
+        return tuple(compute_member_id(member.name) for member in self.all_members)
+
+    @cached_property
+    def placements(self) -> tuple[Placement, ...]:
+        """One for each of `all_members`."""
+        light_placements = map(self.compute_light_placement, range(len(self.light_members)))
+        return (*self.shard_assignment.placements, *light_placements)
 
     @cached_property
     def _light_indexes(self) -> dict[str, int]:
@@ -192,6 +201,19 @@ class Roster:
 
     def find_light_index(self, name: str) -> int | None:
         return self._light_indexes.get(name)
+
+    def get_any_index(self, name: str) -> int:
+        """Return the index of `name` in `all_members`."""
+        light_index = self.find_light_index(name)
+        return self.get_index(name) if light_index is None else self.member_count + light_index
+
+    def is_light(self, member: int) -> bool:
+        return self.member_count <= member < self.total_member_count
+
+    def list_gateways(self, member: int) -> list[int]:
+        """Return the nodes that the light `member` dials: its issuers with an address."""
+        issuers = self.compute_light_placement(member - self.member_count).issuers
+        return [issuer for issuer in issuers if self.members[issuer].address]
 
     def get_light_seed(self, light_index: int) -> bytes:
         start = light_index * LIGHT_SEED_SIZE

@@ -46,14 +46,16 @@ class Services:
 
     @cached_property
     def own_index(self) -> int:
-        return self.roster.get_index(self.identity.name)
+        return self.roster.get_any_index(self.identity.name)
 
     @property
     def neighbors(self) -> tuple[int, ...]:
         return self.roster.neighbors[self.own_index]
 
     def can_reach(self, peer: int) -> bool:
-        """Return False if `peer` and this member are both outbound-only, and so need the slower tunnel."""
+        """Return False if `peer` needs the slower tunnel: it is light, or both ends are outbound-only."""
+        if self.roster.is_light(peer):
+            return False
         members = self.roster.members
         return peer == self.own_index or bool(members[peer].address or members[self.own_index].address)
 

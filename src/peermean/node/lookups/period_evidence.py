@@ -44,5 +44,5 @@ async def fetch_counted_names(
         if verified.session_id == session_id and verified.refusal is None:
             spec = decode_encoded_spec(read_announcement(verified.encoded)[1])
             if normalize_session_name(spec.topic, spec.period) == normalized_name:
-                return {roster.members[index].name for index in verified.contributors}
+                return {roster.all_members[index].name for index in verified.contributors}
     return set()

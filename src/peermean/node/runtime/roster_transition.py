@@ -162,7 +162,7 @@ class RosterTransition:
             return f"has a stricter {', '.join(names)}; {hint}"
         session_policy = self.latest_roster.policy.session_policy
         try:
-            check_policy(self._registry.get_spec(record), session_policy, self._roster.member_count)
+            check_policy(self._registry.get_spec(record), session_policy, self._roster.total_member_count)
         except InvalidInputError as error:
             return f"does not allow it: {error}"
         if self._removed_indexes and self._is_late(record):

@@ -134,6 +134,10 @@ class Runtime:
 
     def receive_frames(self, peer: int, encoded_frames: Iterable[bytes]) -> None:
         """Handle every frame, even if an earlier one raises an exception: none would be resent."""
+        if self.services.roster.is_light(peer):
+            for data in () if self._vote_witnesses.is_superseded else encoded_frames:
+                self.services.tunnel.receive_encoded_frame(peer, data)
+            return
         self._failure_detector.record_frame(peer)
         if self._vote_witnesses.is_superseded:
             return  # Another copy of this member has acted, so this one must not until the node restarts it.

@@ -7,10 +7,14 @@ ends, and a relay can only drop, delay or repeat them. After a timeout, the next
 Each direction is a numbered *stream* to one process of the receiver. The sender learns that process's
 `incarnation` and latest stream from the answer to a fresh nonce, and opens a higher stream. Recorded segments
 and answers of earlier streams and processes are therefore ignored.
+
+A light member reaches every full member in this way. Its relays are its gateways, and its links carry nothing
+else. A gateway that is itself the other end uses its link to the light member directly.
 """
 
 from collections import defaultdict, deque
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property, partial
 from itertools import islice
@@ -40,6 +44,9 @@ SOURCE_BYTES_PER_SECOND = 2 * 2**20
 DESTINATION_BYTES_PER_SECOND = 4 * SOURCE_BYTES_PER_SECOND
 BURST_SECONDS = 2.0
 """A relay drops what exceeds these quotas, or a cheater could fill the relay's link to any destination."""
+LIGHT_SEGMENT_OVERHEAD_BYTES = 2**11
+"""A gateway's quota for the segments of all light members to one node stays below the limits of that link."""
+MAX_QUEUED_BYTES_TO_LIGHT = 4 * 2**20
 NONCE_SIZE = 8
 
 _Nonce = Annotated[bytes, msgspec.Meta(max_length=NONCE_SIZE)]
@@ -71,6 +78,8 @@ class _Acknowledgement(BaseFrame, tag=1, frozen=True):
 _decoder: msgspec.msgpack.Decoder[_Segment | _Acknowledgement] = msgspec.msgpack.Decoder(
     _Segment | _Acknowledgement
 )
+
+_tunneled_decoder = msgspec.msgpack.Decoder(Tunneled)
 
 
 @dataclass
@@ -104,18 +113,23 @@ class Tunnel:
         on_frame: Callable[[int, bytes], None],
         on_loss: Callable[[int], None],
     ) -> None:
+        self.on_light_frame: Callable[[int, bytes], None] = lambda peer, data: None
+        self.on_light_loss: Callable[[int], None] = lambda peer: None
+        """These two replace `on_frame` and `on_loss` for a light peer."""
         self._roster = roster
         self._identity = identity
-        self._own_index = roster.get_index(identity.name)
+        self._own_index = roster.get_any_index(identity.name)
         self._host = host
         self._clock = clock
         self._on_frame = on_frame
-        self._on_loss = on_loss
+        self._on_full_loss = on_loss
         self._senders: dict[int, _Sender] = {}
         self._received: dict[int, tuple[int, int]] = {}
         """Per source, its latest stream number and the count of that stream's segments."""
         self._source_refill_times: defaultdict[int, float] = defaultdict(float)
         self._destination_refill_times: defaultdict[int, float] = defaultdict(float)
+        self._light_refill_times: defaultdict[int, float] = defaultdict(float)
+        """Per destination, for the segments of all light members."""
 
     @property
     def is_active(self) -> bool:
@@ -129,8 +143,9 @@ class Tunnel:
         sender = self._senders.get(peer) or self._senders.setdefault(peer, self._create_sender(peer))
         segments, was_idle = split_frame(data, MAX_SEGMENT_BYTES), not sender.queue
         byte_count = sum(map(_count_bytes, segments))
-        if sender.queued_bytes + byte_count > MAX_QUEUED_BYTES:
-            self._host.call_later(0.0, partial(self._on_loss, peer))
+        max_bytes = MAX_QUEUED_BYTES_TO_LIGHT if self._roster.is_light(peer) else MAX_QUEUED_BYTES
+        if sender.queued_bytes + byte_count > max_bytes:
+            self._host.call_later(0.0, partial(self._report_loss, peer))
             return
         sender.queue += segments
         sender.queued_bytes += byte_count
@@ -140,41 +155,77 @@ class Tunnel:
         if was_idle or sender.stream_number:
             self._send_segments(peer, sender)
 
+    def receive_encoded_frame(self, peer: int, data: bytes) -> None:
+        """Handle `data` from a link between a light member and its gateway. An invalid frame is dropped."""
+        with suppress(ProtocolViolationError):
+            self.handle_frame(peer, decode_peer_data(data, _tunneled_decoder, "tunneled frame"))
+
     def handle_frame(self, peer: int, frame: Tunneled) -> None:
-        members, ends = self._roster.members, (frame.source, frame.destination)
-        if any(end not in range(len(members)) or members[end].address for end in ends) or ends[0] == ends[1]:
-            raise ProtocolViolationError("a tunnel must connect two outbound-only members")
+        self._check_route(peer, frame)
         if len(frame.ciphertext) > MAX_SEGMENT_BYTES + SEGMENT_OVERHEAD_BYTES:
             raise ProtocolViolationError(f"a tunnel's segment has more than {MAX_SEGMENT_BYTES} bytes")
         if frame.destination != self._own_index:
             self._forward_frame(peer, frame)
-            return
-        subject = self._compute_subject(*ends)
-        plaintext = decrypt_message(self._get_key(frame.source), subject, frame.ciphertext)
-        message = decode_peer_data(plaintext, _decoder, "tunnel segment")
-        if isinstance(message, _Segment):
-            self._handle_segment(peer, frame.source, message)
-        elif sender := self._senders.get(frame.source):
-            self._handle_acknowledgement(peer, frame.source, sender, message)
+        elif self._roster.is_light(frame.source):
+            with suppress(ProtocolViolationError):  # An honest gateway must not be charged for it.
+                self._handle_message(self._own_index if peer == frame.source else peer, frame)
+        else:
+            self._handle_message(peer, frame)
 
     def handle_round(self) -> None:
         now_seconds = self._clock.get_seconds()
         for peer, sender in list(self._senders.items()):
+            is_expired = now_seconds - sender.progressed_at_seconds > QUEUE_TIMEOUT_SECONDS
+            if is_expired and self._roster.is_light(peer):
+                del self._senders[peer]
+                self._report_loss(peer)
+                continue
             if not sender.queue:
                 continue
             sent_at_seconds = sender.send_times[0] if sender.send_times else sender.attempted_at_seconds
             upload_seconds = 2 * sender.window_bytes / MIN_UPLINK_BYTES_PER_SECOND
             timeout_seconds = DOWN_ROUND_TRIPS * self._clock.round_trip_seconds + upload_seconds
-            if now_seconds - sender.progressed_at_seconds > QUEUE_TIMEOUT_SECONDS:
+            if is_expired:
                 self._senders[peer] = _Sender(sender.relays, self._host.generate_random_bytes(NONCE_SIZE))
-                self._on_loss(peer)
+                self._report_loss(peer)
             elif now_seconds - sent_at_seconds > sender.timeout_factor * timeout_seconds:
                 sender.timeout_factor = min(sender.timeout_factor + 1, MAX_TIMEOUT_FACTOR)
                 sender.relays.rotate(-1)
                 self._resend_segments(peer, sender)
 
+    def _check_route(self, peer: int, frame: Tunneled) -> None:
+        members, (first_end, last_end) = self._roster.members, sorted((frame.source, frame.destination))
+        if first_end not in range(len(members)) or first_end == last_end:
+            raise ProtocolViolationError("a tunnel must connect a full member with another member")
+        if not self._roster.is_light(last_end):
+            if last_end >= len(members) or members[first_end].address or members[last_end].address:
+                raise ProtocolViolationError("a tunnel must connect two outbound-only members")
+            if self._roster.is_light(peer):
+                raise ProtocolViolationError("a light member is no relay")
+            return
+        is_relay = frame.destination != self._own_index or peer == last_end
+        if (self._own_index if is_relay else peer) not in self._roster.list_gateways(last_end):
+            raise ProtocolViolationError("only a light member's gateways relay its segments")
+
+    def _handle_message(self, relay: int, frame: Tunneled) -> None:
+        subject = self._compute_subject(frame.source, frame.destination)
+        plaintext = decrypt_message(self._get_key(frame.source), subject, frame.ciphertext)
+        message = decode_peer_data(plaintext, _decoder, "tunnel segment")
+        if isinstance(message, _Segment):
+            self._handle_segment(relay, frame.source, message)
+        elif sender := self._senders.get(frame.source):
+            self._handle_acknowledgement(relay, frame.source, sender, message)
+
+    def _report_loss(self, peer: int) -> None:
+        (self.on_light_loss if self._roster.is_light(peer) else self._on_full_loss)(peer)
+
     def _create_sender(self, peer: int) -> _Sender:
         """Prefer the two ends' neighbors: at most `FAULT_BOUND` of each neighborhood cheat."""
+        if self._roster.is_light(light_end := max(peer, self._own_index)):
+            gateways = deque(self._roster.list_gateways(light_end))
+            _move_to_front(gateways, min(peer, self._own_index))
+            nonce = self._host.generate_random_bytes(NONCE_SIZE)
+            return _Sender(gateways, nonce, progressed_at_seconds=self._clock.get_seconds())
         members, neighbors = self._roster.members, self._roster.neighbors
         candidates = dict.fromkeys((*neighbors[peer], *neighbors[self._own_index]))
         relays = deque(member for member in candidates if members[member].address)
@@ -211,10 +262,14 @@ class Tunnel:
             self._received[source] = segment.stream_number, segment.sequence_number + 1
         position = self._received.get(source, (0, 0))
         self._send_message(relay, source, _Acknowledgement(segment.nonce, self._incarnation, *position))
+        is_light = self._roster.is_light(source)
+        if is_next and is_new and is_light:  # Whatever is queued was for an earlier process.
+            self._senders[source] = self._create_sender(source)
+            _move_to_front(self._senders[source].relays, relay)
         if is_next and is_new and earlier_number:
-            self._on_loss(source)
+            self._report_loss(source)
         if is_next:
-            self._on_frame(source, segment.data)
+            (self.on_light_frame if is_light else self._on_frame)(source, segment.data)
 
     def _handle_acknowledgement(
         self, relay: int, peer: int, sender: _Sender, frame: _Acknowledgement
@@ -232,11 +287,10 @@ class Tunnel:
             increment = 1 + int.from_bytes(self._host.generate_random_bytes(4))
             sender.incarnation, sender.stream_number = frame.incarnation, frame.stream_number + increment
             sender.nonce, sender.acknowledged_count = self._host.generate_random_bytes(NONCE_SIZE), 0
-            if relay in sender.relays:
-                sender.relays.rotate(-sender.relays.index(relay))
+            _move_to_front(sender.relays, relay)
             self._resend_segments(peer, sender)
             if had_stream:
-                self._on_loss(peer)
+                self._report_loss(peer)
 
     def _remove_first_segment(self, sender: _Sender) -> None:
         byte_count = _count_bytes(sender.queue.popleft())
@@ -253,10 +307,12 @@ class Tunnel:
         if frame.source != peer:
             raise ProtocolViolationError("a relay forwards only the segments of their sender")
         now_seconds, byte_count = self._host.get_monotonic_seconds(), _count_bytes(frame.ciphertext)
-        for refill_times, member, rate in (
-            (self._source_refill_times, frame.source, SOURCE_BYTES_PER_SECOND),
-            (self._destination_refill_times, frame.destination, DESTINATION_BYTES_PER_SECOND),
-        ):
+        destination_quota = self._destination_refill_times, frame.destination, DESTINATION_BYTES_PER_SECOND
+        if self._roster.is_light(frame.source):
+            byte_count += LIGHT_SEGMENT_OVERHEAD_BYTES
+            destination_quota = self._light_refill_times, frame.destination, SOURCE_BYTES_PER_SECOND
+        source_quota = self._source_refill_times, frame.source, SOURCE_BYTES_PER_SECOND
+        for refill_times, member, rate in (source_quota, destination_quota):
             refill_time = max(refill_times[member], now_seconds) + byte_count / rate
             if refill_time > now_seconds + BURST_SECONDS:
                 return
@@ -266,13 +322,19 @@ class Tunnel:
     def _send_message(self, relay: int, peer: int, message: _Segment | _Acknowledgement) -> None:
         subject = self._compute_subject(self._own_index, peer)
         ciphertext = encrypt_message(self._get_key(peer), subject, encode(message))
-        self._host.send_frame(relay, encode(Tunneled(self._own_index, peer, ciphertext)))
+        next_hop = peer if relay == self._own_index else relay
+        self._host.send_frame(next_hop, encode(Tunneled(self._own_index, peer, ciphertext)))
 
     def _get_key(self, peer: int) -> bytes:
-        return self._identity.get_shared_key(self._roster.members[peer].exchange_key)
+        return self._identity.get_shared_key(self._roster.all_members[peer].exchange_key)
 
     def _compute_subject(self, source: int, destination: int) -> bytes:
         return compute_digest("tunnel", self._roster.roster_id, source, destination)
+
+
+def _move_to_front(relays: deque[int], relay: int) -> None:
+    if relay in relays:
+        relays.rotate(-relays.index(relay))
 
 
 def _count_bytes(segment: bytes) -> int:

@@ -461,7 +461,7 @@ class OwnerApi(ABC):
             raise LimitExceededError(
                 f"this organizer already has {MAX_UNFINISHED_SESSIONS} unfinished sessions"
             )
-        sum_count = count_sums(spec, self._roster.member_count)
+        sum_count = count_sums(spec, self._roster.total_member_count)
         if sum_count > (free_count := self._registry.count_free_sums(self._own_index)):
             raise LimitExceededError(
                 f"the session has {sum_count} separately opened sums, and this organizer's unfinished "

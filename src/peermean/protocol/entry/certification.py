@@ -66,5 +66,6 @@ class Certification:
 
     def _is_responsive(self, member: int) -> bool:
         members, issuer = self._context.roster.members, self._scope.issuer
-        has_issuer_link = member == issuer or bool(members[member].address or members[issuer].address)
+        needs_no_link = issuer == member or self._context.roster.is_light(issuer)
+        has_issuer_link = needs_no_link or bool(members[member].address or members[issuer].address)
         return has_issuer_link and self._shard.share_indexes[member][0] in self._receipt_indexes

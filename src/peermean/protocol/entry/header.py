@@ -58,7 +58,7 @@ class Scope(msgspec.Struct, array_like=True, frozen=True):
             raise ProtocolViolationError(f"the header has no sharing with role {role.name}")
         if self.masked_shard_index is not None:
             return self.masked_shard_index if role is Role.PACKED_LANE_MASK else LANE_MASK_SHARD_INDEX
-        placement = roster.shard_assignment.placements[self.owner]
+        placement = roster.placements[self.owner]
         return placement.home_shard_index if role is Role.INPUT else placement.mask_shard_index
 
     def get_verifier_shard_index(self, roster: Roster) -> int:
@@ -66,7 +66,7 @@ class Scope(msgspec.Struct, array_like=True, frozen=True):
 
     def create_context(self, roster: Roster, role: Role) -> SharingContext:
         """Take the shard and its 64 exchange keys from `roster`, so that no dealer can name others."""
-        shard_index, members = self.get_shard_index(roster, role), roster.members
+        shard_index, members = self.get_shard_index(roster, role), roster.all_members
         holders = roster.shard_assignment.shards[shard_index].holders
         return SharingContext(
             self.session_ids,
@@ -139,7 +139,7 @@ def compute_certificate_statement(roster: Roster, version_digest: bytes, is_lane
 def verify_scope(roster: Roster, scope: Scope) -> None:
     """Raise ProtocolViolationError unless `scope` is well-formed, and the roster allows its dealers."""
     assignment, session_ids = roster.shard_assignment, scope.session_ids
-    if scope.owner not in range(roster.member_count):
+    if scope.owner not in range(roster.total_member_count):
         raise ProtocolViolationError(f"owner {scope.owner} is not in the roster")
     if not 1 <= len(session_ids) <= MAX_SESSIONS_PER_VERSION or list(session_ids) != sorted(set(session_ids)):
         raise ProtocolViolationError(f"expected 1..{MAX_SESSIONS_PER_VERSION} strictly ascending session_ids")
@@ -148,7 +148,7 @@ def verify_scope(roster: Roster, scope: Scope) -> None:
     if len(lengths) != len(session_ids) or min(lengths) < 1 or sum(lengths) > MAX_OUTPUT_LENGTH:
         raise ProtocolViolationError("aligned_lengths must have one valid length per session")
     if scope.masked_shard_index is None:
-        if scope.issuer not in (scope.owner, *assignment.placements[scope.owner].issuers):
+        if scope.issuer not in (scope.owner, *roster.placements[scope.owner].issuers):
             raise ProtocolViolationError(f"member {scope.issuer} is no issuer of member {scope.owner}")
     elif scope.issuer != scope.owner or (
         scope.masked_shard_index not in assignment.list_held_shard_indexes(scope.owner)
@@ -198,8 +198,9 @@ class RosterValidator:
     def verify_member_signature(
         self, member: int, key_generation: int, statement: bytes, signature: bytes
     ) -> bool:
-        if self._lineage is None:
-            return key_generation == 0 and self.verify_holder_signature(member, statement, signature)
+        if self._lineage is None or self._roster.is_light(member):
+            listed_key = self._roster.all_members[member].signing_key
+            return key_generation == 0 and verify_signature(listed_key, statement, signature)
         key = self._lineage.find_signing_key(self._roster, member, key_generation)
         return key is not None and verify_signature(key, statement, signature)
 
@@ -208,13 +209,13 @@ class RosterValidator:
 
     def verify_certificate(self, member: int, version_digest: bytes, certificate: bytes) -> bool:
         statement = compute_certificate_statement(self._roster, version_digest, is_lane_mask=False)
-        shard_index = self._roster.shard_assignment.placements[member].home_shard_index
+        shard_index = self._roster.placements[member].home_shard_index
         return verify_group_certificate(self._roster, shard_index, statement, certificate)
 
 
 def create_register_shard(roster: Roster, shard_index: int, lineage: Lineage | None = None) -> RegisterShard:
     assignment = roster.shard_assignment
-    placements = enumerate(assignment.placements)
+    placements = enumerate(roster.placements)
     return RegisterShard(
         compute_digest("register shard", roster.roster_id, shard_index),
         assignment.shards[shard_index].holders,

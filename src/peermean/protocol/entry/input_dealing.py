@@ -84,5 +84,5 @@ class InputDealing:
 def is_offer_valid(context: EntryContext, issuer: int, offer: MaskOffer) -> bool:
     statement = compute_issuer_statement(offer.mask_digest)
     return len(offer.mask_seed) == len(offer.mask_digest) == DIGEST_SIZE and verify_signature(
-        context.roster.members[issuer].signing_key, statement, offer.signature
+        context.roster.all_members[issuer].signing_key, statement, offer.signature
     )

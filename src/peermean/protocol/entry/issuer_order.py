@@ -38,16 +38,17 @@ class IssuerOrder:
 
     def select_issuer(self, session_ids: tuple[bytes, ...]) -> int | None:
         """Return the first usable neighbor, or else this member. Return None while it is offline itself."""
-        assignment = self._context.roster.shard_assignment
+        roster = self._context.roster
+        placement = roster.placements[self._own_index]
         failed_issuers = self.find_failed_issuers(session_ids) | self._context.fraudulent_dealers
 
         def count_demotions(issuer: int) -> int:
             return max(self._outage_counts[key][issuer] for key in session_ids) // OUTAGES_PER_DEMOTION
 
-        for issuer in sorted(assignment.placements[self._own_index].issuers, key=count_demotions):
+        for issuer in sorted(placement.issuers, key=count_demotions):
             if issuer not in failed_issuers and not self._context.is_down(issuer):
                 return issuer
-        shard = assignment.get_home_shard(self._own_index)
+        shard = roster.shard_assignment.shards[placement.home_shard_index]
         is_online = shard.count_share_indexes(filter(self._is_heard, shard.share_indexes)) >= READ_QUORUM
         return self._own_index if is_online else None
 

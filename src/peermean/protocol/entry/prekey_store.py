@@ -56,7 +56,7 @@ class PrekeyStore:
         self._checked_at_seconds = services.clock.get_seconds()
         self._uptime_check_count = 0
         roster, own_index = services.roster, services.own_index
-        has_listed_key = roster.members[own_index].signing_key == services.identity.signing_key
+        has_listed_key = roster.all_members[own_index].signing_key == services.identity.signing_key
         self._is_holder = has_listed_key and bool(roster.shard_assignment.list_held_shard_indexes(own_index))
 
     def find_key(self, prekey: bytes) -> ExchangeKey | None:

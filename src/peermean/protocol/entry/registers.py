@@ -127,7 +127,7 @@ class Registers:
             self._services.send_frame(member, RegisterAnswer(query.nonce, tuple(versions), entries))
 
     def _get_shard_index(self, member: int) -> int:
-        placements = self._context.roster.shard_assignment.placements
+        placements = self._context.roster.placements
         if member not in range(len(placements)) or placements[member].home_shard_index not in self.holders:
             raise ProtocolViolationError(f"the recipient is not in the home shard of member {member}")
         return placements[member].home_shard_index

@@ -62,7 +62,7 @@ class Submitter:
 
     def __init__(self, context: EntryContext, distributions: Distributions) -> None:
         services = self._services = context.services
-        shard_index = context.roster.shard_assignment.placements[services.own_index].home_shard_index
+        shard_index = context.roster.placements[services.own_index].home_shard_index
         shard = create_register_shard(context.roster, shard_index, services.lineage)
         identity, key_generation = services.lineage.select_writer(context.roster, services.identity)
         self.writer = Writer(shard, services.own_index, identity.sign, services.host, key_generation)

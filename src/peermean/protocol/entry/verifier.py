@@ -166,7 +166,7 @@ class Verifier:
         if header.scope.is_lane_mask:
             verify_lane_mask(first, second)
             return
-        issuer_key = self._context.roster.members[header.scope.issuer].signing_key
+        issuer_key = self._context.roster.all_members[header.scope.issuer].signing_key
         statement = compute_issuer_statement(second.sharing.digest)
         if not verify_signature(issuer_key, statement, header.issuer_signature):
             raise ProtocolViolationError("the header lacks the issuer's signature of the mask")

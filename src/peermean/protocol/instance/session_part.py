@@ -17,7 +17,7 @@ def create_plan(roster: Roster, spec: SessionSpec, history: bytes) -> Plan:
     policy = roster.policy
     return Plan(
         spec,
-        roster.member_count,
+        roster.total_member_count,
         policy.contributor_threshold,
         history,
         policy.session_policy.persistent_noise,

@@ -55,7 +55,7 @@ _prefix_decoder = msgspec.msgpack.Decoder(_ValuePrefix)
 
 def can_continue_chain(previous: Roster, roster: Roster) -> bool:
     """Return whether the engine of `previous` can run the sessions of `roster`."""
-    return _describe_voters(previous) == _describe_voters(roster)
+    return _describe_engine_inputs(previous) == _describe_engine_inputs(roster)
 
 
 def starts_chain(roster: Roster) -> bool:
@@ -69,9 +69,9 @@ def _is_sealed(value: bytes) -> bool:
     return decode_peer_data(value, _prefix_decoder, "roster decision").succession.seal is not None
 
 
-def _describe_voters(roster: Roster) -> object:
+def _describe_engine_inputs(roster: Roster) -> object:
     members = [
         (item.name, item.signing_key, item.exchange_key, item.vote_key, item.address is None)
         for item in roster.members
     ]
-    return members, roster.neighbors, roster.policy, roster.shard_assignment
+    return members, roster.light_members, roster.neighbors, roster.policy, roster.shard_assignment

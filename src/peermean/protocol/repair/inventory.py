@@ -55,7 +55,7 @@ class Inventory:
 
     def get_mask_version(self, session_id: bytes, owner: int) -> Version:
         """Return the highest version of `owner` of which this holder has a mask share."""
-        placement = self._roster.shard_assignment.placements[owner]
+        placement = self._roster.placements[owner]
         versions = self._masks[session_id][placement.mask_shard_index]
         return versions.get((Role.MASK, placement.home_shard_index, owner), NO_VERSION)
 
@@ -105,7 +105,7 @@ class Inventory:
 
     def _consume_differences(self, peer: int, key: FetchKey, references: list[SharingReference]) -> bool:
         shard_count = len(self._roster.shard_assignment.shards)
-        if len(references) > self._roster.member_count + (shard_count + 1) * SHARE_COUNT:
+        if len(references) > self._roster.total_member_count + (shard_count + 1) * SHARE_COUNT:
             raise ProtocolViolationError(f"an inventory has {len(references)} items, more than a shard holds")
         known = {reference for bucket in self._list_buckets(key) for reference in bucket}
         for reference in references:

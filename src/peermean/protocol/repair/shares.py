@@ -160,7 +160,7 @@ class ShareRepair:
         return True
 
     def _list_held_roles(self, holder: int, owner: int) -> list[Role]:
-        placement = self._services.roster.shard_assignment.placements[owner]
+        placement = self._services.roster.placements[owner]
         shard_indexes = {Role.INPUT: placement.home_shard_index, Role.MASK: placement.mask_shard_index}
         return [role for role, index in shard_indexes.items() if self._exchange.is_holder(holder, index)]
 

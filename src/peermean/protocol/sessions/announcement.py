@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import verify_signature
 from peermean.decoding import decode_peer_data
-from peermean.errors import InvalidInputError, PeermeanError
+from peermean.errors import InvalidInputError, LimitExceededError, PeermeanError
 from peermean.frozen.interrupted.cancellations import is_signed_cancellation
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
@@ -18,9 +18,18 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.lineage.lineage import Lineage
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec, encode_spec
-from peermean.statistics.validation import check_combination, validate_spec, verify_encoded_spec
+from peermean.statistics.validation import (
+    MAX_GROUP_COUNT,
+    MAX_LANE_COUNT,
+    check_combination,
+    count_sums,
+    validate_spec,
+    verify_encoded_spec,
+)
 
 SESSION_ID_VERSION = 1
+MAX_FULL_LENGTH_INDEX_COUNT = 2
+"""A fragmented frame holds this many of the longest vectors."""
 
 
 class InvalidSpecError(ProtocolViolationError):
@@ -66,7 +75,7 @@ def verify_announcement(roster: Roster, announcement: Announcement) -> SessionSp
 
 def prepare_spec(roster: Roster, spec: SessionSpec) -> tuple[bytes, SessionSpec]:
     """Return the encoding of an owner's `spec` and the peers' decoding of it, if the peers accept it."""
-    validate_spec(spec, roster.member_count)  # The encoding would round an invalid range.
+    validate_spec(spec, roster.total_member_count)  # The encoding would round an invalid range.
     check_combination(spec)
     encoded_spec = encode_spec(spec)
     try:
@@ -76,10 +85,24 @@ def prepare_spec(roster: Roster, spec: SessionSpec) -> tuple[bytes, SessionSpec]
 
 
 def _verify_spec(roster: Roster, encoded_spec: bytes) -> SessionSpec:
-    spec = verify_encoded_spec(encoded_spec, roster.member_count)
+    spec = verify_encoded_spec(encoded_spec, roster.total_member_count)
+    if roster.light_members:
+        _check_offset_size(roster, spec)
     if spec.encoding_version > 1 or roster.policy.sessions is not msgspec.UNSET:
-        check_policy(spec, roster.policy.session_policy, roster.member_count)
+        check_policy(spec, roster.policy.session_policy, roster.total_member_count)
     return spec
+
+
+def _check_offset_size(roster: Roster, spec: SessionSpec) -> None:
+    """Light members lengthen the vectors, but add no holders. One holder's offsets must fit a frame."""
+    index_count = max(map(len, roster.shard_assignment.lane_mask_shard.share_indexes.values()))
+    share = min(MAX_FULL_LENGTH_INDEX_COUNT / index_count, 1)
+    lane_limit, sum_limit = int(share * MAX_LANE_COUNT), int(share * MAX_GROUP_COUNT)
+    if spec.lane_count > lane_limit or count_sums(spec, roster.total_member_count) > sum_limit:
+        raise LimitExceededError(
+            f"with light members and {roster.member_count} full members, a session has at most {lane_limit} "
+            f"lanes and {sum_limit} separately opened sums; split the catalog"
+        )
 
 
 def sign_close(identity: Identity, unsigned: Close) -> Close:

@@ -72,7 +72,7 @@ def build_contribution_report(
         report = frozen_contributions.build_contribution_report(roster, identity, outcome, encoded_submission)
         return msgspec.convert(msgspec.to_builtins(report), ContributionReport)
     session = OpenedSession(roster, outcome)
-    if roster.get_index(identity.name) not in session.counted:
+    if roster.get_any_index(identity.name) not in session.counted:
         raise ConflictError(f"the result does not count {identity.name}, so it contributed nothing")
     if submission is None:
         raise ConflictError("this node has lost data, so it cannot tell which submission was counted")

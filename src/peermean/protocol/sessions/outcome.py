@@ -105,7 +105,7 @@ class VerifiedOutcome:
         if outcome is None or self.refusal:
             return None
         has_ancestry = outcome.format_version > IMPLICIT_FORMAT_VERSION
-        if not is_usable_history(roster, _get_opening(outcome).input_count):
+        if not is_usable_history(roster, _count_full_inputs(roster, _get_opening(outcome))):
             # Such a session only ages its history and records its prices.
             spec = decode_encoded_spec(outcome.announcement.encoded_spec)
             if not has_ancestry or not (self.history_ids or spec.objective):
@@ -124,7 +124,7 @@ class VerifiedOutcome:
         part = part or self.outcome.create_part(roster)
         opening, on_statistics = part.opening, listener(part) if listener else None
         summary = part.plan.summarize_history(part.totals, opening.input_count, opening.prices, on_statistics)
-        if is_usable_history(roster, opening.input_count):
+        if is_usable_history(roster, _count_full_inputs(roster, opening)):
             return summary
         return restrict_summary(part.plan.spec, part.plan.encoded_history, summary)
 
@@ -206,8 +206,12 @@ def read_contributors(roster: Roster, stored_outcome: bytes) -> frozenset[int]:
 
 
 def list_counted(roster: Roster, opening: _Opening) -> list[int]:
-    counted: list[int] = decode_bitmap(opening.counted, roster.member_count).nonzero()[0].tolist()
+    counted: list[int] = decode_bitmap(opening.counted, roster.total_member_count).nonzero()[0].tolist()
     return counted
+
+
+def _count_full_inputs(roster: Roster, opening: _Opening) -> int:
+    return int(decode_bitmap(opening.counted, roster.total_member_count)[: roster.member_count].sum())
 
 
 def compute_result(roster: Roster, data: bytes) -> SessionResult:
@@ -218,13 +222,14 @@ def compute_result(roster: Roster, data: bytes) -> SessionResult:
         )
     part = msgspec.msgpack.decode(data, type=Outcome).create_part(roster)
     plan, opening, totals = part.plan, part.opening, part.totals
+    light_liar_count = min(roster.light_liar_bound, opening.input_count - _count_full_inputs(roster, opening))
     return SessionResult(
         id=part.progress.session_id.hex(),
         topic=plan.spec.topic,
         period=plan.spec.period,
-        counted=[roster.members[member].name for member in list_counted(roster, opening)],
-        excluded={roster.members[member].name: reason for member, reason in opening.exclusions},
-        lanes=plan.decode_lanes(totals, roster.byzantine_bound, opening.prices),
+        counted=[roster.all_members[member].name for member in list_counted(roster, opening)],
+        excluded={roster.all_members[member].name: reason for member, reason in opening.exclusions},
+        lanes=plan.decode_lanes(totals, roster.byzantine_bound + light_liar_count, opening.prices),
         protections=plan.describe_protections(totals, opening.prices),
         history_session=part.progress.history_id.hex() or None,
         counted_in_earlier_passes=[],

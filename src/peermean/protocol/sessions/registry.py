@@ -287,7 +287,7 @@ class Registry:
             spec.period,
             announced_at=self._host.get_unix_seconds(),
             closes_at=spec.closes_at,
-            sum_count=count_sums(spec, self._roster.member_count),
+            sum_count=count_sums(spec, self._roster.total_member_count),
             is_outdated=spec.encoding_version == 1,
             announced_history_id=history_id,
             is_fork=announcement.sequence < self.announcement_counts.get(announcement.organizer, 0),

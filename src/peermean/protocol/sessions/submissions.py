@@ -87,7 +87,7 @@ class SubmissionStore:
     def __init__(self, host: Host, roster: Roster) -> None:
         self._host = host
         self._policy = roster.policy.session_policy
-        self._member_count = roster.member_count
+        self._member_count = roster.total_member_count
         self.repeats = RepeatSearch(host)
         self.exposure = ExposureLedger(host, self._policy.exposure_budget)
 

@@ -34,8 +34,8 @@ class AdmissionRequest(BaseFrame, tag=160, frozen=True):
 
     def verify(self, roster: Roster) -> None:
         """Raise ProtocolViolationError unless `member` has signed the request."""
-        if not 0 <= self.member < roster.member_count or not verify_signature(
-            roster.members[self.member].signing_key, _compute_statement(self.session_id), self.signature
+        if not 0 <= self.member < roster.total_member_count or not verify_signature(
+            roster.all_members[self.member].signing_key, _compute_statement(self.session_id), self.signature
         ):
             raise ProtocolViolationError("the request for an admission is not signed by its member")
 

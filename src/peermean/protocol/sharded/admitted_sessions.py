@@ -175,7 +175,9 @@ class AdmittedSessions:
             session_id = opening.admission.session_id
             if session_id in waiting_ids and (session := self.find_session(session_id)):
                 self._apply_event(session_id, SessionEvent.MANIFEST_DECIDED)
-                dropped = np.flatnonzero(decode_bitmap(opening.dropped, self._services.roster.member_count))
+                dropped = np.flatnonzero(
+                    decode_bitmap(opening.dropped, self._services.roster.total_member_count)
+                )
                 manifests[index] = (
                     session,
                     value.agenda.select_certificates(session_id),
@@ -231,7 +233,7 @@ class AdmittedSessions:
         )
         if admission.requester is not None:
             record = self._registry.unfinished[session_id]
-            record.early_submitter = self._services.roster.members[admission.requester].name
+            record.early_submitter = self._services.roster.all_members[admission.requester].name
             self._registry.save_record(record)
         self._pipeline.open_session(session)
         state.session, state.terms = session, terms

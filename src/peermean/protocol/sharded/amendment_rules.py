@@ -202,7 +202,7 @@ class AmendmentRules:
     def _can_confirm_items(self, agenda: Agenda) -> bool:
         """A coordinator may lack an expulsion for `MAX_LAG_SECONDS`."""
         items, unfinished = agenda.roster_items, self._registry.unfinished
-        expelled = decode_expelled(items, self._services.roster.member_count)
+        expelled = decode_expelled(items, self._services.roster.total_member_count)
         if (expelled & ~self._others.find_expelled_mask()).any():
             return False
         if agenda.closed_ids and (self._others.find_expelled_mask(MAX_LAG_SECONDS) & ~expelled).any():

@@ -229,7 +229,7 @@ class ShardedChain(BaseChain[ShardedSlot]):
     def _restore_lock_if_counted(self, record: SessionRecord) -> None:
         value = None if record.has_input else self._find_value(record.session_id)
         if value and (opening := value.find_opening(record.session_id)):
-            is_counted = decode_bitmap(opening.counted, self._services.roster.member_count)
+            is_counted = decode_bitmap(opening.counted, self._services.roster.total_member_count)
             if is_counted[self._services.own_index]:
                 self._submissions.restore_lock(record)
 

@@ -103,7 +103,7 @@ class ChainLink(Component):
         record = self._registry.get_record(session_id)
         if record is None or (bitmap := self._summarizer.find_counted_bitmap(record)) is None:
             return None
-        mask = decode_bitmap(bitmap, self._roster.member_count) if bitmap else ()
+        mask = decode_bitmap(bitmap, self._roster.total_member_count) if bitmap else ()
         return frozenset(compress(self._roster.member_ids, mask))
 
     def repeat_announcement(self, spec: SessionSpec) -> bool:

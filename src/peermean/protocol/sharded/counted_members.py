@@ -50,7 +50,7 @@ class CountedMembers:
 
         `consents` has, per earlier session, the bitmap of the members to leave out.
         """
-        registry, mask = self._registry, np.zeros(self._roster.member_count, np.bool_)
+        registry, mask = self._registry, np.zeros(self._roster.total_member_count, np.bool_)
         if not registry.is_period_checked(record) or any(
             item.stop > registry.announcement_counts.get(item.organizer, 0)
             for item in eligibility.checkpoint.consumed_ranges

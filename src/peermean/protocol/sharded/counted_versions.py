@@ -62,7 +62,7 @@ class CountedVersions(Component):
         host = self._host = services.host
         self._registry = registry
         self._submissions = submissions
-        self._placements = services.roster.shard_assignment.placements
+        self._placements = services.roster.placements
         home_shard_index = self._placements[services.own_index].home_shard_index
         self._home_shard = create_register_shard(services.roster, home_shard_index, services.lineage)
         for key in host.list_lost_keys(COUNTED_VERSIONS_PREFIX):

@@ -32,7 +32,7 @@ class ObservationRecorder(Component):
         self._recent_counts.clear()
 
     def _record_observation(self, member: int, description: str) -> None:
-        name = self.services.roster.members[member].name
+        name = self.services.roster.all_members[member].name
         observation = Observation(name, description[:MAX_DESCRIPTION_LENGTH])
         if observation in self._recent or self._recent_counts[member] == MAX_OBSERVATIONS_PER_MEMBER:
             return

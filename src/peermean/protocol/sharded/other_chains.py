@@ -73,10 +73,10 @@ class OtherChains:
         while roster := self._lineage.rosters.get(self._checked_version + 1):
             self._checked_version, names = roster.version, roster.draft.map_records()
             is_next = roster.version == self._lineage.find_next_chain_version(self._roster.version)
-            for index, member in enumerate(self._roster.members):
+            for index, member in enumerate(self._roster.all_members):
                 if member.name not in names:
                     self._expulsion_times.setdefault(index, -math.inf if is_next else now_seconds)
-        mask = np.zeros(self._roster.member_count, np.bool_)
+        mask = np.zeros(self._roster.total_member_count, np.bool_)
         for index, known_at_seconds in self._expulsion_times.items():
             mask[index] = now_seconds - known_at_seconds >= min_age_seconds
         return mask
@@ -142,5 +142,5 @@ class OtherChains:
 
     def convert_ids(self, member_ids: Collection[bytes]) -> MemberMask:
         if not member_ids:
-            return np.zeros(self._roster.member_count, np.bool_)
+            return np.zeros(self._roster.total_member_count, np.bool_)
         return np.array([member_id in member_ids for member_id in self._roster.member_ids])

@@ -298,7 +298,7 @@ class SlotRules:
     ) -> tuple[list[Opening], dict[bytes, str], list[RepeatConsent]] | None:
         openings, refusals, consents = [], {}, []
         period_masks: dict[bytes, MemberMask] = {}
-        is_expelled = decode_expelled(agenda.roster_items, self._roster.member_count)
+        is_expelled = decode_expelled(agenda.roster_items, self._roster.total_member_count)
         for session_id in agenda.closed_ids:
             record, terms = self._registry.unfinished.get(session_id), self._sessions.find_terms(session_id)
             if record is None or terms is None:
@@ -313,8 +313,14 @@ class SlotRules:
             allows_repeat &= terms.is_exact
             dropped = has_input & ((was_counted & ~allows_repeat) | is_expelled)
             counted = has_input & ~dropped
-            if (count := int(counted.sum())) < terms.min_input_count:
-                refusals[session_id] = _describe_shortfall(count, terms.min_input_count, int(dropped.sum()))
+            # Light members are cheap to add, so an organizer could isolate one honest input with them.
+            count, dropped_count = (
+                int(mask[: self._roster.member_count].sum()) for mask in (counted, dropped)
+            )
+            if count < terms.min_input_count:
+                refusals[session_id] = _describe_shortfall(count, terms.min_input_count, dropped_count)
+                if counted[self._roster.member_count :].any():
+                    refusals[session_id] += "; light members do not count toward that minimum"
             else:
                 was_counted |= counted & ~allows_repeat
                 if allows_repeat.any():

@@ -170,7 +170,7 @@ class ShardedSlot(Endpoint):
     def _build_opening(
         self, value: SlotValue, opening: Opening, part: SessionPart, totals: PassTotals
     ) -> SessionOpening:
-        member_count = self.context.roster.member_count
+        member_count = self.context.roster.total_member_count
         is_dropped = decode_bitmap(opening.dropped, member_count)
         is_expelled = is_dropped & decode_expelled(value.agenda.roster_items, member_count)
         reasons = np.select(

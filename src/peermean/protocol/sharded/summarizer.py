@@ -45,7 +45,7 @@ class Summarizer:
     def find_counted_bitmap(self, record: SessionRecord) -> bytes | None:
         """Return whom the session has counted, which is empty for a refusal. Return None if that is open."""
         if record.refusal == HALF_OPENED_REASON:  # Its sums may have been opened, with any member's input.
-            return encode_bitmap(np.ones(self._roster.member_count, np.bool_))
+            return encode_bitmap(np.ones(self._roster.total_member_count, np.bool_))
         if record.refusal is not None:
             return b""
         if record.finished_at is not None:
@@ -55,7 +55,7 @@ class Summarizer:
             if not is_frozen_outcome(outcome):
                 self._sharded_ids.add(record.session_id)
             contributors = list(read_contributors(self._roster, outcome))
-            return encode_bitmap(np.isin(np.arange(self._roster.member_count), contributors))
+            return encode_bitmap(np.isin(np.arange(self._roster.total_member_count), contributors))
         slot = self._chain.find_slot(record.session_id)
         if record.is_half_opened or slot is None or slot.decided is None:
             return None
@@ -81,7 +81,7 @@ class Summarizer:
                 )
         if len(self._sharded_ids) < state.opened_count:
             return None
-        member_count = self._roster.member_count
+        member_count = self._roster.total_member_count
         for session_id, repeaters in state.seal.repeaters if state.seal else ():
             if (item := sessions.get(session_id)) and item.counted:
                 mask = decode_bitmap(item.counted, member_count) & ~decode_bitmap(repeaters, member_count)

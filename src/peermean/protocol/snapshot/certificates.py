@@ -91,7 +91,7 @@ def summarize_snapshot(
 @lru_cache(maxsize=4)
 def _get_placements(roster: Roster) -> NDArray[np.int64]:
     """Return two rows: each member's home shard index, and its mask shard index."""
-    placements = roster.shard_assignment.placements
+    placements = roster.placements
     return np.array([(item.home_shard_index, item.mask_shard_index) for item in placements]).T.copy()
 
 
@@ -100,7 +100,7 @@ def _get_rows(roster: Roster) -> list[list[list[tuple[int, int]]]]:
     """Return the pairs of a table row and its member, by home shard and by a shard that it shares to."""
     assignment = roster.shard_assignment
     rows: list[list[list[tuple[int, int]]]] = [[[] for _ in assignment.shards] for _ in assignment.shards]
-    for member, placement in enumerate(assignment.placements):
+    for member, placement in enumerate(roster.placements):
         home_rows = rows[placement.home_shard_index]
         row_index = len(home_rows[placement.home_shard_index])
         for shard_index in (placement.home_shard_index, placement.mask_shard_index):
