@@ -204,7 +204,7 @@ class RollbackDetector:
 
     @property
     def is_disk_replaced(self) -> bool:
-        """Whether the disk was empty, restored or found to be old, and has had no entry in a slot since."""
+        """Whether the disk was empty, restored or found to be old, and no decision has had its vote since."""
         return self._host.read(_REPLACED_KEY) is not None
 
     @property
@@ -260,10 +260,10 @@ class RollbackDetector:
         """Return whether the disk may lack an action that this member took in that slot."""
         return self.is_key_replaced or slot_number <= self._progress.lost_slot_number
 
-    def handle_witnessed_entry(self, slot_number: int) -> None:
-        """End `is_disk_replaced` if the entry is from this disk, and from after its replacement."""
+    def confirm_replaced_disk(self, slot_number: int) -> None:
+        """End `is_disk_replaced` if this disk's certified vote in that slot is from after its replacement."""
         stored = self._host.read(_REPLACED_KEY)
-        if stored is not None and slot_number > max(int(stored), self.lost_slot_number):
+        if stored is not None and slot_number > int(stored):
             self._host.delete_prefix(_REPLACED_KEY)
 
     def mark_joined_slots_lost(self) -> None:

@@ -77,6 +77,11 @@ class VoteWitnesses:
         self._host.call_later(SUBSTITUTE_AFTER_SECONDS, partial(self._ask_substitutes, vote))
         self.update_votes()
 
+    def handle_certified_vote(self, slot_number: int) -> None:
+        """If this process may vote in that slot, then no lost disk has cast the vote."""
+        if self.can_vote and not any(detector.is_state_lost(slot_number) for detector in self.detectors):
+            self.detectors[0].confirm_replaced_disk(slot_number)
+
     def hand_over(self, successor: "VoteWitnesses") -> None:
         """Do so once this process can vote. It has begun the version of `successor` with genesis records."""
         self._successor = successor

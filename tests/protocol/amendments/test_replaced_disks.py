@@ -1,0 +1,36 @@
+"""A disk that was replaced long ago does not weaken the disk checks of later roster versions."""
+
+from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
+
+
+def replace_disk(network, member):
+    network.crash(member)
+    network.nodes[member].disk = {}
+    network.restart(member)
+    network.run_for(20)
+
+
+def list_detectors(network):
+    return [network.get_member(member).current_engine.services.rollback_detector for member in MEMBERS]
+
+
+def test_new_version_verifies_every_disk_after_successive_replacements():
+    network = Network()
+    for member in range(3, 8):
+        replace_disk(network, member)
+    for period in "123":
+        network.submit_inputs(session_id := network.announce_session(period))
+        network.finish_session(session_id)
+    started_at_seconds = network.now_seconds
+    network.amend_roster(policy=NEW_POLICY)
+    assert [detector.loss_cause for detector in list_detectors(network)] == [None] * len(MEMBERS)
+    assert network.now_seconds - started_at_seconds < 2
+
+
+def test_votes_of_the_lost_disk_do_not_show_that_the_new_one_is_current():
+    network = Network()
+    network.submit_inputs(session_id := network.announce_session("1"))
+    network.finish_session(session_id)
+    for member in 3, 4:
+        replace_disk(network, member)
+    assert [member for member, item in enumerate(list_detectors(network)) if item.is_disk_replaced] == [3, 4]
