@@ -1,13 +1,20 @@
-"""A proposer cannot choose the next seed signers, a board keeps its limit, and only slots prove versions."""
+"""Nobody chooses the next seed signers, exceeds the board's limit, forges a proof or replays approvals."""
 
 import pytest
 from msgspec.structs import replace
 
 from peermean.errors import InvalidInputError
 from peermean.membership.amendments import apply_amendment, apply_decision, list_seed_sets
+from peermean.membership.changes import RosterChanges
 from peermean.membership.identity import Identity
 from peermean.membership.policy import MembershipPolicy, Policy
-from peermean.membership.proposals import Authority, get_board_allowance
+from peermean.membership.proposals import (
+    OWN_ROTATION_INTERVAL_SECONDS,
+    Authority,
+    apply_proposal,
+    create_proposal,
+    get_board_allowance,
+)
 from peermean.membership.roster import Roster
 from peermean.protocol.core.slots import MANIFEST_ROLE
 from peermean.testing.amendments import approve_proposal, decide_amendment, sign_jointly
@@ -15,9 +22,12 @@ from tests.membership.test_amendments import (
     BOARD_POLICY,
     FIRST,
     IDENTITIES,
+    NOW,
     REQUESTS,
     amend,
+    amend_by_files,
     create_roster,
+    decide,
     propose,
 )
 
@@ -63,3 +73,34 @@ def test_the_commit_certificate_of_a_price_vector_proves_no_version():
     assert decide_in_role(MANIFEST_ROLE).version == 2
     with pytest.raises(InvalidInputError, match="role"):
         decide_in_role("prices")
+
+
+@pytest.mark.parametrize(
+    ("changes", "reversal"),
+    [
+        ({"added": [REQUESTS["m40"]]}, {"expelled": ["m40"]}),
+        ({"suspended": ["m05"]}, {"reinstated": ["m05"]}),
+        ({"policy": {"minimum_inputs": 3}}, {"policy": {"minimum_inputs": 9}}),
+    ],
+)
+def test_a_proposal_that_a_file_has_overtaken_cannot_undo_a_later_file(changes, reversal):
+    stalled, unrelated = propose(FIRST, **changes), propose(FIRST, expelled=["m06"])
+    roster = amend_by_files(amend_by_files(FIRST, **changes), **reversal)
+    for version in roster, decide(roster, unrelated):
+        with pytest.raises(InvalidInputError, match="has changed the same"):
+            apply_proposal(version, stalled)
+
+
+@pytest.mark.parametrize("is_file", [False, True])
+def test_an_overtaken_key_replacement_cannot_undo_a_later_rotation(is_file):
+    second, third = (Identity.from_seed("m07", seed * 32) for seed in (b"2", b"3"))
+    records = [identity.describe_member(REQUESTS["m07"].address) for identity in (second, third)]
+    stalled = propose(FIRST, updated=records[:1])
+    if is_file:
+        roster = amend_by_files(FIRST, updated=records[:1])
+    else:
+        roster = amend(FIRST, proposer="m07", updated=records[:1])
+    now = NOW + OWN_ROTATION_INTERVAL_SECONDS
+    rotation = create_proposal(roster, second, RosterChanges(updated=records[1:]), now)
+    with pytest.raises(InvalidInputError, match="has changed the same"):
+        apply_proposal(decide(roster, rotation, IDENTITIES | {"m07": second}), stalled)

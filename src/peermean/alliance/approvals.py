@@ -16,6 +16,7 @@ from peermean.membership.roster import (
     verify_document,
     verify_succession,
 )
+from peermean.membership.subjects import record_file
 from peermean.membership.versions import DraftExtension
 
 MAX_LISTED_NAMES = 20
@@ -33,9 +34,10 @@ def approve_draft(identity: Identity, draft: RosterDraft, previous: Roster | Non
     """Check `draft` and sign it. The caller ensures that a member approves one draft per version."""
     review_draft(draft, previous)
     old, new = previous.draft.get_extension() if previous else DraftExtension(), draft.get_extension()
+    applied_proposals = record_file(previous.draft, draft) if previous and draft.extension else ()
     allowed_counts = (old.board_change_counts, old.board_base_counts), ((0, 0), None)
     if (
-        new.applied_proposals != old.applied_proposals
+        new.applied_proposals != applied_proposals
         or (new.board_change_counts, new.board_base_counts) not in allowed_counts
     ):
         raise InvalidInputError("the draft alters applied_proposals or board_change_counts")

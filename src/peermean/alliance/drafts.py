@@ -12,6 +12,7 @@ from peermean.membership.descriptions import describe_changes as describe_change
 from peermean.membership.member import LightMember, Member, Record
 from peermean.membership.policy import SessionPolicy
 from peermean.membership.roster import FAULT_BOUND, Policy, Roster, RosterDraft
+from peermean.membership.subjects import record_file
 from peermean.membership.validation import review_draft as review_draft
 from peermean.membership.versions import DraftExtension
 
@@ -35,7 +36,11 @@ def create_next_draft(
     previous: Roster, changes: RosterChanges, seed_signers: Sequence[str] = ()
 ) -> RosterDraft:
     draft = apply_changes(previous, changes)
-    draft = replace(draft, seed_signers=tuple(seed_signers) or _choose_seed_signers(previous, draft.members))
+    draft = replace(
+        draft,
+        seed_signers=tuple(seed_signers) or _choose_seed_signers(previous, draft.members),
+        extension=replace(draft.get_extension(), applied_proposals=record_file(previous.draft, draft)),
+    )
     if not describe_changes(previous, draft):
         raise InvalidInputError(f"the draft does not differ from roster version {previous.version}")
     review_draft(draft, previous)

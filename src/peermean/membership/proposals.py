@@ -1,6 +1,6 @@
 """A signed set of changes. Its approvals stay valid when other versions overtake it.
 
-It becomes void only if a proposal that applies after its base version changes one of the same subjects.
+It becomes void only if a version after its base version changes one of the same subjects.
 
 Every proposal needs the vote signatures of a quorum. `authority` only says when a node signs without its
 operator: after the board's approvals and the veto period, or at once for a member's own new key. What such a
@@ -22,11 +22,11 @@ from peermean.errors import InvalidInputError
 from peermean.membership.changes import RosterChanges, apply_changes, sort_members
 from peermean.membership.identity import Identity
 from peermean.membership.member import LightMember, Member, Record
+from peermean.membership.subjects import ALLOWANCE_SETTING, compute_subjects
 from peermean.membership.validation import review_draft, validate_draft
 from peermean.membership.versions import AppliedProposal, Roster, RosterDraft
 
 MAX_PROPOSAL_BYTES = 2**18
-SUBJECT_SIZE = 8
 PROPOSAL_LIFETIME_SECONDS = 30 * 86_400
 OWN_ROTATION_INTERVAL_SECONDS = 7 * 86_400
 """Each rotation is a roster version, so this bounds the work that a member can cause without approvals."""
@@ -83,21 +83,19 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True, dict=True):
     def subjects(self) -> frozenset[bytes]:
         """The digests of what the proposal changes.
 
-        The kinds are separate, so that neither a suspension nor a new key voids a member's expulsion. A
-        rotation without approvals has no subject, so that the thief of a key cannot void its replacement.
+        A rotation without approvals has only its new keys as a subject. So the thief of a key cannot void
+        its replacement, and a replacement with the same keys cannot undo a later rotation.
         """
-        changes = self.changes
-        names_by_kind = {
-            "membership": [*(item.name for item in changes.added), *self.expelled],
-            "suspension": [*self.suspended, *self.reinstated],
-            "key": [item.name for item in self.rotated.list_records() if self.authority != Authority.OWN_KEY],
-            "address": [item.name for item in self.readdressed],
-            "setting": [*changes.policy, *["board allowance"] * self.renews_board],
-        }
-        return frozenset(
-            compute_digest("proposal subject", kind, name)[:SUBJECT_SIZE]
-            for kind, names in names_by_kind.items()
-            for name in names
+        changes, rotated = self.changes, self.rotated.list_records()
+        return compute_subjects(
+            {
+                "membership": [*(item.name for item in changes.added), *self.expelled],
+                "suspension": [*self.suspended, *self.reinstated],
+                "key": [item.name for item in rotated if self.authority != Authority.OWN_KEY],
+                "new keys": [item.compute_fingerprint() for item in rotated],
+                "address": [item.name for item in self.readdressed],
+                "setting": [*changes.policy, *[ALLOWANCE_SETTING] * self.renews_board],
+            }
         )
 
     @property
@@ -244,7 +242,10 @@ def _record_proposal(previous: Roster, proposal: Proposal) -> tuple[AppliedPropo
         proposal.proposal_id, proposal.created_at, previous.version + 1, rotated_name, subjects
     )
     min_created_at = proposal.created_at - 2 * PROPOSAL_LIFETIME_SECONDS
-    applied = previous.draft.get_extension().applied_proposals
+    applied = (
+        item if item.created_at else replace(item, created_at=proposal.created_at)
+        for item in previous.draft.get_extension().applied_proposals
+    )
     return (*(item for item in applied if item.created_at > min_created_at), entry)
 
 

@@ -62,6 +62,8 @@ from peermean.storage.store import Store
 
 ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 120
 WITNESS_TIMEOUT_SECONDS = 20
+NEW_CHAIN_TIMEOUT_SECONDS = 10
+"""An announcement waits this long for the chain that an amendment has started."""
 PERIOD_CHECK_TIMEOUT_SECONDS = 10
 _PERIOD_POLL_SECONDS = 0.05
 _STORAGE_POLL_SECONDS = 1
@@ -125,7 +127,10 @@ class SessionService:
                     "loaded; retry once key_file holds it"
                 )
             raise ForbiddenError("the newest roster does not list this member")
-        owner = version.engine.owner
+        owner, deadline = version.engine.owner, time.monotonic() + NEW_CHAIN_TIMEOUT_SECONDS
+        is_amended = version.is_first_run and version is not self._engines.versions[0]
+        while is_amended and not owner.is_ready and time.monotonic() < deadline:
+            await asyncio.sleep(_PERIOD_POLL_SECONDS)
         async with self.announcement_lock:
             encoded_spec, spec = await asyncio.to_thread(owner.check_announcement, spec)
         if earlier_id := await self.periods.find_earlier_announcement(version, spec):
