@@ -11,29 +11,29 @@ A superseded entry names its replacement in its first line.
 | [roster](roster.md) | The aggregate BLS approval seeds the graph; a committee does if approvals are missing | |
 | [shards](shards.md) | A shard is 8 neighborhoods with the least overlap; outbound-only members count as one holder | |
 | [batches](batches.md) | Sessions that close together share one run of the protocol | In part |
-| [chain](chain.md) | A proposer names each batch and the manifest commits it, so no session is opened twice | |
+| [chain](chain.md) | A proposer names each batch and the manifest commits it, so no session is opened twice | In part |
 | [cancellation](cancellation.md) | Consensus decides a cancellation; turnout is a sample on demand | In part |
-| [agreement](agreement.md) | Two phases with locks instead of Simplex | |
-| [omissions](omissions.md) | Neighbors object to needless omissions in every view | |
-| [privacy-rule](privacy-rule.md) | The mask graph needs `lambda_2 > F` | In part |
-| [absence-design](absence-design.md) | Degree 8 stays; ring masks and guests count members whose neighbors are absent | |
+| [agreement](agreement.md) | Two phases with locks instead of Simplex | In part |
+| [omissions](omissions.md) | Neighbors object to needless omissions in every view | Yes |
+| [privacy-rule](privacy-rule.md) | The mask graph needs `lambda_2 > F` | Yes |
+| [absence-design](absence-design.md) | Degree 8 stays; ring masks and guests count members whose neighbors are absent | Yes |
 | [dealing](dealing.md) | Shamir shares of whole vectors, 46 per member | Yes |
-| [seed-dealing](seed-dealing.md) | Replicated shares of seeds, with 5 roles and 10 blocks | In part |
-| [late-bindings](late-bindings.md) | A slow member keeps its masks, so only the coordinator waits; a double ring covers a third absent | In part |
-| [guests](guests.md) | A blocked member deals again at distance 2, on spare masks, in any attempt | |
+| [seed-dealing](seed-dealing.md) | Replicated shares of seeds, with 5 roles and 10 blocks | Yes |
+| [late-bindings](late-bindings.md) | A slow member keeps its masks, so only the coordinator waits; a double ring covers a third absent | Yes |
+| [guests](guests.md) | A blocked member deals again at distance 2, on spare masks, in any attempt | Yes |
 | [mixing](mixing.md) | Quantized Laplacian consensus on the neighbor graph took 22 rounds | Yes |
 | [blame](blame.md) | A replay of a few positions named the liar after a failed audit | Yes |
 | [lane-opening](lane-opening.md) | The sum of the lane masks was flooded in stripes | Yes |
-| [verified-mixing](verified-mixing.md) | Attested sums mix on a Hamming graph of replicated vertices, exactly and in two rounds | |
+| [verified-mixing](verified-mixing.md) | Attested sums mix on a Hamming graph of replicated vertices, exactly and in two rounds | Yes |
 | [dissemination](dissemination.md) | Broadcasts and votes use standing links instead of direct ones | In part |
 | [clock](clock.md) | Timeouts follow measured round trips, instead of a clock that load suspends | |
 | [rollback](rollback.md) | A counter at 5 neighbors exposes an old or empty disk | In part |
 | [fencing](fencing.md) | The disk check fences earlier processes; a start of everybody keeps its limit of 15% absent | |
-| [mass-faults](mass-faults.md) | A retry reuses the failed slot's layout, and a restarted coordinator waits for the others | |
-| [grace-period](grace-period.md) | The last attempt is repeated, for at most 30 s, if it misses a live member for the first time | |
-| [late-outage](late-outage.md) | An outage around the manifest makes a large batch wait; the coordinator retries if it sees one | |
-| [stale-inputs](stale-inputs.md) | Every change of an input raises that counter | |
-| [substitute-witnesses](substitute-witnesses.md) | Two other neighborhoods may witness a vote, which tolerates 33% absent instead of 26% | |
+| [mass-faults](mass-faults.md) | A retry reuses the failed slot's layout, and a restarted coordinator waits for the others | In part |
+| [grace-period](grace-period.md) | The last attempt is repeated, for at most 30 s, if it misses a live member for the first time | Yes |
+| [late-outage](late-outage.md) | An outage around the manifest makes a large batch wait; the coordinator retries if it sees one | Yes |
+| [stale-inputs](stale-inputs.md) | Every change of an input raises that counter | In part |
+| [substitute-witnesses](substitute-witnesses.md) | Other neighborhoods may witness a vote or a report, which tolerates 30% absent instead of 26% | |
 | [range-proof](range-proof.md) | A Ligero variant with one response and stratified queries | |
 | [batch-vector](batch-vector.md) | A batch's sessions share the rows of one proof | |
 | [model-check](model-check.md) | The quorums of 36 and 45 are sound and minimal; 15 faults of the first sharded design, and 41 rules | |
@@ -45,6 +45,11 @@ A superseded entry names its replacement in its first line.
 | [snapshots](snapshots.md) | Two parallel proposers certify a snapshot in 5 hops; one keyed fetch repairs shares | |
 | [summation](summation.md) | The shards open, mix and unmask a manifest's sums in 7 hops | |
 | [sharded-engine](sharded-engine.md) | Admission, the manifest and the owner's requests; first figures, and what is not built | |
+| [admission](admission.md) | A session is admitted once its topic has no unfinished one, or on request; the limit on open sessions | |
+| [prekeys](prekeys.md) | Forward secrecy from signed holder keys that expire with a slot, and need no agreement | |
+| [tunnels](tunnels.md) | Links between outbound-only members, and frames above 16 MiB | |
+| [roster-proposals](roster-proposals.md) | Approvals of change sets, the board, the seed, roster format 2 and invitations | |
+| [amendments](amendments.md) | Linked chains, summaries of the counted members, offline amendments, replaced keys and retirement | |
 
 ## Statistics and privacy
 
@@ -76,7 +81,7 @@ A superseded entry names its replacement in its first line.
 | [node-runtime](node-runtime.md) | Shares are erased by overwriting their keys | In part |
 | [store-damage](store-damage.md) | The log store keeps two copies of what peers cannot resupply | |
 | [archive](archive.md) | Finished sessions move to two SQLite files, as differences from earlier periods | |
-| [upgrade](upgrade.md) | Old outcome formats get separate verifiers and pinned fixtures | |
+| [upgrade](upgrade.md) | Old outcome formats get separate verifiers; stored inputs migrate behind a barrier; an interrupted slot is never opened again | |
 | [input-files](input-files.md) | The reader infers only what a file proves | |
 | [file-layouts](file-layouts.md) | Charges, rates, hidden cells and further sheets are read correctly or refused | |
 | [reports](reports.md) | Own costs go into a separate report, never into the result's export | |
@@ -84,6 +89,9 @@ A superseded entry names its replacement in its first line.
 | [frozen-formats](frozen-formats.md) | One package reads the released outcome formats, and imports no live formula | |
 | [value-meanings](value-meanings.md) | An unknown type, status or unit is an error until the member declares its meaning | |
 | [standing-files](standing-files.md) | A standing submission follows its file until the close | |
+| [input-state](input-state.md) | What a member sees of a shared input: the counted version, standing submissions, turnout and locks | |
+| [markets-and-periods](markets-and-periods.md) | The signed specification maps locations to markets; each node enforces the age of a period | |
+| [alerts](alerts.md) | Alerts as derived conditions, the survey of the alliance, and what counts as absent or slow | |
 
 ## Speed
 
@@ -91,20 +99,20 @@ A superseded entry names its replacement in its first line.
 |---|---|---|
 | [baseline](baseline.md) | The commits against which speed is compared | |
 | [speed](speed.md) | Release 0.1.0 met its goals for CPU and bytes, but not for latency | In part |
-| [speed-agreement](speed-agreement.md) | Attested certificates, and two edges per hop | In part |
-| [speed-contribution](speed-contribution.md) | Fewer calls and signature checks in the dealing | In part |
-| [speed-instance](speed-instance.md) | Frames, mostly probes, were a run's fixed cost | In part |
+| [speed-agreement](speed-agreement.md) | Attested certificates, and two edges per hop | Yes |
+| [speed-contribution](speed-contribution.md) | Fewer calls and signature checks in the dealing | Yes |
+| [speed-instance](speed-instance.md) | Frames, mostly probes, were a run's fixed cost | Yes |
 | [speed-large-frames](speed-large-frames.md) | Streamed frames and an untrimmed heap avoid page faults | |
-| [speed-lone-session](speed-lone-session.md) | A lone session's profile is flat; caches, shared writes and cycles saved a few percent each | |
-| [speed-mixing](speed-mixing.md) | Values and links are prepared before the manifest, and hedges follow the other claims | |
+| [speed-lone-session](speed-lone-session.md) | A lone session's profile is flat; caches, shared writes and cycles saved a few percent each | In part |
+| [speed-mixing](speed-mixing.md) | Values and links are prepared before the manifest, and hedges follow the other claims | Yes |
 | [timeouts](timeouts.md) | One table has all timeouts, and equal waits share a name | |
 | [speed-memory](speed-memory.md) | Freeing states early lowered the peak by a tenth | In part |
-| [speed-realistic-burst](speed-realistic-burst.md) | One pass and fewer waits cut the realistic burst to a fifth; the roofline and the rejected designs | |
+| [speed-realistic-burst](speed-realistic-burst.md) | One pass and fewer waits cut the realistic burst to a fifth; the roofline and the rejected designs | In part |
 | [speed-runtime](speed-runtime.md) | Small gains in the frame path, the store and the garbage collector | |
 | [speed-session](speed-session.md) | Page faults and small numpy calls cost more than the proof's arithmetic | |
 | [speed-startup](speed-startup.md) | Six processes compile the kernels at a first start | |
 | [speed-store](speed-store.md) | A log with reused extents replaced SQLite | In part |
-| [sustained-load](sustained-load.md) | The backlog at 3 sessions a second no longer grows, but p99 is 43 s instead of 20 | |
+| [sustained-load](sustained-load.md) | The backlog at 3 sessions a second no longer grows, but p99 is 43 s instead of 20 | In part |
 
 ## Tests and reviews
 
@@ -112,15 +120,16 @@ A superseded entry names its replacement in its first line.
 |---|---|---|
 | [fault-testing](fault-testing.md) | One history checker serves the simulator and real processes | |
 | [incidents](incidents.md) | Faults that start at a store write find the double result of release 0.2.0 | |
-| [cheaters](cheaters.md) | Each strategy subclasses the production steps, and its test observes the attack | In part |
+| [cheaters](cheaters.md) | Each strategy subclasses the production steps, and its test observes the attack | Yes |
 | [disabled-checks](disabled-checks.md) | A tool lists the checks that no test needs | |
 | [restructuring](restructuring.md) | Shared fetchers and collectors, and a test of the import layers | |
 | [acceptance](acceptance.md) | An outside client confirmed the documented interface | |
 | [protected-acceptance](protected-acceptance.md) | A contribution is reproduced from the outcome, the key and the submission | In part |
-| [promise-check](promise-check.md) | The promises were checked under faults on 1,000 nodes | |
+| [promise-check](promise-check.md) | The promises were checked under faults on 1,000 nodes | In part |
 | [suspected-bugs](suspected-bugs.md) | Verdicts on faults that were seen once or only read | |
-| [security-review](security-review.md) | A model reviewed the proof, the dealing and the agreement | |
-| [batch-security-review](batch-security-review.md) | A model reviewed seed dealings, batches and guests | |
+| [security-review](security-review.md) | A model reviewed the proof, the dealing and the agreement | In part |
+| [batch-security-review](batch-security-review.md) | A model reviewed seed dealings, batches and guests | Yes |
 | [protection-review](protection-review.md) | A model attacked the organizer's limits and protected sessions | In part |
-| [sharded-review](sharded-review.md) | A model attacked the sharing, the register and the entry: no wrong sum, but forward secrecy is lost | |
+| [sharded-review](sharded-review.md) | A model attacked the sharing, the register and the entry: no wrong sum, and eight faults | |
 | [sharded-sweep](sharded-sweep.md) | A model-made fault sweep of the sharded engine | |
+| [sharded-cheaters](sharded-cheaters.md) | Each strategy against the sharded engine, its defense and its delay; what `observations` may name | |

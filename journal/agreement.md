@@ -1,5 +1,7 @@
 # Agreement on the manifest
 
+**Superseded in part:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [sharded-engine.md](sharded-engine.md).
+
 ## Problem
 
 Masks may be opened only once the counted set is final, so about 1,000 members must agree on one 39 KB value in

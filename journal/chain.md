@@ -1,5 +1,7 @@
 # One chain of slots
 
+**Superseded in part:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [sharded-engine.md](sharded-engine.md).
+
 Supersedes "Who fixes the batch" in [batches.md](batches.md), and the mechanism of [cancellation.md](cancellation.md).
 
 ## The problem

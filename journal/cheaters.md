@@ -1,6 +1,6 @@
 # Cheaters: what each attack achieves
 
-**Superseded in part:** direct sums, blame and the memory of liars are gone; see [the protocol](../docs/protocol.md#opening-and-audit).
+**Superseded:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [sharded-cheaters.md](sharded-cheaters.md).
 
 ## Problem
 

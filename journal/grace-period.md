@@ -1,5 +1,7 @@
 # The end of a grace period
 
+**Superseded:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [entry.md](entry.md).
+
 ## Problem
 
 A session with a long grace period is [deferred](chain.md) while a recently live member is missing. With 5% of 1,000 members pausing, that is always so, and one ordinary attempt after the period decided who was counted.

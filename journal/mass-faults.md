@@ -1,5 +1,7 @@
 # Recovery from a mass fault
 
+**Superseded in part:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [sharded-engine.md](sharded-engine.md).
+
 ## Problem
 
 After a mass fault during a burst's dealing, the last result took [5 to 12 s longer](promise-check.md#the-run-of-commit-d6f1724) than a normal burst. In the simulator a pause or a partition cost about 1 s, so timeouts were not the cause.

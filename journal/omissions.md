@@ -1,5 +1,7 @@
 # Objections to omissions in every view
 
+**Superseded:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [snapshots.md](snapshots.md).
+
 The arguments are model-made. Shares are simulated on 10 graphs of 1,000 members at degree 8 by `python -m benchmarks.omitted_share`.
 
 ## Problem

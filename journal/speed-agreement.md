@@ -1,6 +1,6 @@
 # Speed of the agreement and the audit
 
-**Superseded in part:** the audit no longer has votes; see [the protocol](../docs/protocol.md#opening-and-audit).
+**Superseded:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [sharded-engine.md](sharded-engine.md).
 
 ## Problem
 

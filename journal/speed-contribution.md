@@ -1,6 +1,6 @@
 # CPU and memory of dealing, opening and their cryptography
 
-**Superseded in part:** [seed-dealing.md](seed-dealing.md) replaced the dealing that it measures.
+**Superseded:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [entry.md](entry.md). Before that, [seed-dealing.md](seed-dealing.md) replaced the dealing that it measures.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # From the manifest to the result
 
+**Superseded:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [summation.md](summation.md).
+
 ## Problem
 
 A trace of every frame on 1,000 processes (32 machines, 5% paused, 2% cheating) split the 1.13 s from the median manifest to the p99 result of a realistic burst:

@@ -1,5 +1,7 @@
 # The realistic burst
 
+**Superseded in part:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [sharded-engine.md](sharded-engine.md).
+
 ## Problem
 
 Release 0.2.0 took 7.8 s for a calm burst, but real markets are not calm. With 1% new lanes, ten topics with rising lanes, two new topics and four prices, it took

@@ -1,5 +1,7 @@
 # Inputs on an old disk
 
+**Superseded in part:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [register.md](register.md).
+
 ## Problem
 
 Nine members submitted 2,000. The tenth submitted 5,900, made a backup, withdrew and restored the backup. The mean was 2,390, without a warning.

@@ -1,5 +1,7 @@
 # Sustained load
 
+**Superseded in part:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [sharded-engine.md](sharded-engine.md).
+
 ## Problem
 
 At 3 sessions a second on 1,000 nodes and 256 cores, p99 grew to 107 s within 10 minutes. The requirement is 20 s, and the goal is 5 sessions a second.

@@ -1,5 +1,7 @@
 # Mixing verified sums on a Hamming graph
 
+**Superseded:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [summation.md](summation.md).
+
 ## Problem
 
 From the manifest to the result took 3.5 s of a 7.6 s burst: 22 [mixing rounds](mixing.md) in lockstep, an audit vote, a [flood of lane masks](lane-opening.md) and the result vote.

@@ -31,7 +31,7 @@
 | [concurrent-histories](concurrent-histories.md) | Of two sessions that closed together, one left no history |
 | [conflict-before-verdict](conflict-before-verdict.md) | A node answered 409 before it knew the answer |
 | [convex-points-rejected](convex-points-rejected.md) | Convex points with many decimals were rejected |
-| [coordinator-omits-members](coordinator-omits-members.md) | A cheating coordinator can omit live members (open) |
+| [coordinator-omits-members](coordinator-omits-members.md) | A cheating coordinator could omit live members |
 | [corner-reveals-member](corner-reveals-member.md) | The corner fields of curves revealed a member's lanes and costs |
 | [correction-awaits-silent-neighbor](correction-awaits-silent-neighbor.md) | One paused neighbor made a timely correction miss the close |
 | [cost-function-rounding](cost-function-rounding.md) | A cost function with rounding errors was submitted as 0 |
@@ -109,7 +109,7 @@
 | [killed-solver](killed-solver.md) | A killed solver looked like a problem that is too hard |
 | [lane-shares-fill-uplink](lane-shares-fill-uplink.md) | The third batch of a burst excluded live members on supported uplinks |
 | [large-document-blocks-organizer](large-document-blocks-organizer.md) | The largest session document blocked its organizer for 5 s |
-| [late-row-replaces-stored-rows](late-row-replaces-stored-rows.md) | One late row replaces a waiting rule's stored rows (open) |
+| [late-row-replaces-stored-rows](late-row-replaces-stored-rows.md) | One late row replaced a waiting rule's stored rows |
 | [late-session-without-quorum](late-session-without-quorum.md) | A session announced just before a removal never ended |
 | [later-history-for-removed-member](later-history-for-removed-member.md) | An expelled member read the means of a later result |
 | [liar-steers-curve-price](liar-steers-curve-price.md) | One liar moved a price from curves to the range's end |
@@ -169,7 +169,7 @@
 | [period-order-after-lost-disk](period-order-after-lost-disk.md) | Periods without a date were misordered after a lost disk |
 | [period-queries-standing-file](period-queries-standing-file.md) | An organizer queried a standing file through the period |
 | [persistent-noise-amendment](persistent-noise-amendment.md) | An amendment revealed the persistent factor |
-| [previous-node-counted-again](previous-node-counted-again.md) | A replaced key's previous node can be counted for a period that its new node has submitted to |
+| [previous-node-counted-again](previous-node-counted-again.md) | A replaced key's previous node could be counted for a period that its new node has submitted to |
 | [price-tolerance](price-tolerance.md) | `price_tolerance` omitted the winsorizing |
 | [price-withheld-near-range-end](price-withheld-near-range-end.md) | Ordinary curves near an end of the range lost their price |
 | [privacy-rule-omits-live-members](privacy-rule-omits-live-members.md) | The privacy rule omitted the same live members from every session |
@@ -202,7 +202,7 @@
 | [replaced-key-open-session](replaced-key-open-session.md) | A member was counted twice while its replaced key was being installed |
 | [replaced-key-readmitted](replaced-key-readmitted.md) | A replaced key was admitted again |
 | [replaced-key-undoes-withdrawal](replaced-key-undoes-withdrawal.md) | The standing rule of a member with a replaced key undid its withdrawal |
-| [replaced-organizer-key](replaced-organizer-key.md) | An organizer with a replaced key cannot close or cancel its earlier sessions |
+| [replaced-organizer-key](replaced-organizer-key.md) | An organizer with a replaced key could not close or cancel its earlier sessions |
 | [replaced-parent-blocks-start](replaced-parent-blocks-start.md) | Nodes did not start with a decision that 0.3.0 had stored |
 | [resend-during-adoption](resend-during-adoption.md) | A resent announcement opened a second session during an adoption |
 | [resent-announcement-after-amendment](resent-announcement-after-amendment.md) | An announcement resent after an amendment opened a second session |
@@ -219,7 +219,7 @@
 | [roster-read-error](roster-read-error.md) | A read error or a broken link in `rosters/` hid versions for good |
 | [rosters-refused-after-rotation](rosters-refused-after-rotation.md) | After a rotation, version 1 could not be installed again |
 | [rotation-answers-403](rotation-answers-403.md) | An announcement answered 403 during its organizer's key rotation |
-| [rotation-during-close](rotation-during-close.md) | A key rotation can exclude its running member from a session that closes meanwhile |
+| [rotation-during-close](rotation-during-close.md) | A key rotation could exclude its running member from a session that closes meanwhile |
 | [rotation-with-suspension](rotation-with-suspension.md) | A rotation and a suspension in one amendment cut the member off |
 | [running-copies](running-copies.md) | A running copy of a node can count a withdrawn input, and a clone can vote twice |
 | [running-session-reads-open](running-session-reads-open.md) | A running session reads `open` after a crash (open) |
@@ -230,6 +230,7 @@
 | [session-conflicts-with-itself](session-conflicts-with-itself.md) | A status said that a session conflicts with itself |
 | [session-late-after-rotation](session-late-after-rotation.md) | After its organizer's key rotation, a session rejected members that fetched it anew |
 | [session-without-quorum](session-without-quorum.md) | A session without a quorum kept its period locked |
+| [sharded-test-port](sharded-test-port.md) | Regressions that the released fault tests found in the sharded engine |
 | [shared-spec-file-and-small-volume](shared-spec-file-and-small-volume.md) | A recurring rule hid another, and a small volume rejected a standing file |
 | [single-seed-accuracy-tests](single-seed-accuracy-tests.md) | Accuracy tests of 0.3.0 depended on their seed |
 | [skipped-slot-withholds-input](skipped-slot-withholds-input.md) | A member that skipped a slot withheld an acknowledged input |
@@ -263,7 +264,7 @@
 | [unbounded-open-hours](unbounded-open-hours.md) | `open_hours = inf` crashed a running node |
 | [unbounded-replies](unbounded-replies.md) | 18 KB of requests retained 337 MB |
 | [unchecked-second-column](unchecked-second-column.md) | A typo in a file's second cost column is limited, not rejected |
-| [unclosed-deadline-locks-period](unclosed-deadline-locks-period.md) | A scheduled session with too few clocks locks its period for members without an input |
+| [unclosed-deadline-locks-period](unclosed-deadline-locks-period.md) | A scheduled session with too few clocks locked its period for members without an input |
 | [unconfirmed-role-backup](unconfirmed-role-backup.md) | A batch waited for a counted member and its holders |
 | [unconfirmed-withdrawal-frees-period](unconfirmed-withdrawal-frees-period.md) | A period was freed before its input was ruled out |
 | [undeliverable-announcement-readiness](undeliverable-announcement-readiness.md) | One undeliverable announcement kept restarted nodes `starting` |

@@ -1,4 +1,6 @@
-# A cheating coordinator can omit live members (open)
+# A cheating coordinator could omit live members
+
+**Ended** by [snapshots](../snapshots.md): a manifest can no longer leave out an acknowledged input.
 
 **Found by** a model that simulated [omissions](../omissions.md). The argument here is model-made.
 
