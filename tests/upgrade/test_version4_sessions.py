@@ -13,6 +13,8 @@ from peermean.protocol.liveness.rollback_detector import RESTORED_KEY
 from peermean.protocol.sessions.outcome import render_result
 from peermean.protocol.sharded import migration_barrier
 from peermean.protocol.sharded.migration_barrier import MIN_ABSENCE_SECONDS, MigrationReport
+from peermean.protocol.snapshot.frames import SnapshotReport
+from peermean.testing.input_call import start_input_call
 from peermean.testing.scenario import FreightSession
 from tests.upgrade.generate_version4_sessions import (
     CORRECTING,
@@ -242,3 +244,24 @@ def test_crashes_pauses_and_partitions_during_the_upgrade_lose_no_request(releas
         fault_count += 1
     assert {name: upgrade.wait_for_counted(name) for name in SUBMITTERS} == SUBMITTERS
     upgrade.assert_results_are_unchanged()
+
+
+def test_input_that_missed_the_freeze_is_not_acknowledged_when_it_is_repeated(release):
+    upgrade = Upgrade(release, absent_members=[SLOW_MEMBER])
+    simulation, session_id = upgrade.simulation, upgrade.ids["exact"]
+    simulation.run_for(2 * MIN_ABSENCE_SECONDS)
+    resume_snapshots = simulation.drop_frames(
+        lambda _, __, data: isinstance(simulation.nodes[0].engine.decode_frame(data), SnapshotReport)
+    )
+    upgrade.close_sessions("exact")
+    simulation.run_for(5)
+    simulation.restart(SLOW_MEMBER)
+    simulation.run_for(10)
+    owner, submission = upgrade.get_owner(SLOW_MEMBER), create_market("exact").get_submission(SLOW_MEMBER)
+    call = start_input_call(
+        simulation.nodes[SLOW_MEMBER], session_id, lambda: owner.submit_input(session_id, submission, False)
+    )
+    simulation.run_until(lambda: call.has_ended)
+    resume_snapshots()
+    assert SLOW_MEMBER not in upgrade.wait_for_counted("exact")
+    assert isinstance(call.error, ConflictError)

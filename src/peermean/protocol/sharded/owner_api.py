@@ -52,9 +52,11 @@ class ShardedOwnerApi(OwnerApi):
         """Without a live call, as for a repeated request after the close, the stored state is the verdict."""
         record = self._find_record(session_id)
         if not self._chain.inputs.add_callback(record.session_id, callback):
-            if self._get_input_status(record) == "pending":
+            input_state = self._get_input_status(record)
+            is_counted = record.is_counted if record.finished_at is not None else input_state == "committed"
+            if input_state == "pending":
                 callback(create_error(record.session_id, WriteResult.UNDECIDED))
-            elif record.is_counted is not None and record.is_counted != record.has_input:
+            elif is_counted is not None and is_counted != record.has_input:
                 callback(create_error(record.session_id, WriteResult.CLOSED))
             else:
                 callback(None)
