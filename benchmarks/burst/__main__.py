@@ -3,10 +3,15 @@
     python -m benchmarks.burst
     python -m benchmarks.burst --hosts 10.0.0.1,10.0.0.2 --host-index 0    # and with 1 on the second host
     python -m benchmarks.burst --runs 40,40:workload=calm,40:rate=4         # options for single runs
+    python -m benchmarks.burst --runs 40,40:fail=region:fail-after=0        # a quarter stops at the close
+    python -m benchmarks.burst --runs 40,40:spread=10                       # closes spread over 10 s
+
+Nodes pause from the announcement on. Each member submits all its files at once, and a deadline rush of late
+submissions and corrections follows until the close. The last acknowledged file of each member must count.
 
 Each run prints one JSON line, and to stderr a summary with its timeline and traffic. Bytes and CPU are per
-node and session, from before the announcement until every node has the result. A failed check gives exit
-code 1.
+node and session, from before the announcement until `--settle` seconds after the last result. The last
+line has the idle CPU time. A failed check gives exit code 1.
 """
 
 import argparse
@@ -22,9 +27,10 @@ from collections import Counter
 from pathlib import Path
 
 import aiohttp
+import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.burst.api import MAX_CONNECTIONS_PER_NODE, NodeRequests
+from benchmarks.burst.api import MAX_CONNECTIONS_PER_NODE, NodeRequests, read_cpu_seconds
 from benchmarks.burst.checks import ResultChecker
 from benchmarks.burst.faults import Cheaters
 from benchmarks.burst.options import parse_options, parse_run
@@ -36,7 +42,7 @@ from benchmarks.rendezvous import Rendezvous
 from peermean.cluster.plan import ClusterPlan, create_plan
 from peermean.cluster.processes import Cluster, create_cluster
 
-WARMUP_OPTIONS = {"name": "warm-up", "lead": 1.0, "rate": 0, "spread": 0, "fail": None}
+WARMUP_OPTIONS = {"name": "warm-up", "lead": 1.0, "rush_rate": 0, "rate": 0, "spread": 0, "fail": None}
 
 
 def create_benchmark_plan(options: argparse.Namespace) -> ClusterPlan:
@@ -91,7 +97,19 @@ async def measure_runs(
         elif run.cheaters == "varied":
             await asyncio.to_thread(cheaters.rotate_strategies)
         await measure_run(run, workload.create_sessions(run))
+    if options.idle_seconds:
+        milliseconds = await rendezvous.gather(await measure_idle_cpu(cluster, options.idle_seconds))
+        if options.host_index == 0:
+            print(json.dumps({"idle_cpu_milliseconds_per_minute": round(np.mean(milliseconds))}), flush=True)
     return failures
+
+
+async def measure_idle_cpu(cluster: Cluster, duration_seconds: float) -> float:
+    """Return the mean CPU milliseconds per minute of the honest local nodes."""
+    nodes = {index: node for index, node in enumerate(cluster.nodes) if not node.cheater}
+    cpu_before = read_cpu_seconds(nodes)
+    await asyncio.sleep(duration_seconds)
+    return 60_000 * (read_cpu_seconds(nodes) - cpu_before).total() / len(nodes) / duration_seconds
 
 
 def main() -> None:

@@ -18,6 +18,11 @@ MAX_SUBMISSIONS_PER_NODE = 2
 """With a rate, further ones wait without a socket, so that paused nodes cannot exhaust the descriptors."""
 
 
+def read_cpu_seconds(nodes: Mapping[int, ClusterNode]) -> Counter[int]:
+    """Return the user and system time of each node, which also works while it is paused."""
+    return Counter({index: sum(psutil.Process(node.pid).cpu_times()[:2]) for index, node in nodes.items()})
+
+
 class NodeRequests:
     def __init__(self, nodes: Mapping[int, ClusterNode], http: aiohttp.ClientSession) -> None:
         self.nodes = nodes
@@ -25,9 +30,14 @@ class NodeRequests:
         self.submission_slots = {index: asyncio.Semaphore(MAX_SUBMISSIONS_PER_NODE) for index in nodes}
 
     async def request(
-        self, index: int, method: str, path: str, body: bytes | None = None
+        self,
+        index: int,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        retried_statuses: tuple[int, ...] = (404, 503),
     ) -> tuple[int, bytes]:
-        """Retry while the node does not know the session or is not ready."""
+        """By default, retry while the node does not know the session or is not ready."""
         node = self.nodes[index]
         headers = {"Authorization": f"Bearer {node.token}"}
         while True:
@@ -35,7 +45,7 @@ class NodeRequests:
                 async with self._http.request(
                     method, node.api_url + path, data=body, headers=headers
                 ) as response:
-                    if response.status not in (404, 503):
+                    if response.status not in retried_statuses:
                         return response.status, await response.read()
             except aiohttp.ClientConnectionError:
                 if node.get_running_pid() is None:
@@ -66,12 +76,6 @@ class NodeRequests:
                 for sample in family.samples:
                     totals[sample.labels.get("event", sample.name)] += sample.value
         return counters
-
-    def read_cpu_seconds(self) -> Counter[int]:
-        """Return the user and system time of each node, which also works while it is paused."""
-        return Counter(
-            {index: sum(psutil.Process(node.pid).cpu_times()[:2]) for index, node in self.nodes.items()}
-        )
 
     def sample_memory_bytes(self) -> float:
         """Return the mean proportional set size of a few nodes, because reading it is costly."""

@@ -1,22 +1,27 @@
 """Checks results against the members' data, in worker processes."""
 
 import asyncio
+import itertools
 import multiprocessing
 import os
 from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 
+from benchmarks.burst.workload import revise_market
 from peermean.cluster.checks import find_session_failures
 from peermean.cluster.plan import ClusterPlan
 from peermean.crypto.hashing import compute_digest
 from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.statistics.results import SessionResult
+from peermean.statistics.submission import Submission
 from peermean.testing.freight import Market
 
 MAX_WORKER_COUNT = 8
 COMMON_LANE_CARRIER_COUNT = 8
 MAX_WITHHELD_SHARE = 0.03
+MAX_COMBINATION_COUNT = 16
+"""Of the revisions of members whose last request was neither acknowledged nor refused."""
 MIN_SAMPLE_SIZE = 200
 """Members omit themselves at random, so fewer common lanes than this get the same allowance."""
 _FIGURES = ("mean", "weighted_mean", "trimmed_mean", "median", "price")
@@ -34,9 +39,21 @@ class ResultChecker(ProcessPoolExecutor):
         self.submit(int).result()
 
     async def list_failures(
-        self, market: Market, result: SessionResult, outcome: bytes, strategies: dict[int, str]
+        self,
+        market: Market,
+        result: SessionResult,
+        outcome: bytes,
+        strategies: dict[int, str],
+        revisions: dict[int, list[int]],
     ) -> list[str]:
-        return await asyncio.wrap_future(self.submit(_list_failures, market, result, outcome, strategies))
+        """Return no failure if `result` is right for one of each member's `revisions`."""
+        failures: list[str] = []
+        for combination in itertools.islice(itertools.product(*revisions.values()), MAX_COMBINATION_COUNT):
+            selected = dict(zip(revisions, combination, strict=True))
+            future = self.submit(_list_failures, market, result, outcome, strategies, selected)
+            if not (failures := await asyncio.wrap_future(future)):
+                break
+        return failures
 
 
 def compute_outcome_digest(data: bytes) -> str:
@@ -51,9 +68,16 @@ def _set_plan(plan: ClusterPlan) -> None:
 
 
 def _list_failures(
-    market: Market, result: SessionResult, outcome: bytes, strategies: dict[int, str]
+    market: Market,
+    result: SessionResult,
+    outcome: bytes,
+    strategies: dict[int, str],
+    revisions: dict[int, int],
 ) -> list[str]:
-    failures = find_session_failures(_plan, outcome, result, market.get_submission, strategies=strategies)
+    def get_submission(member: int) -> Submission:
+        return revise_market(market, revisions.get(member, 0)).get_submission(member)
+
+    failures = find_session_failures(_plan, outcome, result, get_submission, strategies=strategies)
     descriptions = [description for _, description in failures]
     counted = map(_plan.roster.get_index, result.counted)
     counts = market.compute_expected(

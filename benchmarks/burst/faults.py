@@ -4,8 +4,7 @@ import argparse
 import signal
 
 from benchmarks.burst.api import NodeRequests
-from benchmarks.burst.pauses import Pause, plan_pauses
-from benchmarks.burst.workload import BenchmarkSession
+from benchmarks.burst.pauses import Pause
 from peermean.cluster.nodes import save_nodes
 from peermean.cluster.plan import ClusterPlan
 from peermean.cluster.processes import Cluster
@@ -61,18 +60,9 @@ async def choose_failed_nodes(
     return []
 
 
-def plan_faults(
-    options: argparse.Namespace,
-    candidates: list[int],
-    failed_nodes: list[int],
-    sessions: list[BenchmarkSession],
-    start: float,
-) -> list[Pause]:
-    duration_seconds = sessions[-1].closed_at - start + options.timeout
-    paused_count = round(options.paused_share * options.nodes)
-    pauses = plan_pauses(candidates, paused_count, start, duration_seconds, sessions[0].session_id)
-    failed_at = sessions[0].closed_at + options.fail_after
-    return pauses + [Pause(failed_at, failed_at + options.fail_seconds, index) for index in failed_nodes]
+def plan_failures(options: argparse.Namespace, failed_nodes: list[int], closed_at: float) -> list[Pause]:
+    failed_at = closed_at + options.fail_after
+    return [Pause(failed_at, failed_at + options.fail_seconds, index) for index in failed_nodes]
 
 
 async def _predict_next_slot(plan: ClusterPlan, requests: NodeRequests, index: int) -> int:

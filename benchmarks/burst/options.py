@@ -26,6 +26,7 @@ def parse_options(description: str) -> argparse.Namespace:
     add("--host-index", type=int, default=0)
     add("--first-port", type=int, help="required with several hosts; the port below it is the rendezvous")
     add("--seed", type=int, default=1)
+    add("--idle-seconds", type=float, default=30.0, help="after the last run, to measure the idle CPU time")
     add("--directory", type=Path, help="parent of the nodes' temporary directory")
     return parser.parse_args()
 
@@ -45,11 +46,14 @@ def _create_run_parser() -> argparse.ArgumentParser:
     add("--lanes", type=int, default=2000)
     add("--dense", action="store_true", help="every member has every lane")
     add("--session-fields", type=json.loads, default={}, help="JSON added to each session")
-    add("--lead", type=float, default=7.0, help="seconds from the last submission to the first close")
+    add("--lead", type=float, default=7.0, help="seconds of the deadline rush before each close")
+    add("--rush-rate", type=float, default=0.05, help="its requests per second, per node of the cluster")
+    add("--settle", type=float, default=7.0, help="seconds after the results, for histories and archiving")
     add("--rate", type=float, default=0, help="sessions closed per second; default: all at once")
     add("--spread", type=float, default=0, help="seconds over which the closes are spread")
     add("--round-trip-ms", type=float, default=0, help="delays every frame, but no handshake, by half of it")
     add("--paused-share", type=float, default=0.05)
+    add("--pause-from", choices=("announcement", "rush"), default="announcement")
     add(
         "--cheaters",
         choices=("same", "unknown", "varied"),

@@ -7,7 +7,7 @@ import numpy as np
 
 from benchmarks.burst.timeline import PERCENTILES, build_timeline, build_traffic
 
-NODE_FIGURES = ("megabytes_sent", "megabytes_received", "links", "cpu_seconds")
+NODE_FIGURES = ("megabytes_sent", "megabytes_received", "megabytes_written", "links", "cpu_seconds")
 GROUP_SIZE = 100
 MIN_SHOWN_SHARES = {"kilobytes": 0.003, "frames": 0.03}
 
@@ -39,11 +39,15 @@ def build_report(host_figures: list[dict[str, Any]], node_count: int) -> dict[st
     def list_rows(key: str) -> list[Any]:
         return [row for figures in host_figures for row in figures[key]]
 
-    percentiles = np.percentile(np.concatenate(latencies), [50, 99, 100], method="higher").round(2).tolist()
+    latency_seconds = _summarize_latencies(np.concatenate(latencies).tolist())
+    submission_seconds = host_figures[0]["submission_seconds"]
     return {
         "nodes": node_count,
         "sessions": len(sessions),
-        "latency_seconds": dict(zip(("p50", "p99", "max"), percentiles, strict=True)),
+        "latency_seconds": latency_seconds,
+        "rush_acknowledgement_seconds": _summarize_latencies(list_rows("rush_acknowledgements")),
+        "batch_acknowledgement_seconds": _summarize_latencies(list_rows("batch_acknowledgements")),
+        "first_submission_to_result_seconds": round(submission_seconds + latency_seconds["p99"], 1),
         "passes_per_session": round(add_sessions("pass_count") / len(sessions), 2),
         "failures": failures,
         "refused_sessions": len(refusals),
@@ -88,6 +92,8 @@ def format_report(report: dict[str, Any]) -> str:
     lines = [
         "== {run}: latency {latency_seconds}, {passes_per_session} passes, {refused_sessions} refused, "
         "failures {failures}, {wall_seconds} s in all".format_map(report),
+        "Acknowledgements: rush {rush_acknowledgement_seconds}, others {batch_acknowledgement_seconds}. "
+        "Submissions and close together: {first_submission_to_result_seconds} s".format_map(report),
         "Per node and session: {cpu_milliseconds} ms ({cpu_milliseconds_after_close} after the close), "
         "{megabytes_sent} MB. Peak memory: {peak_megabytes} MB. Job failures: {job_failures}".format_map(
             report
@@ -113,6 +119,11 @@ def format_report(report: dict[str, Any]) -> str:
         if any(item[unit] >= share * totals[unit] for unit, share in MIN_SHOWN_SHARES.items())
     ]
     return "\n".join(lines)
+
+
+def _summarize_latencies(seconds: list[float]) -> dict[str, float]:
+    percentiles = np.percentile(seconds or [0.0], [50, 99, 100], method="higher").round(2).tolist()
+    return dict(zip(("p50", "p99", "max"), percentiles, strict=True))
 
 
 def _format_times(seconds: list[float]) -> str:

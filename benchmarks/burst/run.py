@@ -2,8 +2,8 @@
 
 import argparse
 import asyncio
-import contextlib
 import hashlib
+import itertools
 import math
 import time
 from collections import Counter
@@ -12,10 +12,11 @@ from typing import Any
 import msgspec
 import psutil
 
-from benchmarks.burst.api import NodeRequests
+from benchmarks.burst.api import NodeRequests, read_cpu_seconds
 from benchmarks.burst.checks import ResultChecker, compute_outcome_digest
-from benchmarks.burst.faults import choose_failed_nodes, plan_faults
-from benchmarks.burst.pauses import Pause, apply_pauses, find_paused_nodes
+from benchmarks.burst.faults import choose_failed_nodes, plan_failures
+from benchmarks.burst.pauses import Pause, apply_pauses, find_paused_nodes, plan_pauses
+from benchmarks.burst.submissions import RushRequest, Submissions, plan_rush
 from benchmarks.burst.timeline import merge_traces
 from benchmarks.burst.tracing import TraceSettings, collect_traces
 from benchmarks.burst.workload import BenchmarkSession
@@ -26,7 +27,6 @@ from peermean.statistics.results import SessionResult
 SUBMISSION_LEAD_SECONDS = 15.0
 ANNOUNCEMENT_LEAD_SECONDS = SUBMISSION_LEAD_SECONDS + 2
 """A submission that precedes its announcement gets a 404 and is repeated, which would load the nodes."""
-MAX_CONCURRENT_SUBMISSIONS = 400
 CONCURRENT_DOWNLOADS = 8
 RENDERED_RESULTS_PER_NODE = 40
 """In a longer run, each host's nodes take turns in rendering the results. Every outcome is still compared."""
@@ -56,7 +56,9 @@ class Run:
         self._pauses: list[Pause] = []
         self._statuses: dict[tuple[int, int], dict[str, Any]] = {}
         self._memory_samples: list[float] = []
-        self._rejections: Counter[int] = Counter()
+        self._submissions = Submissions(requests)
+        self._revisions: list[dict[int, list[int]]] = []
+        """Per session, those of the members of all hosts."""
         self._download_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
         self._announcement_locks = [asyncio.Lock() for _ in range(plan.organizer_count)]
 
@@ -70,17 +72,17 @@ class Run:
             self._honest_nodes, TraceSettings(resolution_seconds, options.round_trip_ms / 2000)
         )
         counters_before = await requests.read_counters()
-        cpu_before = requests.read_cpu_seconds()
-        await self._schedule_sessions(duration_seconds / session_count)
-        figures: dict[str, Any] = await self._run_sessions()
+        cpu_before = read_cpu_seconds(requests.nodes)
+        figures = await self._run_sessions(duration_seconds)
         try:
             await asyncio.gather(*map(self._wait_for_node, self._honest_nodes))
         except TimeoutError as error:
             raise RuntimeError(f"unfinished sessions: {await self._describe_unfinished()}") from error
-        cpu_seconds = requests.read_cpu_seconds() - cpu_before
+        await asyncio.sleep(options.settle)
+        cpu_seconds = read_cpu_seconds(requests.nodes) - cpu_before
         counters = await requests.read_counters()
         counters = {index: totals - counters_before[index] for index, totals in counters.items()}
-        await self._rendezvous.gather()
+        await self._gather_revisions()
         traces = await collect_traces(self._honest_nodes, TraceSettings())
         figures |= merge_traces(traces, self._pauses, self._sessions[0].closed_at, resolution_seconds)
         figures["nodes"] = [
@@ -88,6 +90,7 @@ class Run:
                 "index": index,
                 "megabytes_sent": counters[index]["peermean_peer_bytes_sent_total"] / 1e6,
                 "megabytes_received": counters[index]["peermean_peer_bytes_received_total"] / 1e6,
+                "megabytes_written": counters[index]["peermean_store_bytes_written_total"] / 1e6,
                 "links": len(trace.peers),
                 "cpu_seconds": cpu_seconds[index],
             }
@@ -97,31 +100,71 @@ class Run:
             "cpu_seconds": cpu_seconds.total(),
             "counters": sum(counters.values(), Counter()),
             "memory_samples": self._memory_samples,
-            "rejections": self._rejections,
+            "rejections": self._submissions.rejections,
+            "batch_acknowledgements": self._submissions.list_latencies(
+                self._honest_nodes, self._pauses, False
+            ),
+            "rush_acknowledgements": self._submissions.list_latencies(self._honest_nodes, self._pauses, True),
             "sessions": await asyncio.gather(
                 *(self._summarize(number, checker) for number in range(session_count))
             ),
         }
 
-    async def _schedule_sessions(self, interval_seconds: float) -> None:
-        """Fix the times of the closes and faults. Without a rate, first announce and submit everything."""
-        options, plan = self._options, self._plan
-        failed_nodes = await choose_failed_nodes(options, plan, self._requests, min(self._honest_nodes))
-        await self._rendezvous.gather()
-        if not options.rate:
-            for session in self._sessions:
-                await self._announce(session)
-            await self._submit_together()
-        lead_seconds = ANNOUNCEMENT_LEAD_SECONDS if options.rate else options.lead
-        await self._rendezvous.gather()
-        start = (await self._rendezvous.gather(time.time()))[0]
-        for number, session in enumerate(self._sessions):
-            session.closed_at = start + lead_seconds + number * interval_seconds
-        candidates = [
-            index for index in range(plan.organizer_count, plan.node_count) if index not in self._strategies
+    async def _run_sessions(self, duration_seconds: float) -> dict[str, Any]:
+        """Apply the faults until every node that has not been paused has every result."""
+        options, sessions = self._options, self._sessions
+        failed_nodes = await choose_failed_nodes(options, self._plan, self._requests, min(self._honest_nodes))
+        members = [index for index in range(self._plan.node_count) if index not in self._strategies]
+        candidates = sorted({*members} - {*range(self._plan.organizer_count), *failed_nodes})
+        rush = [] if options.rate else plan_rush(options, members, sessions[0].session_id)
+        background = [asyncio.create_task(self._sample_memory())]
+
+        def start_pauses(pauses: list[Pause]) -> None:
+            self._pauses += pauses
+            background.append(asyncio.create_task(apply_pauses(pauses, self._requests.nodes)))
+
+        def start_random_pauses(start: float) -> None:
+            count, seconds = (
+                round(options.paused_share * options.nodes),
+                duration_seconds + 2 * options.timeout,
+            )
+            start_pauses(plan_pauses(candidates, count, start, seconds, sessions[0].session_id))
+
+        async with asyncio.TaskGroup() as tasks:
+            started_at = await self._synchronize_hosts()
+            if options.pause_from == "announcement":
+                start_random_pauses(started_at)
+            if not options.rate:
+                for session in sessions:
+                    await self._announce(session)
+                started_at = await self._synchronize_hosts()
+                await self._submit_together(rush, tasks)
+            submitted_at = await self._synchronize_hosts()
+            lead_seconds = ANNOUNCEMENT_LEAD_SECONDS if options.rate else options.lead
+            for number, session in enumerate(sessions):
+                session.closed_at = submitted_at + lead_seconds + number * duration_seconds / len(sessions)
+                tasks.create_task(self._drive_session(session, tasks))
+            if options.pause_from == "rush":
+                start_random_pauses(submitted_at + min(lead_seconds / 2, 1))
+            start_pauses(plan_failures(options, failed_nodes, sessions[0].closed_at))
+            for request in rush:
+                tasks.create_task(self._send_rush_request(request))
+            figures = await self._measure_close()
+            stopped_at = time.time()
+            for task in background:
+                task.cancel()
+            await asyncio.wait(background)
+        self._pauses = [
+            pause._replace(end=min(pause.end, stopped_at))
+            for pause in self._pauses
+            if pause.start < stopped_at
         ]
-        first_pause_at = start + min(lead_seconds / 2, 1)
-        self._pauses = plan_faults(options, candidates, failed_nodes, self._sessions, first_pause_at)
+        return figures | {"submission_seconds": submitted_at - started_at}
+
+    async def _synchronize_hosts(self) -> float:
+        """Wait for all hosts, and return the Unix time of host 0."""
+        await self._rendezvous.gather()
+        return float((await self._rendezvous.gather(time.time()))[0])
 
     async def _announce(self, session: BenchmarkSession) -> None:
         if session.organizer in self._requests.nodes:
@@ -133,30 +176,38 @@ class Run:
             if created["id"] != session.session_id:
                 raise RuntimeError(f"session {session.session_id} was announced as {created['id']}")
 
-    async def _submit_together(self) -> None:
-        """Each node gets all its files at once. The limit on the nodes bounds the open sockets."""
-        node_slots = asyncio.Semaphore(max(MAX_CONCURRENT_SUBMISSIONS // len(self._sessions), 1))
+    async def _submit_together(self, rush: list[RushRequest], tasks: asyncio.TaskGroup) -> None:
+        deferred = {(request.member, request.session_number) for request in rush if request.is_first}
+        files = {
+            index: [item for number, item in enumerate(self._sessions) if (index, number) not in deferred]
+            for index in self._list_submitters()
+        }
+        await self._submissions.submit_together(files, self._pauses, self._strategies, tasks)
 
-        async def submit_files(index: int) -> None:
-            async with node_slots:
-                await asyncio.gather(*(self._submit_file(session, index) for session in self._sessions))
-
-        await asyncio.gather(*map(submit_files, self._list_submitters()))
+    async def _send_rush_request(self, request: RushRequest) -> None:
+        if request.member in self._requests.nodes:
+            session = self._sessions[request.session_number]
+            await asyncio.sleep(session.closed_at - request.seconds_before_close - time.time())
+            await self._submissions.submit_file(session, request.member, is_rush=True)
 
     async def _submit(self, session: BenchmarkSession) -> None:
         async def submit_file(index: int) -> None:
             async with self._requests.submission_slots[index]:
-                await self._submit_file(session, index)
+                await self._submissions.submit_file(session, index)
 
         await asyncio.gather(*map(submit_file, self._list_submitters()))
 
-    async def _submit_file(self, session: BenchmarkSession, index: int) -> None:
-        path = f"/v1/sessions/{session.session_id}/input"
-        status, _ = await self._requests.request(index, "PUT", path, session.market.get_csv(index))
-        if status == 200:
-            session.submitters.add(index)
-        else:
-            self._rejections[status] += 1
+    async def _gather_revisions(self) -> None:
+        """Leave out the members that have sent only revision 0, which is the checker's default."""
+        rows = [
+            (number, member, sorted(revisions))
+            for number, session in enumerate(self._sessions)
+            for member, revisions in session.revisions.items()
+            if revisions != {0}
+        ]
+        self._revisions = [{} for _ in self._sessions]
+        for number, member, revisions in itertools.chain(*await self._rendezvous.gather(rows)):
+            self._revisions[number][member] = revisions
 
     def _list_submitters(self) -> list[int]:
         return [index for index in self._requests.nodes if self._strategies.get(index) != "silent"]
@@ -173,29 +224,16 @@ class Run:
                 session.organizer, "POST", f"/v1/sessions/{session.session_id}/close"
             )
 
-    async def _run_sessions(self) -> dict[str, float]:
-        """Apply the faults until every node that has not been paused has every result."""
-        faults = asyncio.create_task(apply_pauses(self._pauses, self._requests.nodes))
-        sampler = asyncio.create_task(self._sample_memory())
-        async with asyncio.TaskGroup() as tasks:
-            for session in self._sessions:
-                tasks.create_task(self._drive_session(session, tasks))
-            await asyncio.sleep(self._sessions[0].closed_at - 0.1 - time.time())
-            cpu_before, host_cpu_before = self._requests.read_cpu_seconds(), _read_host_cpu_seconds()
-            await asyncio.sleep(self._sessions[-1].closed_at - time.time())
-            await self._wait_for_live_nodes()
-            await self._rendezvous.gather()
-            figures = {
-                "cpu_seconds_after_close": (self._requests.read_cpu_seconds() - cpu_before).total(),
-                "host_cpu_seconds_after_close": _read_host_cpu_seconds() - host_cpu_before,
-            }
-            sampler.cancel()
-            faults.cancel()
-            with contextlib.suppress(asyncio.CancelledError):
-                await faults
-        stopped_at = time.time()
-        self._pauses = [pause for pause in self._pauses if pause.start < stopped_at]
-        return figures
+    async def _measure_close(self) -> dict[str, Any]:
+        await asyncio.sleep(self._sessions[0].closed_at - 0.1 - time.time())
+        cpu_before, host_cpu_before = read_cpu_seconds(self._requests.nodes), _read_host_cpu_seconds()
+        await asyncio.sleep(self._sessions[-1].closed_at - time.time())
+        await self._wait_for_live_nodes()
+        await self._rendezvous.gather()
+        return {
+            "cpu_seconds_after_close": (read_cpu_seconds(self._requests.nodes) - cpu_before).total(),
+            "host_cpu_seconds_after_close": _read_host_cpu_seconds() - host_cpu_before,
+        }
 
     async def _wait_for_live_nodes(self) -> None:
         waiters = {index: asyncio.create_task(self._wait_for_node(index)) for index in self._honest_nodes}
@@ -270,9 +308,13 @@ class Run:
             exclusions = result.excluded
             if number % len(self._plan.hosts) == self._options.host_index:
                 outcome = min(outcomes)
-                failures += await checker.list_failures(session.market, result, outcome, self._strategies)
+                failures += await checker.list_failures(
+                    session.market, result, outcome, self._strategies, self._revisions[number]
+                )
                 pass_count = result.protections.pass_count
         submitters = session.submitters.intersection(statuses)
+        if uncounted := sorted(submitters - counted):
+            failures.append(f"the acknowledged inputs of members {uncounted} are not counted")
         live_submitters = submitters.intersection(live_nodes)
         return {
             "latencies": [statuses[index]["finished_at"] - session.closed_at for index in live_nodes],

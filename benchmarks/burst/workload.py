@@ -2,7 +2,7 @@
 
 import argparse
 import json
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
@@ -17,6 +17,7 @@ TOPIC_COUNT = 40
 REPLACED_LANE_SHARE = 0.01
 RISING_LANE_SHARE = 0.03
 RISE_FACTOR = 1.6
+CORRECTION_FACTOR = 1.01
 
 
 class SessionKind(NamedTuple):
@@ -46,6 +47,9 @@ class BenchmarkSession:
     session_id: str
     closed_at: float = 0.0
     submitters: set[int] = field(default_factory=set)
+    """The local members with an acknowledged request."""
+    revisions: defaultdict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
+    """Per local member, those that may count: the last acknowledged one, and later pending ones."""
 
 
 class _TopicKey(NamedTuple):
@@ -98,6 +102,11 @@ class Workload:
         return BenchmarkSession(
             market, document, organizer, announcement.compute_session_id(plan.roster).hex()
         )
+
+
+def revise_market(market: Market, revision: int) -> Market:
+    """Return the data of a member's correction. Revision 0 is its first submission."""
+    return replace(market, base_costs=market.base_costs * CORRECTION_FACTOR**revision)
 
 
 def _list_topics(options: argparse.Namespace) -> list[tuple[_TopicKey, SessionKind]]:

@@ -47,6 +47,7 @@ def test_runs_report_a_timeline_and_the_traffic_by_type(tmp_path):
             "benchmarks.burst",
             *options,
             "--strategies=max-input",
+            *["--rush-rate=0.5", "--settle=0", "--idle-seconds=1"],
             "--directory",
             tmp_path,
         ],
@@ -54,9 +55,13 @@ def test_runs_report_a_timeline_and_the_traffic_by_type(tmp_path):
         stdout=subprocess.PIPE,
         check=True,
     ).stdout
-    _, first, second = map(json.loads, output.splitlines())
+    _, first, second, idle = map(json.loads, output.splitlines())
     assert first["failures"] == second["failures"] == []
     assert second["submitters_counted_share"] == 1
+    assert first["batch_acknowledgement_seconds"]["p50"] > 0
+    assert first["first_submission_to_result_seconds"] > first["latency_seconds"]["p99"]
+    assert first["busiest_node"]["megabytes_written"]["max"] > 0
+    assert idle.keys() == {"idle_cpu_milliseconds_per_minute"}
     assert all("summed" in phases for phases in first["timeline"].values())
     assert len(first["timeline"]) > 0
     kilobytes = sum(item["kilobytes"] for item in first["traffic"].values())

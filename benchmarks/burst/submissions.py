@@ -1,0 +1,113 @@
+"""The members' requests on one host: first submissions, the deadline rush, and what each was answered."""
+
+import argparse
+import asyncio
+import random
+import time
+from collections import Counter, defaultdict
+from collections.abc import Collection
+from typing import NamedTuple
+
+from benchmarks.burst.api import RETRY_SECONDS, NodeRequests
+from benchmarks.burst.pauses import Pause, find_paused_nodes
+from benchmarks.burst.workload import BenchmarkSession, revise_market
+
+MAX_CONCURRENT_SUBMISSIONS = 400
+"""Per host, without those of paused nodes. It bounds the open sockets."""
+RUSH_MEMBER_COUNT = 5
+RUSH_MEMBER_SHARE = 0.8
+"""That share of the rush comes from `RUSH_MEMBER_COUNT` members."""
+FIRST_SUBMISSION_SHARE = 0.25
+"""Of the rush. The other requests are corrections."""
+POLL_SECONDS = 0.1
+
+
+class RushRequest(NamedTuple):
+    seconds_before_close: float
+    member: int
+    session_number: int
+    is_first: bool
+    """Whether the member has not submitted to that session before the rush."""
+
+
+class Acknowledgement(NamedTuple):
+    member: int
+    is_rush: bool
+    sent_at: float
+    received_at: float
+
+
+def plan_rush(options: argparse.Namespace, members: list[int], seed: str) -> list[RushRequest]:
+    """Return the requests of all hosts in the `options.lead` seconds before each session's close."""
+    generator = random.Random(seed)
+    busy_members = generator.sample(members, min(RUSH_MEMBER_COUNT, len(members)))
+    request_count = round(options.rush_rate * options.nodes * options.lead)
+    return [
+        RushRequest(
+            generator.uniform(0, options.lead),
+            generator.choice(busy_members if generator.random() < RUSH_MEMBER_SHARE else members),
+            generator.randrange(options.session_count),
+            generator.random() < FIRST_SUBMISSION_SHARE,
+        )
+        for _ in range(request_count)
+    ]
+
+
+class Submissions:
+    def __init__(self, requests: NodeRequests) -> None:
+        self.acknowledgements: list[Acknowledgement] = []
+        self.rejections: Counter[int] = Counter()
+        """By HTTP status. A 503 is counted and repeated."""
+        self._requests = requests
+        self._locks: defaultdict[tuple[int, str], asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._request_counts: Counter[tuple[int, str]] = Counter()
+
+    async def submit_file(self, session: BenchmarkSession, member: int, is_rush: bool = False) -> None:
+        """Send the member's next revision, after its previous one has been answered."""
+        key = member, session.session_id
+        async with self._locks[key]:
+            revision = self._request_counts[key]
+            self._request_counts[key] += 1
+            body, sent_at = revise_market(session.market, revision).get_csv(member), time.time()
+            path = f"/v1/sessions/{session.session_id}/input"
+            while (status := (await self._requests.request(member, "PUT", path, body, (404,)))[0]) == 503:
+                self.rejections[status] += 1
+                session.revisions[member].add(revision)  # A pending request may count.
+                await asyncio.sleep(RETRY_SECONDS)
+            if status == 200:
+                session.submitters.add(member)
+                session.revisions[member] = {revision}
+                self.acknowledgements.append(Acknowledgement(member, is_rush, sent_at, time.time()))
+            else:
+                self.rejections[status] += 1
+
+    async def submit_together(
+        self,
+        files: dict[int, list[BenchmarkSession]],
+        pauses: list[Pause],
+        cheaters: Collection[int],
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        """Give each member all its `files` at once. Wait for neither paused members nor `cheaters`."""
+        slots = asyncio.Semaphore(max(MAX_CONCURRENT_SUBMISSIONS // max(1, *map(len, files.values())), 1))
+
+        async def submit_files(member: int) -> None:
+            async with slots:
+                started_at = time.time()
+                requests = [tasks.create_task(self.submit_file(session, member)) for session in files[member]]
+                while member not in cheaters and not all(request.done() for request in requests):
+                    if member in find_paused_nodes(pauses, started_at, time.time()):
+                        return
+                    await asyncio.wait(requests, timeout=POLL_SECONDS)
+
+        await asyncio.gather(*map(submit_files, files))
+
+    def list_latencies(self, members: Collection[int], pauses: list[Pause], is_rush: bool) -> list[float]:
+        """Return the seconds to each acknowledgement of `members`, unless its node was paused meanwhile."""
+        return [
+            item.received_at - item.sent_at
+            for item in self.acknowledgements
+            if item.is_rush == is_rush
+            and item.member in members
+            and item.member not in find_paused_nodes(pauses, item.sent_at, item.received_at)
+        ]
