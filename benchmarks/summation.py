@@ -7,8 +7,10 @@ from collections import Counter
 
 import numpy as np
 
-from peermean.testing.resources import Resources
+from peermean.testing.resources import CostModel, Resources
 from peermean.testing.summation_network import SummationNetwork
+
+CORES_PER_MACHINE = 8
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -21,7 +23,17 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--max-delay-ms", type=float, default=5, help="a hop takes 0.2 to 1 times this")
     parser.add_argument("--paused-share", type=float, default=0)
     parser.add_argument("--pause-after-ms", type=float, default=0, help="0 means before the manifest")
+    parser.add_argument("--members-per-core", type=int, default=0, help="0 means that jobs take no time")
     return parser.parse_args()
+
+
+def create_resources(arguments: argparse.Namespace) -> Resources:
+    return Resources(
+        costs=CostModel() if arguments.members_per_core else None,
+        members_per_machine=CORES_PER_MACHINE * max(arguments.members_per_core, 1),
+        cores_per_machine=CORES_PER_MACHINE,
+        uplink_bits_per_second=1e6 * arguments.uplink_mbit or None,
+    )
 
 
 def main() -> None:
@@ -33,7 +45,7 @@ def main() -> None:
         arguments.sessions,
         arguments.lanes,
         max_delay_seconds=arguments.max_delay_ms / 1000,
-        resources=Resources(uplink_bits_per_second=1e6 * arguments.uplink_mbit or None),
+        resources=create_resources(arguments),
     )
     simulation = network.simulation
     frame_counts: Counter[int] = Counter()

@@ -24,6 +24,7 @@ from peermean.protocol.core.host import Host
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.context import EntryContext
 from peermean.protocol.entry.header import SharingId
+from peermean.protocol.entry.running_sums import RunningSums
 from peermean.protocol.summation.component import SummationComponent
 from peermean.statistics.layout import BLINDING_GROUP, ExactLayout
 from peermean.statistics.spec import decode_spec
@@ -44,7 +45,7 @@ class SummationEngine(Runtime):
         super().__init__(roster, identity, host)
         member, context = self.services.own_index, EntryContext(self.services)
         context.sessions = network.sessions
-        shares = SimpleNamespace(read_shares=partial(network.read_shares, member))
+        shares = SimpleNamespace(sums=RunningSums(partial(network.read_shares, member)))
         entry = cast(EntryComponent, SimpleNamespace(context=context, shares=shares))
         self.totals: dict[bytes, PassTotals] = {}
         component_class = network.cheaters.get(member, SummationComponent)

@@ -3,7 +3,7 @@
 import pytest
 
 from peermean.protocol.summation.frames import Kind, SummationPayloads
-from peermean.testing.resources import Resources
+from peermean.testing.resources import CostModel, Resources
 from peermean.testing.summation_network import SummationNetwork
 from tests.protocol.summation import cheaters
 
@@ -126,3 +126,16 @@ def test_session_that_awaits_a_repair_delays_no_other():
     assert all(network.get_engine(member).summation.describe_delay(waiting_id) for member in range(72))
     complete_repairs(waiting_id)
     network.check_totals(timeout_seconds=0.1)
+
+
+@pytest.mark.parametrize("step_milliseconds", [1, 3])
+def test_long_job_queues_make_no_further_member_decode(step_milliseconds):
+    def count_decodings(costs):
+        resources = Resources(costs, members_per_machine=16, cores_per_machine=4)
+        network = SummationNetwork(32, session_count=24, lane_count=500, resources=resources)
+        network.start_members()
+        network.check_totals(timeout_seconds=30)
+        return network.sum_counter("summation_decodings")
+
+    costs = CostModel(measured_factor=0, step_seconds=step_milliseconds / 1000)
+    assert count_decodings(costs) <= 1.1 * count_decodings(None)

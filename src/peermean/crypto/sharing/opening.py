@@ -26,7 +26,7 @@ from peermean.decoding import ProtocolViolationError
 
 def sum_shares(added: Sequence[FieldVector], subtracted: Sequence[FieldVector] = ()) -> FieldVector:
     """Return a holder's share of a sum. Inputs and lane masks are `added`, and masks are `subtracted`."""
-    total = np.zeros(len(added[0]), np.uint32)
+    total = np.zeros(len((added or subtracted)[0]), np.uint32)
     for sign, shares in ((1, added), (-1, subtracted)):
         for share in shares:
             _accumulate_share(total, share, sign)

@@ -17,6 +17,7 @@ from peermean.crypto.sharing.offsets import Offset
 from peermean.membership.roster import Roster
 from peermean.protocol.core.host import Host
 from peermean.protocol.entry.header import Header, SharingId
+from peermean.protocol.entry.running_sums import RunningSums
 from peermean.protocol.entry.store import SharingStore
 
 
@@ -65,6 +66,7 @@ class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
     def __init__(self, host: Host, roster: Roster) -> None:
         super().__init__(host, "shares", ShareRecord, dict[int, SharePart])
         self._roster = roster
+        self.sums = RunningSums(self.read_shares)
 
     def read_shares(self, session_id: bytes, sharing_id: SharingId) -> dict[int, FieldVector] | None:
         """Return the read-only share of each own share index without blinding, or None if one is missing."""
@@ -106,6 +108,16 @@ class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
         self.write_sharing(
             header, sharing.context.role, ShareRecord(header, sharing.commitment, digests), parts
         )
+        sharing_id = SharingId(header.digest, sharing.context.role)
+        for session_index in session_indexes:
+            if all(session_index in share.values for share in shares.values()):
+                values = {index: share.values[session_index] for index, share in shares.items()}
+                session_id = header.scope.session_ids[session_index]
+                self.sums.add_shares(session_id, sharing.context.shard, sharing_id, values)
+
+    def delete_session(self, session_id: bytes) -> None:
+        super().delete_session(session_id)
+        self.sums.delete_session(session_id)
 
     def write_recovered_share(
         self, session_id: bytes, sharing_id: SharingId, share_index: int, values: FieldVector

@@ -1,14 +1,13 @@
 """The summation's interface to the engine, and the routing of its frames to the sessions."""
 
 import math
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property, partial
 
 from peermean.crypto.field import ELEMENT_SIZE
 from peermean.crypto.hashing import DIGEST_SIZE
-from peermean.crypto.sharing.commitment import Role
-from peermean.crypto.sharing.opening import sum_shares
 from peermean.crypto.sharing.parameters import GROUPS_PER_SHARD, ROW_COUNT
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.components.component import Component, FrameHandlers
@@ -28,7 +27,7 @@ from peermean.protocol.summation.frames import (
 )
 from peermean.protocol.summation.publisher import Publisher
 from peermean.protocol.summation.receiver import SessionContext
-from peermean.protocol.summation.session_sum import SessionSum, Shares
+from peermean.protocol.summation.session_sum import SessionSum
 from peermean.protocol.summation.topology import Topology
 from peermean.statistics.vector.component import PassTotals
 
@@ -91,6 +90,7 @@ class SummationComponent(Component):
         clock, context = self.services.clock, self._entry.context
         length = sum(context.get_aligned_length(session.session_id) for session in sessions if session)
         timer = BatchTimer(clock, slot_number, ELEMENT_SIZE * length)
+        self._exchange.update_late_peers(timer)
         self._exchange.slot_number = max(self._exchange.slot_number, slot_number)
         for index, session in enumerate(sessions):
             if session is None or session.session_id in self._summations:
@@ -136,7 +136,8 @@ class SummationComponent(Component):
     def handle_round(self) -> None:
         lost_peers, self._lost_peers = self._lost_peers, set()
         now_seconds = self.services.clock.get_seconds()
-        self._record_idle_time(now_seconds)
+        self._update_timers(now_seconds)
+        awaited_peers: defaultdict[BatchTimer, set[int]] = defaultdict(set)
         for session_id, summation in self._summations.items():
             record = self._records[session_id]
             is_stalled = now_seconds >= record.retry_at_seconds
@@ -146,17 +147,23 @@ class SummationComponent(Component):
                 )
                 record.retry_at_seconds = now_seconds + backoff_seconds
             for receiver in summation.list_receivers():
-                receiver.repeat_subscriptions(None if is_stalled else lost_peers)
                 if is_stalled:
+                    receiver.repeat_subscriptions()
                     receiver.subscribe_to_all()
-                receiver.handle_round()
+                elif lost_peers:
+                    receiver.repeat_subscriptions(lost_peers)
+                awaited_peers[summation.context.timer].update(receiver.list_awaited_peers())
+                receiver.update_sources()
+        for timer, peers in awaited_peers.items():
+            self._exchange.poll_peers(sorted(peers), timer)
 
-    def _record_idle_time(self, now_seconds: float) -> None:
-        """Keep one timeout from lengthening the next: it is no sign of slow links."""
+    def _update_timers(self, now_seconds: float) -> None:
+        """The idle time keeps one timeout from lengthening the next: it is no sign of slow links."""
         for timer in {summation.context.timer for summation in self._summations.values()}:
             if self.topology.held_shard_indexes:
                 idle_since_seconds = max(self._idle_since_seconds, timer.started_at_seconds)
                 timer.idle_seconds += max(now_seconds - idle_since_seconds, 0)
+            self._exchange.update_late_peers(timer)
         self._idle_since_seconds = now_seconds
 
     def _queue_job(self, session_id: bytes, job: Callable[[], None]) -> None:
@@ -178,19 +185,10 @@ class SummationComponent(Component):
                 self._queue_job(session_id, partial(self._publish_shares, session_id, key))
 
     def _publish_shares(self, session_id: bytes, key: Key) -> None:
-        added: list[Shares] = []
-        subtracted: list[Shares] = []
-        for sharing_id in self._records[session_id].summands[key]:
-            shares = self._entry.shares.read_shares(session_id, sharing_id)
-            if shares is None:
-                self.services.counters["summation_missing_shares"] += 1
-                return
-            (subtracted if sharing_id.role is Role.MASK else added).append(shares)
-        sums = {
-            index: sum_shares([shares[index] for shares in added], [shares[index] for shares in subtracted])
-            for index in added[0]
-        }
-        if key.kind is Kind.SUM_SHARE:
+        sums = self._entry.shares.sums.compute_sum(session_id, self._records[session_id].summands[key])
+        if sums is None:
+            self.services.counters["summation_missing_shares"] += 1
+        elif key.kind is Kind.SUM_SHARE:
             self._summations[session_id].publish_sum_shares(key.block, sums)
         else:
             self._summations[session_id].set_mask_shares(sums)

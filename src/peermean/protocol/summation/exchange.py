@@ -2,10 +2,15 @@
 
 A value can be late for a good reason, such as a repair, so no timer runs against a peer that replies. Each
 subscription is acknowledged at once, which finds absent peers while the value is still being computed.
+
+A false failure makes further members decode, so under overload it would cause more of them. Requests and
+acknowledgements therefore overtake the queued jobs, and a peer must be much slower than most to have failed.
 """
 
 import math
+import statistics
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from peermean.protocol.core.timeouts import (
@@ -25,6 +30,7 @@ from peermean.protocol.summation.frames import (
 )
 
 JOB_PRIORITY = 0
+REPLY_PRIORITY = JOB_PRIORITY - 1
 MAX_FRAME_BYTES = 2**20
 """A frame ends with the payload that exceeds this size."""
 SMALL_BATCH_BYTES = 2**15
@@ -33,6 +39,8 @@ UPLOAD_VECTOR_COUNT = 8
 """The vectors per session that a holder uploads in its longest step."""
 ALLOWANCE_SHARE = 0.5
 POLL_INTERVAL_SHARE = 0.25
+MEDIAN_DELAY_FACTOR = 3
+"""A reply is late after this many times the median peer's delay, but at most `STALL_ROUND_TRIPS`."""
 
 
 class BatchTimer:
@@ -45,6 +53,8 @@ class BatchTimer:
         self.started_at_seconds = clock.get_seconds()
         self.idle_seconds = 0.0
         """The length of the rounds in which this member, if it is a holder, has received no payload."""
+        self.reply_timeout_seconds = REQUEST_ROUND_TRIPS * clock.round_trip_seconds
+        self.late_peers: set[int] = set()
         self.upload_seconds = UPLOAD_VECTOR_COUNT * vector_bytes / MIN_UPLINK_BYTES_PER_SECOND
 
     def get_elapsed_seconds(self) -> float:
@@ -58,7 +68,7 @@ class BatchTimer:
         return STALL_ROUND_TRIPS * self.clock.round_trip_seconds + self.upload_seconds
 
     def has_hedge_expired(self, since_seconds: float) -> bool:
-        hedge_seconds = self.clock.round_trip_seconds + self.get_allowance_seconds()
+        hedge_seconds = self.reply_timeout_seconds / REQUEST_ROUND_TRIPS + self.get_allowance_seconds()
         return self.clock.get_seconds() - since_seconds > hedge_seconds
 
 
@@ -67,7 +77,9 @@ class PeerRecord:
     slot_number: int = -1
     heard_at_seconds: float = -math.inf
     awaited_since_seconds: float = math.inf
-    """The time of the oldest update that it has not acknowledged."""
+    """When the oldest update that it has not acknowledged was sent."""
+    reply_seconds: float = 0.0
+    """The delay of its latest acknowledgement."""
     is_overdue: bool = False
     """Whether a filter has timed out on it since its last digest."""
     has_lied: bool = False
@@ -88,6 +100,8 @@ class Exchange:
         self.slot_number = -1
         self.peers: defaultdict[int, PeerRecord] = defaultdict(PeerRecord)
         self._outboxes: defaultdict[int, _Outbox] = defaultdict(_Outbox)
+        self._urgent_peers: dict[int, None] = {}
+        """Those whose update has a request or an acknowledgement."""
 
     def send_subscription(self, peer: int, subscription: Subscription) -> None:
         self._request_reply(peer)
@@ -102,69 +116,115 @@ class Exchange:
         self._get_outbox(peer).payloads += payloads
 
     def record_frame(self, peer: int, slot_number: int) -> None:
-        record = self.peers[peer]
+        record, now_seconds = self.peers[peer], self.services.clock.get_seconds()
+        if record.awaited_since_seconds < math.inf:
+            record.reply_seconds = now_seconds - record.awaited_since_seconds
         record.slot_number = slot_number
-        record.heard_at_seconds, record.awaited_since_seconds = self.services.clock.get_seconds(), math.inf
+        record.heard_at_seconds, record.awaited_since_seconds = now_seconds, math.inf
 
     def record_update(self, peer: int, update: SummationUpdate) -> None:
         self.record_frame(peer, update.slot_number)
         if update.digests:
             self.peers[peer].is_overdue = False
         if update.needs_reply:
-            self._get_outbox(peer).has_update = True
+            self._queue_urgent_update(peer)
 
     def record_lie(self, peer: int, counter_name: str, description: str) -> None:
         self.peers[peer].has_lied = True
         self.services.counters[counter_name] += 1
         self.services.record_observation(peer, description)
 
-    def poll_peer(self, peer: int, timer: BatchTimer) -> None:
-        """Ask an awaited `peer` for a reply if it has been silent for a while."""
-        record, clock = self.peers[peer], self.services.clock
+    def poll_peers(self, peers: Iterable[int], timer: BatchTimer) -> None:
+        """Ask each of the awaited `peers` for a reply if it has been silent for a while."""
         interval_seconds = max(
-            REQUEST_ROUND_TRIPS * clock.round_trip_seconds,
+            timer.reply_timeout_seconds,
             min(POLL_INTERVAL_SHARE * timer.get_elapsed_seconds(), PROBE_INTERVAL_SECONDS),
         )
-        is_awaited = record.awaited_since_seconds < math.inf
-        if not is_awaited and clock.get_seconds() - record.heard_at_seconds > interval_seconds:
-            self._request_reply(peer)
+        silent_before_seconds = self.services.clock.get_seconds() - interval_seconds
+        for peer in peers:
+            record = self.peers[peer]
+            if record.awaited_since_seconds == math.inf and record.heard_at_seconds < silent_before_seconds:
+                self._request_reply(peer)
+
+    def update_late_peers(self, timer: BatchTimer) -> None:
+        """Judge each peer once per round. All receivers of the batch share the verdicts."""
+        self._update_reply_timeout(timer)
+        now_seconds, allowance_seconds = self.services.clock.get_seconds(), timer.get_allowance_seconds()
+        timer.late_peers.clear()
+        for peer, record in self.peers.items():
+            timeout_seconds = timer.reply_timeout_seconds
+            delay_seconds = now_seconds - record.awaited_since_seconds
+            if self.has_responded(peer, timer):
+                timeout_seconds += allowance_seconds
+                if record.slot_number < timer.slot_number:
+                    delay_seconds = max(delay_seconds, record.heard_at_seconds - timer.started_at_seconds)
+            if delay_seconds > timeout_seconds:
+                timer.late_peers.add(peer)
 
     def has_responded(self, peer: int, timer: BatchTimer) -> bool:
         return self.peers[peer].heard_at_seconds >= timer.started_at_seconds
 
     def has_failed(self, peer: int, timer: BatchTimer) -> bool:
         """Return whether other sources should replace `peer`. A wrong answer costs only bytes or time."""
-        record, clock = self.peers[peer], self.services.clock
-        if record.has_lied or record.is_overdue or not self.services.can_reach(peer):
-            return True
-        timeout_seconds = REQUEST_ROUND_TRIPS * clock.round_trip_seconds
-        if self.has_responded(peer, timer):
-            timeout_seconds += timer.get_allowance_seconds()
-            lag_seconds = record.heard_at_seconds - timer.started_at_seconds
-            if record.slot_number < timer.slot_number and lag_seconds > timeout_seconds:
-                return True
-        return clock.get_seconds() - record.awaited_since_seconds > timeout_seconds
+        record = self.peers[peer]
+        return (
+            record.has_lied
+            or record.is_overdue
+            or peer in timer.late_peers
+            or not self.services.can_reach(peer)
+        )
+
+    def _update_reply_timeout(self, timer: BatchTimer) -> None:
+        """Stretch it while most peers are slow, silent or without the manifest."""
+        clock = self.services.clock
+        now_seconds, elapsed_seconds = clock.get_seconds(), timer.get_elapsed_seconds()
+        delays = [
+            elapsed_seconds
+            if record.slot_number < timer.slot_number
+            else max(record.reply_seconds, now_seconds - record.awaited_since_seconds)
+            for record in self.peers.values()
+        ]
+        seconds = MEDIAN_DELAY_FACTOR * statistics.median_low(delays or [0.0])
+        timer.reply_timeout_seconds = min(
+            max(seconds, REQUEST_ROUND_TRIPS * clock.round_trip_seconds),
+            STALL_ROUND_TRIPS * clock.round_trip_seconds,
+        )
 
     def _request_reply(self, peer: int) -> None:
-        outbox, record = self._get_outbox(peer), self.peers[peer]
-        if not outbox.needs_reply:
-            outbox.has_update = outbox.needs_reply = True
-            now_seconds = self.services.clock.get_seconds()
-            record.awaited_since_seconds = min(record.awaited_since_seconds, now_seconds)
+        self._queue_urgent_update(peer)
+        self._outboxes[peer].needs_reply = True
+
+    def _queue_urgent_update(self, peer: int) -> None:
+        if not self._urgent_peers:
+            self.services.job_queue.add_job(REPLY_PRIORITY, self._flush_urgent_updates)
+        self._urgent_peers[peer] = None
+        self._get_outbox(peer).has_update = True
 
     def _get_outbox(self, peer: int) -> _Outbox:
         if not self._outboxes:
             self.services.job_queue.add_job(JOB_PRIORITY, self._flush_outboxes)
         return self._outboxes[peer]
 
+    def _send_update(self, peer: int, outbox: _Outbox) -> None:
+        if not outbox.has_update:
+            return
+        if outbox.needs_reply:
+            record, now_seconds = self.peers[peer], self.services.clock.get_seconds()
+            record.awaited_since_seconds = min(record.awaited_since_seconds, now_seconds)
+        update = SummationUpdate(self.slot_number, outbox.needs_reply, outbox.subscriptions, outbox.digests)
+        outbox.has_update = outbox.needs_reply = False
+        outbox.subscriptions, outbox.digests = [], []
+        self.services.send_frame(peer, update)
+
+    def _flush_urgent_updates(self) -> None:
+        peers, self._urgent_peers = self._urgent_peers, {}
+        for peer in peers:
+            self._send_update(peer, self._outboxes[peer])
+
     def _flush_outboxes(self) -> None:
         outboxes, self._outboxes = self._outboxes, defaultdict(_Outbox)
         for peer, outbox in outboxes.items():
-            if outbox.has_update:
-                update = SummationUpdate(
-                    self.slot_number, outbox.needs_reply, outbox.subscriptions, outbox.digests
-                )
-                self.services.send_frame(peer, update)
+            self._send_update(peer, outbox)
         for peer, outbox in outboxes.items():
             start = size = 0
             for stop, payload in enumerate(outbox.payloads, 1):

@@ -93,8 +93,7 @@ class NeighborFilter(Receiver):
         for group in self._groups[self._group_index + 1 :]:
             if self._services.own_index in group:
                 return
-            for peer in group:
-                self._exchange.poll_peer(peer, self._timer)
+            self._exchange.poll_peers(group, self._timer)
 
     def _subscribe_to_group(self, group: Group) -> None:
         for peer in group:

@@ -1,6 +1,7 @@
 """The base class of the neighbor filter and the share collector."""
 
 from abc import ABC, abstractmethod
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from peermean.protocol.summation.exchange import BatchTimer, Exchange
@@ -40,10 +41,8 @@ class Receiver(ABC):
     def subscribe_to_all(self) -> None:
         """Subscribe to every remaining source, because the session has stalled."""
 
-    def handle_round(self) -> None:
-        for peer in self._subscriptions:
-            self._exchange.poll_peer(peer, self._timer)
-        self.update_sources()
+    def list_awaited_peers(self) -> Iterable[int]:
+        return self._subscriptions.keys()
 
     def repeat_subscriptions(self, peers: set[int] | None = None) -> None:
         """Repeat the unanswered subscriptions to `peers`, by default to all."""

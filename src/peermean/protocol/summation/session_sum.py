@@ -1,6 +1,6 @@
 """The dataflow of one session on one member: which values it requires, computes and publishes."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from functools import partial
 
 import numpy as np
@@ -10,6 +10,7 @@ from peermean.crypto.sharing.parameters import READ_QUORUM
 from peermean.decoding import ProtocolViolationError
 from peermean.membership.shards import LANE_MASK_SHARD_INDEX
 from peermean.protocol.entry.context import EntryContext
+from peermean.protocol.entry.running_sums import Shares
 from peermean.protocol.summation.frames import TOTALS_KEY, Key, Kind, Payload, ValueDigest
 from peermean.protocol.summation.lane_stages import LaneStages, count_bitmap_bytes, decode_totals
 from peermean.protocol.summation.neighbor_filter import NeighborFilter
@@ -18,9 +19,6 @@ from peermean.protocol.summation.receiver import Receiver, SessionContext
 from peermean.protocol.summation.share_collector import ShareCollector
 from peermean.statistics.layout import Layout
 from peermean.statistics.vector.component import PassTotals
-
-Shares = Mapping[int, FieldVector]
-"""By share index."""
 
 
 class SessionSum:
