@@ -7,6 +7,7 @@
 
 import os
 import runpy
+import sys
 from functools import partial
 
 import numpy as np
@@ -34,7 +35,7 @@ def create_plan(spec, member_count, *arguments):
     return plan
 
 
-def list_bound_failures(market, result, outcome, strategies):
+def list_bound_failures(market, result, outcome, strategies, revisions):
     """Replace the checks of the bands: each bound must enclose the mean of the counted members' costs."""
     expected = market.compute_expected(map(checks._plan.roster.get_index, result.counted))
     means = expected.sums / np.maximum(expected.counts, 1) / 100
@@ -56,4 +57,5 @@ if __name__ == "__main__":
     os.environ[ENGINE_VARIABLE] = f"{__spec__.name}:ShardedEngine"
     if ENCODING != "bands":
         checks._list_failures = list_bound_failures
+    sys.argv.append("--rush-rate=0")  # The check of the bounds knows no corrections.
     runpy.run_module("benchmarks.burst", run_name="__main__")

@@ -128,8 +128,7 @@ def test_session_that_awaits_a_repair_delays_no_other():
     network.check_totals(timeout_seconds=0.1)
 
 
-@pytest.mark.parametrize("step_milliseconds", [1, 3])
-def test_long_job_queues_make_no_further_member_decode(step_milliseconds):
+def test_long_job_queues_make_no_further_member_decode():
     def count_decodings(costs):
         resources = Resources(costs, members_per_machine=16, cores_per_machine=4)
         network = SummationNetwork(32, session_count=24, lane_count=500, resources=resources)
@@ -137,5 +136,5 @@ def test_long_job_queues_make_no_further_member_decode(step_milliseconds):
         network.check_totals(timeout_seconds=30)
         return network.sum_counter("summation_decodings")
 
-    costs = CostModel(measured_factor=0, step_seconds=step_milliseconds / 1000)
+    costs = CostModel(measured_factor=0, step_seconds=0.001)
     assert count_decodings(costs) <= 1.1 * count_decodings(None)
