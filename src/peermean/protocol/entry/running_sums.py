@@ -65,7 +65,8 @@ class RunningSums:
 
 def _add_terms(initial: Shares, terms: Iterable[tuple[Shares, bool]]) -> Shares:
     """Each of `terms` has shares, and whether they are subtracted. `initial` may be empty."""
-    added, subtracted = [initial] if initial else [], []
+    added = [initial] if initial else []
+    subtracted: list[Shares] = []
     for shares, is_subtracted in terms:
         (subtracted if is_subtracted else added).append(shares)
     return {

@@ -8,7 +8,6 @@ acknowledgements therefore overtake the queued jobs, and a peer must be much slo
 """
 
 import math
-import statistics
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -184,7 +183,7 @@ class Exchange:
             else max(record.reply_seconds, now_seconds - record.awaited_since_seconds)
             for record in self.peers.values()
         ]
-        seconds = MEDIAN_DELAY_FACTOR * statistics.median_low(delays or [0.0])
+        seconds = MEDIAN_DELAY_FACTOR * sorted(delays or [0.0])[(len(delays) - 1) // 2]
         timer.reply_timeout_seconds = min(
             max(seconds, REQUEST_ROUND_TRIPS * clock.round_trip_seconds),
             STALL_ROUND_TRIPS * clock.round_trip_seconds,
