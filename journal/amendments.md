@@ -21,11 +21,12 @@ They were compared by argument. Only the last was built.
 `protocol/lineage/__init__.py` has the safety argument, and `sharded/amendment_rules.py` the agenda items.
 
 - **A version that keeps the voters continues the chain.** That covers light members and addresses. It has no engine, witnesses or timers, and sessions keep the chain's first `roster_version`.
+- **A renewal** is a version without changes, which seals the chain. The first announcement after changes of light members waits for one, because an engine's registers and layouts have the members of its first version. Sealing at every such change would cost an engine per join.
 - **Any other version seals it.** The seal *reserves* the announced sessions that are not admitted yet, so they keep their IDs. Voters refuse a seal that omits one which they have known for 5 s.
 - **A seal is proposed 1 s after its approval,** and organizers hold new announcements meanwhile. One that is still overtaken is refused, and its organizer's node announces it again.
 - **A summary** lists a superseded chain's sessions with their periods and counted members. It derives from outcomes of any release. `opened_count` in each value shows a member that it lacks none of this release.
 - **A deferral** lets a newer session go before an open one of its period. It costs one slot of the older chain, and only then.
-- **Expelled members** are dropped by the manifests after the seal. A suspension is meant for absent members, so their acknowledged inputs count.
+- **Expelled members** are dropped by the manifests after that version's slot. A suspension is meant for absent members, so their acknowledged inputs count.
 - **A key's generation** is the version that introduced it. With a replaced key, a member fetches the earlier rosters and runs a `WriterEngine`, which only writes, closes and cancels.
 - **A chain retires** when its member has every outcome. It deletes its prekeys, and answers lagging peers without timers. Open sessions of an expelled organizer are refused after 7 days.
 - **A file is a candidate** until a seal names it or F + 1 members of one neighborhood have installed it. Installing every certified file at once would let the holder of an abandoned one race a proposal and split the alliance.
@@ -53,6 +54,7 @@ From then on it admits no session there whose period a later chain has. This is 
 - A stolen key stays valid for older sessions until the new key writes there. Links refuse it, but a tunnel between two outbound-only members does not. It can also close its sessions, or incriminate itself and so block the member's inputs in that version.
 - An outbound-only member with a replaced key reaches no outbound-only holder of an older version.
 - A summary shows every later member who was counted for which period digest, also without `share_earlier_results`.
+- A replaced key cannot request the admission of an older session that awaits its predecessor's result.
 - A retired engine stays in memory, and the scheduler polls it.
 
 ## Measurements

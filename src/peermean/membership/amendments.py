@@ -7,6 +7,7 @@ take the first complete one, and a cheating coordinator can choose among that ma
 """
 
 from functools import lru_cache
+from typing import Final, Literal
 
 import msgspec
 import numpy as np
@@ -33,6 +34,11 @@ class Amendment(msgspec.Struct, frozen=True, array_like=True):
     seed_signature: bytes
 
 
+RENEWAL: Final = "renewal"
+"""A version without changes. It needs no approval, and starts a chain with the current light members."""
+DecidedChange = Amendment | Literal["renewal"]
+
+
 @lru_cache(maxsize=4)
 def list_seed_sets(roster: Roster) -> list[tuple[int, ...]]:
     stream = RandomStream("seed signers", roster.roster_id)
@@ -45,8 +51,11 @@ def compute_seed_statement(roster: Roster, proposal_id: bytes) -> bytes:
 
 
 @lru_cache(maxsize=4)
-def apply_amendment(previous: Roster, amendment: Amendment) -> Roster:
+def apply_amendment(previous: Roster, amendment: DecidedChange) -> Roster:
     """Return the next version, still without its proof. Raise InvalidInputError for an invalid amendment."""
+    if not isinstance(amendment, Amendment):
+        draft = replace(previous.draft, version=previous.version + 1, previous_id=previous.roster_id)
+        return Roster(replace(previous.document, draft=draft, decision=msgspec.UNSET))
     proposal_id = amendment.proposal.proposal_id
     if not previous.verify_quorum(proposal_id, amendment.approvers, amendment.approval_signature):
         raise InvalidInputError(f"no quorum of roster version {previous.version} has approved the amendment")
@@ -74,7 +83,7 @@ def apply_decision(previous: Roster, decision: RosterDecision) -> Roster:
     verify_decision(previous, decision)
     roster_id, encoded = decision.decode_value()
     try:
-        amendment = msgspec.msgpack.decode(encoded, type=Amendment)
+        amendment = msgspec.msgpack.decode(encoded, type=DecidedChange)
     except msgspec.DecodeError as error:
         raise InvalidInputError(f"the decision has no valid amendment: {error}") from error
     roster = apply_amendment(previous, amendment)

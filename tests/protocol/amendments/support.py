@@ -119,8 +119,12 @@ class Network(AmendingSimulation):
         self.run_on_member(organizer, partial(owner.announce_session, spec, session_ids.append))
         return session_ids
 
-    def announce_session(self, period, organizer=0, **fields):
+    def wait_for_renewal(self, organizer):
+        self.run_on_member(organizer, self.get_member(organizer).lineage.request_renewal)
         self.run_until(lambda: not self.get_member(organizer).holds_announcements, step_seconds=0.002)
+
+    def announce_session(self, period, organizer=0, **fields):
+        self.wait_for_renewal(organizer)
         self.run_until(lambda: self.get_member(organizer).current_engine.owner.accepts_submissions)
         session_ids = self.start_announcement(period, organizer, **fields)
         self.run_until(lambda: session_ids, step_seconds=0.002)

@@ -7,11 +7,14 @@ import random
 import sys
 from collections import defaultdict
 from contextlib import suppress
+from functools import partial
+from itertools import pairwise
 
 import pytest
 
 from peermean.errors import PeermeanError
 from peermean.membership.identity import Identity
+from peermean.membership.proposals import has_changes
 from peermean.protocol.sharded.amendment_rules import OVERTAKEN_REASON
 from peermean.testing.cheaters import COORDINATOR_STRATEGIES, get_engine_class
 from tests.protocol.amendments.support import Network
@@ -42,7 +45,6 @@ class FaultRun:
         for member in self.faulty_members if self.fault == "a quarter absent" else ():
             network.crash(member)
         for round_number in range(ROUND_COUNT):
-            version = network.get_roster().version + 1
             self.start_amendment(round_number)
             for _ in range(2):
                 network.run_for(self.random.uniform(0, 0.9))
@@ -52,12 +54,19 @@ class FaultRun:
                 network.run_for(self.random.uniform(0, 0.4))
                 if self.random.random() < 0.6:
                     network.close_session(self.open_ids.pop(self.random.randrange(len(self.open_ids))))
-            network.run_until(lambda number=version: network.get_roster().version == number)
-            network.wait_for_version(version, [0, 1])
+            network.run_until(partial(self.has_amendments, round_number + 1))
+            network.wait_for_version(network.get_roster().version, [0, 1])
         network.run_for(2)
         for session_id in reversed(self.open_ids):
             network.close_session(session_id)
             network.run_for(self.random.uniform(0, 0.3))
+
+    def has_amendments(self, count):
+        """A renewal is a version without changes."""
+        rosters = self.network.get_member(0).lineage.rosters.values()
+        return (
+            sum(has_changes(previous.draft, roster.draft) for previous, roster in pairwise(rosters)) == count
+        )
 
     def start_amendment(self, round_number):
         network, kind = self.network, self.random.choice(["policy", "light member", "removal"])
@@ -76,6 +85,8 @@ class FaultRun:
             changes = {"expelled": [network.get_name(candidates[-1])]}
         else:
             changes = {"policy": {"minimum_inputs": 4 - round_number}}
+        network.wait_for_renewal(0)
+        network.wait_for_version(network.get_roster().version, [0, 1])
         if self.random.random() < 0.3:
             network.install_file(network.assemble_file(**changes), [self.random.choice([0, 1])])
         else:
@@ -117,7 +128,7 @@ class FaultRun:
         assert {network.get_roster(member).roster_id for member in members} == {
             network.get_roster().roster_id
         }
-        assert network.get_roster().version == 1 + ROUND_COUNT
+        assert self.has_amendments(ROUND_COUNT)
 
 
 @pytest.mark.parametrize("seed", range(len(FAULTS)))

@@ -42,12 +42,12 @@ def test_member_that_was_off_through_several_versions_installs_them_all():
     network.amend_roster(expelled=[network.get_name(11)])
     network.restart(5)
     network.wait_for_version(5)
-    assert [engine.services.roster.version for engine in network.get_member(5).engines] == [1, 2, 3, 4, 5]
+    assert [engine.services.roster.version for engine in network.get_member(5).engines] == [1, 2, 4, 5]
     network.submit_inputs(session_id := network.announce_session("1"))
     assert network.finish_session(session_id) == MEMBERS[:11]
 
 
-def test_light_members_join_and_leave_during_a_session():
+def test_light_members_join_and_leave_without_a_new_engine():
     network = Network()
     network.submit_inputs(session_id := network.announce_session("1"))
     records = [Identity.generate(f"light-{index}").describe_light_member() for index in range(3)]
@@ -55,6 +55,7 @@ def test_light_members_join_and_leave_during_a_session():
         network.wait_for_version(network.amend_roster(added=[record]).version)
     roster = network.amend_roster(expelled=[records[0].name])
     assert (roster.version, len(roster.light_members)) == (5, 2)
+    assert all(len(network.get_member(member).engines) == 1 for member in MEMBERS)
     assert (roster.neighbors, roster.shard_assignment) == (
         network.roster.neighbors,
         network.roster.shard_assignment,

@@ -140,6 +140,7 @@ class SessionService:
         deadline = time.monotonic() + PERIOD_CHECK_TIMEOUT_SECONDS
         while not owner.check_own_period(spec) and time.monotonic() < deadline:
             await asyncio.sleep(_PERIOD_POLL_SECONDS)
+        self._engines.lineage.request_renewal()
         while self._engines.holds_announcements:
             await asyncio.sleep(_PERIOD_POLL_SECONDS)
         self._check_storage()

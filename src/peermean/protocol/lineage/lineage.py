@@ -32,6 +32,9 @@ class LinkedChain(Protocol):
     @property
     def is_about_to_seal(self) -> bool: ...
 
+    def request_renewal(self) -> None:
+        """Have the chain sealed if its light members have changed. Call it before an announcement."""
+
     def queue_update(self) -> None: ...
 
     def list_closed_sessions(self) -> list[ClosedSession]: ...
@@ -157,6 +160,10 @@ class Lineage:
 
     def iterate_later_chains(self, version: int) -> Iterator[tuple[int, LinkedChain]]:
         return (item for item in self.chains.items() if item[0] > version)
+
+    def request_renewal(self) -> None:
+        for chain in list(self.chains.values())[-1:]:
+            chain.request_renewal()
 
     def update_chains(self) -> None:
         for chain in self.chains.values():

@@ -54,7 +54,7 @@ _prefix_decoder = msgspec.msgpack.Decoder(_ValuePrefix)
 
 
 def can_continue_chain(previous: Roster, roster: Roster) -> bool:
-    """Return whether the engine of `previous` can run the sessions of `roster`."""
+    """Return whether the engine of `previous` can decide the slots after `roster`; see `renewal`."""
     return _describe_engine_inputs(previous) == _describe_engine_inputs(roster)
 
 
@@ -74,4 +74,4 @@ def _describe_engine_inputs(roster: Roster) -> object:
         (item.name, item.signing_key, item.exchange_key, item.vote_key, item.address is None)
         for item in roster.members
     ]
-    return members, roster.light_members, roster.neighbors, roster.policy, roster.shard_assignment
+    return members, roster.neighbors, roster.policy, roster.shard_assignment

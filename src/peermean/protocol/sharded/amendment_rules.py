@@ -7,7 +7,7 @@
 | Overtaken session | A seal that has not reserved it                    | Consumed as refused             |
 | Abandoned session | A seal; its expelled organizer has not closed it   | Consumed as refused             |
 | Deferral          | A seal; a later session of its period is closed    | Its manifest follows that one's |
-| Expelled members  | A seal; a later version has no record of them      | The slot's manifests drop them  |
+| Expelled members  | A decided version has no record of them            | The slot's manifests drop them  |
 """
 
 from collections.abc import Collection, Iterable, Iterator, Sequence
@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from peermean.decoding import ProtocolViolationError
 from peermean.errors import InvalidInputError
-from peermean.membership.amendments import Amendment, apply_amendment
+from peermean.membership.amendments import RENEWAL, DecidedChange, apply_amendment
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap
@@ -46,7 +46,7 @@ ABANDONED_REASON = "its organizer was expelled, and has not closed it"
 
 class RosterChange(NamedTuple):
     roster: Roster
-    amendment: Amendment | None
+    amendment: DecidedChange | None
     """None for a file, which is certified by its approvals."""
 
 
@@ -77,13 +77,22 @@ class AmendmentRules:
             return change
         return change if self._others.has_known(self._version, PROPAGATION_SECONDS) else None
 
+    def needs_renewal(self) -> bool:
+        """Return whether a new session of this chain would not have the current light members."""
+        roster = self._lineage.rosters.get(self._version)
+        if self.state.seal is not None or roster is None or not self.state.continued_count:
+            return False
+        return roster.light_members != self._services.roster.light_members or bool(
+            self._find_expelled_mask().any()
+        )
+
     def is_seal_imminent(self) -> bool:
         """Return whether a new announcement could be overtaken. A chain that fails to seal ends that."""
         change = self._find_change()
         is_sealing = self.state.seal is not None or (change is not None and self._is_sealing(change))
         return is_sealing and not self._others.has_known(self._version, SEAL_TIMEOUT_SECONDS)
 
-    def find_amendment(self, roster_id: bytes | None) -> Amendment | None:
+    def find_amendment(self, roster_id: bytes | None) -> DecidedChange | None:
         change = self._find_change() if roster_id else None
         return change.amendment if change and change.roster.roster_id == roster_id else None
 
@@ -124,8 +133,8 @@ class AmendmentRules:
 
     def find_counted_mask(self, record: SessionRecord) -> MemberMask | None:
         """Return whom other chains have counted for the period, or None if the manifest must wait."""
-        if self.state.seal is None and self._others.find_expelled_mask().any():
-            return None  # The seal comes first, so that the manifest can drop them.
+        if (self._others.find_expelled_mask() & ~self._find_expelled_mask()).any():
+            return None  # Their version is decided first, so that the manifest can drop them.
         deferrals = self.state.seal.deferrals if self.state.seal else ()
         own_deferrals = [item for item in deferrals if item.session_id == record.session_id]
         return self._others.find_counted_mask(record, own_deferrals)
@@ -146,7 +155,7 @@ class AmendmentRules:
             if record.session_id not in refused_ids
         )
         free_count = MAX_DEFERRAL_COUNT - len(self.state.seal.deferrals if self.state.seal else ())
-        expelled = self._others.find_expelled_mask() if self.state.seal and agenda.closed_ids else None
+        expelled = self._find_expelled_mask() if agenda.closed_ids else None
         reserved_ids = []
         if change is not None and self._is_sealing(change):
             reserved_ids = self._list_reservable_ids(agenda, MAX_LAG_SECONDS / 2 if is_retry else None)
@@ -161,7 +170,7 @@ class AmendmentRules:
     def derive_state(
         self,
         agenda: Agenda,
-        amendment: Amendment | None,
+        amendment: DecidedChange | None,
         opened_count: int,
         consents: Iterable[RepeatConsent],
     ) -> Succession | None:
@@ -170,8 +179,10 @@ class AmendmentRules:
         state = replace(self.state, opened_count=self.state.opened_count + opened_count)
         if items.next_roster_id is None and (amendment is not None or items.reserved_ids):
             raise ProtocolViolationError("the agenda has an amendment or reservations, but no next_roster_id")
+        if not self._can_confirm_expulsions(agenda):
+            return None
         if seal is None:
-            if items.refused_ids or items.deferrals or items.expelled:
+            if items.refused_ids or items.deferrals:
                 raise ProtocolViolationError("the agenda has items that need an earlier seal")
             return self._apply_change(state, agenda, amendment)
         if items.next_roster_id is not None:
@@ -199,14 +210,24 @@ class AmendmentRules:
             return False
         return self.is_overtaken(record) or self._others.is_abandoned(record)
 
+    def _find_expelled_mask(self) -> MemberMask:
+        """Before the seal, only this chain's own decisions expel."""
+        return self._others.find_expelled_mask(None if self.state.seal else self._version)
+
+    def _can_confirm_expulsions(self, agenda: Agenda) -> bool:
+        """A coordinator may lack an expulsion by a later chain for `MAX_LAG_SECONDS`."""
+        expelled = decode_expelled(agenda.roster_items, self._services.roster.total_member_count)
+        if not agenda.closed_ids:
+            return not expelled.any()
+        decided_version = self._version + (self.state.seal is not None)
+        required = self._others.find_expelled_mask(decided_version)
+        if self.state.seal is not None:
+            required |= self._others.find_expelled_mask(min_age_seconds=MAX_LAG_SECONDS)
+        is_valid = not (required & ~expelled).any() and not (expelled & ~self._find_expelled_mask()).any()
+        return is_valid and decided_version in self._lineage.rosters
+
     def _can_confirm_items(self, agenda: Agenda) -> bool:
-        """A coordinator may lack an expulsion for `MAX_LAG_SECONDS`."""
         items, unfinished = agenda.roster_items, self._registry.unfinished
-        expelled = decode_expelled(items, self._services.roster.total_member_count)
-        if (expelled & ~self._others.find_expelled_mask()).any():
-            return False
-        if agenda.closed_ids and (self._others.find_expelled_mask(MAX_LAG_SECONDS) & ~expelled).any():
-            return False
         return all(
             key in unfinished and self._must_refuse(unfinished[key]) for key in items.refused_ids
         ) and all(
@@ -215,7 +236,7 @@ class AmendmentRules:
         )
 
     def _apply_change(
-        self, state: Succession, agenda: Agenda, amendment: Amendment | None
+        self, state: Succession, agenda: Agenda, amendment: DecidedChange | None
     ) -> Succession | None:
         items = agenda.roster_items
         if items.next_roster_id is None:
@@ -240,13 +261,15 @@ class AmendmentRules:
             return None
         return replace(state, seal=Seal(items.next_roster_id, items.reserved_ids))
 
-    def _verify_change(self, roster_id: bytes, amendment: Amendment | None) -> RosterChange | None:
+    def _verify_change(self, roster_id: bytes, amendment: DecidedChange | None) -> RosterChange | None:
         """A member that has installed a successor votes for no other."""
         previous, installed = map(self._lineage.rosters.get, (self._version, self._version + 1))
         if previous is None or (installed is not None and installed.roster_id != roster_id):
             return None
         if amendment is None:
             return next(filter(partial(_has_id, roster_id), self._iterate_file_changes()), None)
+        if amendment == RENEWAL and not self.needs_renewal():
+            return None
         try:
             change = RosterChange(apply_amendment(previous, amendment), amendment)
         except InvalidInputError as error:
@@ -260,6 +283,8 @@ class AmendmentRules:
             return None
         change = next(self._iterate_file_changes(), None)
         if change is None and (latest := self._lineage.latest).version == self._version:
+            if self._others.renewals.is_requested and self.needs_renewal():
+                return RosterChange(apply_amendment(latest, RENEWAL), RENEWAL)
             for amendment in self._others.list_amendments():
                 with suppress(InvalidInputError):  # The proposals move to a new version in a later job.
                     return RosterChange(apply_amendment(latest, amendment), amendment)
@@ -273,7 +298,9 @@ class AmendmentRules:
 
     def _is_sealing(self, change: RosterChange) -> bool:
         """A file always starts a chain, since members may run it before this one has decided."""
-        return change.amendment is None or not can_continue_chain(self._services.roster, change.roster)
+        return change.amendment in (None, RENEWAL) or not can_continue_chain(
+            self._services.roster, change.roster
+        )
 
     def _list_reservable_ids(self, agenda: Agenda, min_age_seconds: float | None) -> list[bytes]:
         """Members can disagree for good on the sessions of an organizer at its limit of forks."""

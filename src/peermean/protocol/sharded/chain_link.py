@@ -55,6 +55,7 @@ class ChainLink(Component):
         self._has_retired = host.read(_RETIRED_KEY) is not None and not host.list_lost_keys("")
         self._lineage.summaries.load_summaries(host)
         self._lineage.chains[self._roster.version] = self
+        chain.others.renewals.needs_renewal = lambda: chain.head.agreement.rules.amendments.needs_renewal()
         chain.decision_listeners.append(self._handle_decision)
         chain.update_listeners.append(self._update_summary)
         chain.finish_listeners.append(self._handle_session_finished)
@@ -79,6 +80,9 @@ class ChainLink(Component):
                 self._add_overtaken_session(record)
             self._repeat_announcements()
             self._retire_if_ended()
+
+    def request_renewal(self) -> None:
+        self._chain.others.renewals.request_renewal()
 
     def queue_update(self) -> None:
         self._chain.queue_update()
@@ -107,6 +111,9 @@ class ChainLink(Component):
         return frozenset(compress(self._roster.member_ids, mask))
 
     def repeat_announcement(self, spec: SessionSpec) -> bool:
+        self.request_renewal()
+        if self.is_about_to_seal:
+            return False
         try:
             with suppress(ForbiddenError, InvalidInputError):
                 self._owner.announce_session(spec, lambda _: None)

@@ -12,6 +12,7 @@ from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sharded.chain import ShardedChain
 from peermean.protocol.sharded.chain_link import ChainLink
 from peermean.protocol.sharded.counted_versions import CountedVersionQuery
+from peermean.protocol.sharded.light_service import LightService
 from peermean.protocol.sharded.observations import ObservationRecorder
 from peermean.protocol.sharded.owner_api import ShardedOwnerApi
 from peermean.protocol.sharded.values import SlotValue
@@ -51,12 +52,13 @@ class ShardedEngine(BaseEngine):
         self.chain.decision_listeners.append(self._confirm_disk)
         self.chain.others.list_amendments = self.proposals.list_amendments
         self.proposals.amendment_listeners.append(self.chain.queue_update)
-        self.add_components(self.chain.others.exchange, self.link)
+        self.add_components(self.chain.others.exchange, self.chain.others.renewals, self.link)
         self.add_components(*self.chain.pipeline.components, self.chain.pool, self.chain.inputs)
         self.add_components(counted_versions := self.chain.inputs.counted_versions)
         self.add_request_handlers({CountedVersionQuery: counted_versions.handle_query})
         self.chain.pipeline.snapshots.summand_listeners.append(self.chain.inputs.retain_counted_versions)
         self.add_components(ObservationRecorder(self.services, self.lifecycle.registry, self.chain.sessions))
+        self.add_components(LightService(self.chain))
         self.add_components(self.chain.barrier, self.chain.admission_requests, self.chain.pending_requests)
         self.owner.input_listeners += self.chain.request_admissions, self.chain.pending_requests.send_report
 

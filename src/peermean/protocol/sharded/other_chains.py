@@ -1,6 +1,5 @@
 """What one chain reads from the member's earlier and later chains and roster versions."""
 
-import math
 from collections.abc import Callable, Collection, Iterator, Sequence
 
 import numpy as np
@@ -14,6 +13,7 @@ from peermean.protocol.lineage.succession import Deferral
 from peermean.protocol.lineage.summaries import ChainSummary
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import SessionRecord
+from peermean.protocol.sharded.renewal import RenewalRequests
 from peermean.protocol.sharded.summary_exchange import SummaryExchange
 
 _EXPELLED_AT_PREFIX = "expelled-at/"
@@ -21,20 +21,21 @@ _EXPELLED_AT_PREFIX = "expelled-at/"
 
 
 class OtherChains:
-    """Calls `on_timeout` when the answer of `has_known` changes."""
+    """Calls `on_change` when the answer of `has_known` changes, or a renewal is requested."""
 
-    def __init__(self, services: Services, on_timeout: Callback) -> None:
+    def __init__(self, services: Services, on_change: Callback) -> None:
         self.services = services
         self.exchange = SummaryExchange(services)
+        self.renewals = RenewalRequests(services, on_change)
         self.list_amendments: Callable[[], Sequence[Amendment]] = tuple
         """Returns the approved amendments of the version that the proposals have reached."""
         self._roster = services.roster
         self._lineage = services.lineage
-        self._on_timeout = on_timeout
+        self._on_change = on_change
         self._first_times: dict[object, float] = {}
         self._timer_keys: set[tuple[object, float]] = set()
-        self._expulsion_times: dict[int, float] = {}
-        """Per expelled member, the monotonic time since which this process knows that."""
+        self._expulsions: dict[int, tuple[int, float]] = {}
+        """Per expelled member, that version and the monotonic time since which this process knows that."""
         self._checked_version = self._roster.version
 
     def has_known(self, key: object, duration_seconds: float) -> bool:
@@ -46,7 +47,7 @@ class OtherChains:
 
             def handle_timeout() -> None:
                 self._timer_keys.remove((key, duration_seconds))
-                self._on_timeout()
+                self._on_change()
 
             self._timer_keys.add((key, duration_seconds))
             host.call_later(max(remaining_seconds, 1e-3), handle_timeout)
@@ -64,21 +65,19 @@ class OtherChains:
         later_chains = self._lineage.iterate_later_chains(self._roster.version)
         return any(chain.has_period(record.compute_period_digest()) for _, chain in later_chains)
 
-    def find_expelled_mask(self, min_age_seconds: float = 0.0) -> MemberMask:
-        """Return the members that a later version lists neither as active nor as suspended.
-
-        `min_age_seconds` does not apply to the version of this chain's seal, which every voter has.
-        """
+    def find_expelled_mask(self, last_version: int | None = None, min_age_seconds: float = 0.0) -> MemberMask:
+        """Return the members that a later version up to `last_version` has expelled."""
         now_seconds = self.services.host.get_monotonic_seconds()
         while roster := self._lineage.rosters.get(self._checked_version + 1):
             self._checked_version, names = roster.version, roster.draft.map_records()
-            is_next = roster.version == self._lineage.find_next_chain_version(self._roster.version)
             for index, member in enumerate(self._roster.all_members):
                 if member.name not in names:
-                    self._expulsion_times.setdefault(index, -math.inf if is_next else now_seconds)
+                    self._expulsions.setdefault(index, (roster.version, now_seconds))
         mask = np.zeros(self._roster.total_member_count, np.bool_)
-        for index, known_at_seconds in self._expulsion_times.items():
-            mask[index] = now_seconds - known_at_seconds >= min_age_seconds
+        for index, (version, known_at_seconds) in self._expulsions.items():
+            mask[index] = (
+                version <= (last_version or version) and now_seconds - known_at_seconds >= min_age_seconds
+            )
         return mask
 
     def is_abandoned(self, record: SessionRecord) -> bool:

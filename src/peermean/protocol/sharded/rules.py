@@ -21,7 +21,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from peermean.decoding import ProtocolViolationError
-from peermean.membership.amendments import Amendment
+from peermean.membership.amendments import DecidedChange
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.chain.refusals import describe_cancellation
@@ -124,7 +124,7 @@ class SlotRules:
         return self._sessions.list_exempt_sessions(agenda.participants)
 
     def derive_value(
-        self, coordinator: int, agenda: Agenda, amendment: Amendment | None = None
+        self, coordinator: int, agenda: Agenda, amendment: DecidedChange | None = None
     ) -> SlotValue | None:
         """Return None while this member cannot confirm `agenda`. Raise ProtocolViolationError if none can.
 

@@ -7,7 +7,7 @@ import msgspec
 
 from peermean.crypto.hashing import compute_digest
 from peermean.decoding import ProtocolViolationError, decode_peer_data
-from peermean.membership.amendments import Amendment
+from peermean.membership.amendments import DecidedChange
 from peermean.protocol.chain.checkpoint import Checkpoint
 from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.participant import Participant
@@ -115,7 +115,7 @@ class SlotValue(msgspec.Struct, array_like=True, frozen=True, dict=True, kw_only
     """
 
     next_roster_id: bytes | None = None
-    amendment: Amendment | None = None
+    amendment: DecidedChange | None = None
     """None also if `next_roster_id` is that of a file."""
     succession: Succession = Succession()
     coordinator: int
