@@ -110,6 +110,7 @@ class Client:
         token: str,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
         certificate_file: str | PathLike[str] | None = None,
+        transport: httpx.BaseTransport | None = None,
     ) -> None:
         self.api_url = api_url
         self._timeout_seconds = timeout_seconds
@@ -121,6 +122,7 @@ class Client:
                 verify=_pin_certificate(Path(certificate_file))
                 if certificate_file
                 else _get_tls_context(httpx.URL(api_url).scheme),
+                transport=transport,
                 trust_env=False,  # A proxy from the environment would see the token and the costs.
             )
         except (httpx.InvalidURL, UnicodeEncodeError) as error:
@@ -128,8 +130,12 @@ class Client:
 
     @classmethod
     def from_config(cls, path: str | PathLike[str]) -> Self:
-        """Connect to the node with the configuration file at `path`."""
+        """Connect to the node with the configuration file at `path`. A light member needs no node."""
         config = load_config(Path(path))
+        if config.light:
+            from peermean.light.routes import LightTransport  # Loads the kernels.
+
+            return cls(config.api_url, config.token, transport=LightTransport(config))
         return cls(config.api_url, config.token, certificate_file=config.api_certificate_file)
 
     def __enter__(self) -> Self:

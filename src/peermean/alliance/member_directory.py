@@ -18,7 +18,7 @@ from peermean.documents import create_directory, load_document, save_document
 from peermean.errors import ConflictError, ForbiddenError, InvalidInputError
 from peermean.membership.identity import Identity
 from peermean.membership.key_files import adopt_next_key, load_next_identity, prepare_next_identity
-from peermean.membership.member import Member, validate_public_address
+from peermean.membership.member import LightMember, Member, Record, validate_public_address
 from peermean.membership.roster import Roster, RosterDraft
 from peermean.membership.roster_directory import install_roster, load_latest_roster
 from peermean.storage.store import initialize_state_directory
@@ -54,18 +54,36 @@ def create_member(
         api_address=api_address,
         token=generate_token(),
     )
+    _write_member_files(directory, identity, config)
+    return identity.describe_member(address)
+
+
+def create_light_member(directory: Path, identity: Identity) -> LightMember:
+    """Like `create_member`, for a member that runs no node."""
+    config = NodeConfig(
+        key_file=Path(KEY_FILE_NAME),
+        roster_directory=Path("rosters"),
+        state_directory=Path("state"),
+        light=True,
+        token=generate_token(),
+    )
+    _write_member_files(directory, identity, config)
+    return identity.describe_light_member()
+
+
+def _write_member_files(directory: Path, identity: Identity, config: NodeConfig) -> None:
     for path in (directory / CONFIG_FILE_NAME, directory / config.key_file):
         if path.exists():
             raise ConflictError(f"{path} exists already; a member is initialized once")
     try:
         create_directory(directory, 0o700)
         create_directory(directory / config.roster_directory)
-        initialize_state_directory(directory / config.state_directory)
+        if not config.light:
+            initialize_state_directory(directory / config.state_directory)
         identity.save(directory / config.key_file)
         save_config(config, directory / CONFIG_FILE_NAME)
     except OSError as error:
         raise InvalidInputError(f"cannot initialize {directory}: {error.strerror}") from error
-    return identity.describe_member(address)
 
 
 class MemberDirectory:
@@ -116,9 +134,9 @@ class MemberDirectory:
     def install_roster(self, roster: Roster) -> Installation:
         """Add `roster` to the roster directory, and switch to the pending keys if it lists them."""
         next_identity = load_next_identity(self.config.key_file)
-        index = roster.find_index(self.identity.name)
-        has_own_key = index is not None and any(
-            identity and identity.find_identity(roster.members[index].signing_key)
+        record = _find_active_record(roster, self.identity.name)
+        has_own_key = record is not None and any(
+            identity and identity.find_identity(record.signing_key)
             for identity in (self.identity, next_identity)
         )
         is_first = self.load_latest_roster() is None
@@ -127,7 +145,7 @@ class MemberDirectory:
                 f"roster version {roster.version} does not list {self.identity.name} with this key; "
                 "the first installed version must"
             )
-        if roster.draft.has_seed_committee and is_first:
+        if roster.draft.has_seed_committee and is_first and not self.config.light:
             self._check_founding_approved(roster.draft, roster.document.approvers)
         is_new = install_roster(self.config.roster_directory, roster)
         latest = self.load_latest_roster() or roster
@@ -162,5 +180,9 @@ class MemberDirectory:
 
 
 def is_listed(roster: Roster, identity: Identity) -> bool:
-    index = roster.find_index(identity.name)
-    return index is not None and roster.members[index].signing_key == identity.signing_key
+    record = _find_active_record(roster, identity.name)
+    return record is not None and record.signing_key == identity.signing_key
+
+
+def _find_active_record(roster: Roster, name: str) -> Record | None:
+    return next((record for record in roster.all_members if record.name == name), None)

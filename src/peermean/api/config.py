@@ -96,6 +96,8 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     roster_directory: Path
     """One `roster-*.json` file for each roster version. The node notices new files while it runs."""
     state_directory: Path
+    light: bool = False
+    """A light member runs no node, and uses only the three paths above."""
     listen_address: str | None = None
     """`HOST:PORT` for peer connections. Without it, the node only dials out."""
     api_address: str = DEFAULT_API_ADDRESS
@@ -172,7 +174,7 @@ def save_config(config: NodeConfig, path: Path) -> None:
     """Write `config` to `path`, readable only by its owner."""
     fields = msgspec.to_builtins(config, enc_hook=str)
     fields["webhooks"] = [_omit_empty_values(webhook) for webhook in fields["webhooks"]]
-    document = _omit_empty_values(fields)
+    document = _omit_empty_values(fields | {"light": config.light or None})
     write_file_atomically(path, msgspec.toml.encode(document), 0o600)
 
 

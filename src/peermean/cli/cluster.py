@@ -25,6 +25,9 @@ def start_cluster(
     organizer_count: Annotated[
         int, typer.Option("--organizers", min=1, help="Number of organizers, which are the first nodes.")
     ] = 1,
+    light_member_count: Annotated[
+        int, typer.Option("--light-members", min=0, help="Number of members that run no node.")
+    ] = 0,
     cheaters: Annotated[
         list[str] | None, typer.Option(metavar="STRATEGY=COUNT", help="Cheating nodes; repeatable.")
     ] = None,
@@ -56,6 +59,7 @@ def start_cluster(
             api_host,
             first_port,
             organizer_count,
+            light_member_count,
         )
         cluster = create_cluster(directory, plan, host_index)
         try:

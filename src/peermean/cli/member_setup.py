@@ -8,7 +8,7 @@ import msgspec
 import typer
 
 from peermean.alliance.joining import join_alliance
-from peermean.alliance.member_directory import MemberDirectory, create_member
+from peermean.alliance.member_directory import MemberDirectory, create_light_member, create_member
 from peermean.api.config import CONFIG_FILE_NAME, DEFAULT_API_ADDRESS
 from peermean.api.proposals import ProposalRequest
 from peermean.cli.common import (
@@ -23,8 +23,9 @@ from peermean.cli.proposals import send_proposal
 from peermean.cli.roster import describe_roster
 from peermean.documents import load_document, save_document
 from peermean.errors import ConflictError, InvalidInputError
+from peermean.membership.identity import Identity
 from peermean.membership.invitations import Invitation
-from peermean.membership.member import Member
+from peermean.membership.member import Member, Record
 
 app = typer.Typer(no_args_is_help=True, help="Request a change of your own roster record.")
 
@@ -51,12 +52,18 @@ def initialize_member(
     name: Annotated[str, typer.Argument(help="The member's name in the roster: letters, digits, . _ -")],
     address: AddressOption = None,
     is_outbound_only: OutboundOnlyOption = False,
+    is_light: Annotated[bool, typer.Option("--light", help="The member runs no node.")] = False,
     directory: DirectoryOption = Path(),
     listen_address: ListenAddressOption = None,
     api_address: ApiAddressOption = DEFAULT_API_ADDRESS,
     as_json: JsonOption = False,
 ) -> None:
     """Create a member's keys, node configuration and join request."""
+    if is_light:
+        if address or listen_address or is_outbound_only:
+            raise InvalidInputError("--light takes no --address, --listen-address or --outbound-only")
+        _publish_request(create_light_member(directory, Identity.generate(name)), directory, None, as_json)
+        return
     _check_address_options(address, is_outbound_only)
     request = create_member(directory, name, address, listen_address, api_address)
     _publish_request(request, directory, None, as_json)
@@ -146,7 +153,7 @@ def _publish_update(
         _publish_request(request, config_file.parent, output_file, as_json)
 
 
-def _publish_request(request: Member, directory: Path, output_file: Path | None, as_json: bool) -> None:
+def _publish_request(request: Record, directory: Path, output_file: Path | None, as_json: bool) -> None:
     path = output_file or directory / f"{request.name}.request.json"
     save_document(request, path)
     if as_json:

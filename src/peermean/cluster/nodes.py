@@ -3,6 +3,7 @@
     DIR/cluster.json             the nodes on this host; a stopped node keeps its last pid
     DIR/rosters/                 the roster directory that all nodes share
     DIR/nodes/NAME/              peermean.toml, member.key, node.log, node.pid and state/
+    DIR/light/NAME/              a light member's peermean.toml, member.key, rosters/ and state/
 
 A node's process holds a lock on its pid file. The lock ends with the process, so a locked file never names a
 zombie or a reused pid.
@@ -61,16 +62,35 @@ class ClusterNode(msgspec.Struct, kw_only=True):
                 os.kill(pid, signal_number)
 
 
+class ClusterLightMember(msgspec.Struct):
+    name: str
+    config_file: str
+
+
 class _ClusterFile(msgspec.Struct):
     nodes: list[ClusterNode]
+    light_members: list[ClusterLightMember] = []
 
 
 def load_nodes(directory: Path) -> list[ClusterNode]:
+    return _load_cluster_file(directory).nodes
+
+
+def load_light_members(directory: Path) -> list[ClusterLightMember]:
+    return _load_cluster_file(directory).light_members
+
+
+def _load_cluster_file(directory: Path) -> _ClusterFile:
     path = directory / CLUSTER_FILE_NAME
     if not path.exists():
         raise NotFoundError(f"directory {directory} holds no cluster; create one with `peermean cluster up`")
-    return load_document(path, _ClusterFile, "cluster file").nodes
+    return load_document(path, _ClusterFile, "cluster file")
 
 
-def save_nodes(directory: Path, nodes: list[ClusterNode]) -> None:
-    save_document(_ClusterFile(nodes), directory / CLUSTER_FILE_NAME, mode=0o600)
+def save_nodes(
+    directory: Path, nodes: list[ClusterNode], light_members: list[ClusterLightMember] | None = None
+) -> None:
+    """By default, the stored light members remain."""
+    if light_members is None:
+        light_members = load_light_members(directory)
+    save_document(_ClusterFile(nodes, light_members), directory / CLUSTER_FILE_NAME, mode=0o600)

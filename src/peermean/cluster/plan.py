@@ -40,6 +40,12 @@ class ClusterPlan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     """The interface on which the APIs listen. With 0.0.0.0, `get_api_url` names the node's host."""
     organizer_count: int = 1
     """The first nodes are the organizers. Only the last can cheat, with one of `ORGANIZER_STRATEGIES`."""
+    light_member_count: int = 0
+
+    def get_light_identity(self, index: int) -> Identity:
+        return Identity.from_seed(
+            f"light-{index:04}", compute_digest("cluster light key", str(self.seed), index)
+        )
 
     def get_name(self, index: int) -> str:
         return f"member-{index:04}"
@@ -77,6 +83,7 @@ class ClusterPlan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
             [f"{self.get_host(index)}:{self.get_peer_port(index)}" for index in indexes],
             Policy(degree=self.degree, organizers=tuple(map(self.get_name, range(self.organizer_count)))),
             str(self.seed).encode(),
+            [self.get_light_identity(index) for index in range(self.light_member_count)],
         )
 
     @cached_property
@@ -104,6 +111,7 @@ def create_plan(
     api_host: str = LOOPBACK_HOST,
     first_port: int | None = None,
     organizer_count: int = 1,
+    light_member_count: int = 0,
 ) -> ClusterPlan:
     """Choose a random seed and free ports, unless they are given. Several hosts must be given the same."""
     if len(hosts) > 1 and (seed is None or first_port is None):
@@ -119,6 +127,7 @@ def create_plan(
         hosts=hosts,
         api_host=api_host,
         organizer_count=organizer_count,
+        light_member_count=light_member_count,
     )
 
 

@@ -23,12 +23,20 @@ from urllib.parse import urlsplit
 
 import psutil
 
+from peermean.alliance.member_directory import create_light_member
 from peermean.api.config import CONFIG_FILE_NAME, NodeConfig, save_config
-from peermean.cluster.nodes import CLUSTER_FILE_NAME, ClusterNode, load_nodes, save_nodes
+from peermean.cluster.nodes import (
+    CLUSTER_FILE_NAME,
+    ClusterLightMember,
+    ClusterNode,
+    load_light_members,
+    load_nodes,
+    save_nodes,
+)
 from peermean.cluster.plan import ClusterPlan
 from peermean.errors import ConflictError, NotFoundError, PeermeanError, UnavailableError
 from peermean.membership.roster import FAULT_BOUND
-from peermean.membership.roster_directory import install_roster
+from peermean.membership.roster_directory import get_roster_path, install_roster
 from peermean.storage.store import initialize_state_directory
 
 READY_TIMEOUT_SECONDS = 300.0
@@ -67,7 +75,9 @@ def create_cluster(directory: Path, plan: ClusterPlan, host_index: int = 0) -> "
     install_roster(directory / "rosters", plan.roster)
     with ThreadPoolExecutor(_WRITER_THREAD_COUNT) as executor:
         list(executor.map(partial(_write_node_files, plan), plan.get_indexes(host_index), nodes))
-    save_nodes(directory, nodes)
+        light_indexes = range(host_index, plan.light_member_count, len(plan.hosts))
+        light_members = list(executor.map(partial(_create_light_member, directory, plan), light_indexes))
+    save_nodes(directory, nodes, light_members)
     return Cluster(directory)
 
 
@@ -99,12 +109,21 @@ def _write_node_files(plan: ClusterPlan, index: int, node: ClusterNode) -> None:
     save_config(config, config_file)
 
 
+def _create_light_member(directory: Path, plan: ClusterPlan, index: int) -> ClusterLightMember:
+    identity = plan.get_light_identity(index)
+    member_directory = directory / "light" / identity.name
+    create_light_member(member_directory, identity)
+    get_roster_path(member_directory / "rosters", 1).hardlink_to(get_roster_path(directory / "rosters", 1))
+    return ClusterLightMember(identity.name, str(member_directory / CONFIG_FILE_NAME))
+
+
 class Cluster:
     """A handle on the cluster in `directory`. The processes outlive it."""
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory.absolute()
         self.nodes = load_nodes(self.directory)
+        self.light_members = load_light_members(self.directory)
 
     def start(self, names: Collection[str] = (), timeout_seconds: float = READY_TIMEOUT_SECONDS) -> list[str]:
         """Start the dead nodes among `names` (default: all), wait until they are ready and name them."""

@@ -5,8 +5,10 @@ A guest's keys open no link and no probe, and each guest has one connection at a
 
 import asyncio
 import math
+import ssl
 import time
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 
 from peermean.addresses import parse_address
 from peermean.crypto.tls_certificates import compute_subject_name, extract_public_key
@@ -21,6 +23,7 @@ from peermean.network.framing import (
     FramingError,
     encode_frame,
 )
+from peermean.network.light_links import LightLinks
 from peermean.network.link import Link
 from peermean.network.tls import GUEST_PROTOCOL, VERSION_MISMATCH_MESSAGE, create_client_context
 
@@ -36,11 +39,15 @@ GuestHandler = Callable[[Member, bytes, Callable[[bytes], None]], None]
 class GuestServer:
     def __init__(self) -> None:
         self.handler: GuestHandler = lambda guest, request, send_reply: None
+        self.light_links = LightLinks()
         self._links: dict[bytes, tuple[Link, float]] = {}
         """Per guest key, the latest connection and the time from which it is answered."""
 
     def adopt_link(self, guest: Member, link: Link) -> None:
         """The listener keeps `link` among its handshakes, which bounds its lifetime."""
+        if not guest.vote_key:
+            self.light_links.adopt_link(guest.name, link)
+            return
         now_seconds = time.monotonic()
         self._links = {
             key: item for key, item in self._links.items() if item[1] > now_seconds - TIMEOUT_SECONDS
@@ -104,30 +111,45 @@ async def send_guest_request(identity: Identity, address: str, signing_key: byte
 
     Raise ForbiddenError if it has another key or does not admit `identity`, otherwise UnavailableError.
     """
+    context = create_client_context(identity, GUEST_PROTOCOL)
+    denial = "does not know the invitation, or it has expired"
+    async with (
+        open_guest_connection(identity, context, address, signing_key, denial) as (reader, writer),
+        asyncio.timeout(TIMEOUT_SECONDS),
+    ):
+        writer.write(encode_frame(DATA_FRAME, request))
+        return await _read_data_frame(reader)
+
+
+@asynccontextmanager
+async def open_guest_connection(
+    identity: Identity,
+    context: ssl.SSLContext,
+    address: str,
+    signing_key: bytes,
+    denial: str = "does not admit this key",
+) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
+    """Yield the streams after the hello. Errors, also of the body, are those of `send_guest_request`."""
     try:
         async with asyncio.timeout(TIMEOUT_SECONDS):
             reader, writer = await asyncio.open_connection(
                 *parse_address(address),
-                ssl=create_client_context(identity, GUEST_PROTOCOL),
+                ssl=context,
                 server_hostname=compute_subject_name(identity.signing_key),
             )
-            try:
-                tls = writer.get_extra_info("ssl_object")
-                if extract_public_key(tls.getpeercert(binary_form=True)) != signing_key:
-                    raise ForbiddenError(f"the node at {address} has another key than the inviter had")
-                if tls.selected_alpn_protocol() != GUEST_PROTOCOL:
-                    raise UnavailableError(f"cannot use the node at {address}: {VERSION_MISMATCH_MESSAGE}")
-                writer.write(
-                    encode_frame(HELLO_FRAME, bytes(INCARNATION_SIZE)) + encode_frame(DATA_FRAME, request)
-                )
-                return await _read_data_frame(reader)
-            finally:
-                writer.transport.abort()
+        try:
+            tls = writer.get_extra_info("ssl_object")
+            if extract_public_key(tls.getpeercert(binary_form=True)) != signing_key:
+                raise ForbiddenError(f"the node at {address} has another key than the inviter had")
+            if tls.selected_alpn_protocol() != GUEST_PROTOCOL:
+                raise UnavailableError(f"cannot use the node at {address}: {VERSION_MISMATCH_MESSAGE}")
+            writer.write(encode_frame(HELLO_FRAME, bytes(INCARNATION_SIZE)))
+            yield reader, writer
+        finally:
+            writer.transport.abort()
     except (OSError, UnicodeError, FramingError) as error:
         if getattr(error, "reason", None) == "TLSV1_ALERT_ACCESS_DENIED":
-            raise ForbiddenError(
-                f"the node at {address} does not know the invitation, or it has expired"
-            ) from error
+            raise ForbiddenError(f"the node at {address} {denial}") from error
         raise UnavailableError(f"no answer from the node at {address}: {str(error) or 'timeout'}") from error
 
 

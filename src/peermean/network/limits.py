@@ -1,6 +1,5 @@
 """Every bound and timeout of the transport."""
 
-import resource
 from dataclasses import dataclass
 
 MAX_FRAME_SIZE = 16 * 2**20
@@ -47,6 +46,8 @@ class TransportLimits:
 
 def reserve_descriptors(connection_count: int) -> int:
     """Raise the soft descriptor limit for `connection_count` sockets; return how many it then allows."""
+    import resource  # A light member's platform may lack it.
+
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     limit = connection_count + RESERVED_DESCRIPTOR_COUNT
     if hard_limit != resource.RLIM_INFINITY:

@@ -8,6 +8,7 @@ import asyncio
 from collections.abc import Callable, Collection, Iterable
 
 from peermean.membership.identity import Identity
+from peermean.membership.member import LightMember
 from peermean.network.framing import Payload
 from peermean.network.transport import Transport
 
@@ -22,11 +23,22 @@ class RotatingTransport(Transport):
         on_progress: Callable[[str], None],
     ) -> None:
         super().__init__(identity, listen_address, on_frame, on_link_loss, on_progress=on_progress)
+        self.light_links = self._listener.guests.light_links
+        self._light_members: tuple[LightMember, ...] = ()
         self._other_transport: Transport | None = None
         self._other_key = b""
         self._closing_tasks: list[asyncio.Task[None]] = []
         self._rerouted_names: set[str] = set()
         """The members whose latest frames went over a link of the other key."""
+
+    def set_light_members(self, members: tuple[LightMember, ...]) -> None:
+        """Replace the admitted light members, and disconnect the others."""
+        if members != self._light_members:
+            for member in set(self._light_members).difference(members):
+                if connection := self.light_links.connections.get(member.name):
+                    connection.link.abort("the light member is no longer admitted")
+            self._light_members = members
+            self._authenticator.set_light_members(members)
 
     def dial_with_other_key(self, other_identity: Identity, names: Collection[str]) -> None:
         """Keep a link to each admitted member of `names` that has none with the current key."""
@@ -49,6 +61,9 @@ class RotatingTransport(Transport):
         self._other_transport.set_members(members, self._pinned_names)
 
     def send_frames(self, name: str, frames: Iterable[Payload]) -> None:
+        if name in self.light_links.connections:
+            self.light_links.send_frames(name, frames)
+            return
         other = self._other_transport
         is_rerouted = other is not None and other.is_connected(name) and not self.is_connected(name)
         if is_rerouted != (name in self._rerouted_names):

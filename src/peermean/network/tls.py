@@ -8,14 +8,16 @@ of members that connect. Both ends then compare the peer's certificate with the 
 import secrets
 import ssl
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from pathlib import Path
 
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from peermean.crypto.signatures import SIGNATURE_SIZE
 from peermean.crypto.tls_certificates import compute_subject_name, encode_certificate, extract_public_key
 from peermean.membership.identity import Identity
-from peermean.membership.member import Member
+from peermean.membership.member import LightMember, Member
 
 PROTOCOL_VERSION = 5
 LINK_PROTOCOL = f"peermean/{PROTOCOL_VERSION}"
@@ -32,6 +34,8 @@ KEY_EXCHANGE_GROUP = "prime256v1"
 
 # X509_V_FLAG_NO_CHECK_TIME, which the ssl module does not export.
 _NO_CHECK_TIME = 0x200000
+_LIGHT_CERTIFICATE_SIGNATURE = bytes(SIGNATURE_SIZE)
+"""A light member's record has none. A pinned certificate needs none, since the handshake proves the key."""
 
 
 def get_certificate(member: Member) -> bytes:
@@ -41,6 +45,14 @@ def get_certificate(member: Member) -> bytes:
 def create_client_context(identity: Identity, protocol: str = LINK_PROTOCOL) -> ssl.SSLContext:
     """Return a context without chain validation. The caller must pin the peer with `get_certificate`."""
     context = _create_context(ssl.PROTOCOL_TLS_CLIENT, identity, [protocol])
+    context.verify_mode = ssl.CERT_NONE
+    return context
+
+
+def create_light_context(identity: Identity) -> ssl.SSLContext:
+    """Like `create_client_context`, for a light member."""
+    certificate = encode_certificate(identity.signing_key, _LIGHT_CERTIFICATE_SIGNATURE)
+    context = _create_context(ssl.PROTOCOL_TLS_CLIENT, identity, [GUEST_PROTOCOL], certificate)
     context.verify_mode = ssl.CERT_NONE
     return context
 
@@ -57,6 +69,7 @@ class Authenticator:
         self.context.sni_callback = self._trust_named_member
         self._members_by_subject: dict[str, Member] = {}
         self._guests_by_subject: dict[str, Member] = {}
+        self._light_members_by_subject: dict[str, LightMember] = {}
         self._trusted_subjects: set[str] = set()
 
     def set_members(self, members: Iterable[Member]) -> None:
@@ -65,15 +78,25 @@ class Authenticator:
     def set_guests(self, guests: Iterable[Member]) -> None:
         self._guests_by_subject = {compute_subject_name(guest.signing_key): guest for guest in guests}
 
+    def set_light_members(self, members: Iterable[LightMember]) -> None:
+        self._light_members_by_subject = {compute_subject_name(item.signing_key): item for item in members}
+
     def find_member(self, certificate: bytes) -> Member | None:
-        return _find_record(self._members_by_subject, certificate)
+        return _find_record(self._members_by_subject.get, certificate)
 
     def find_guest(self, certificate: bytes) -> Member | None:
-        return _find_record(self._guests_by_subject, certificate)
+        """Return an invited guest, or a light member as a record without a `vote_key`."""
+        return _find_record(self._find_guest_record, certificate)
+
+    def _find_guest_record(self, subject: str) -> Member | None:
+        if light := self._light_members_by_subject.get(subject):
+            keys = light.signing_key, light.exchange_key
+            return Member(light.name, None, *keys, b"", b"", _LIGHT_CERTIFICATE_SIGNATURE)
+        return self._guests_by_subject.get(subject)
 
     def _trust_named_member(self, _connection: object, name: str | None, _context: object) -> int | None:
         subject = (name or "").removeprefix(PROBE_NAME_PREFIX)
-        record = self._members_by_subject.get(subject) or self._guests_by_subject.get(subject)
+        record = self._members_by_subject.get(subject) or self._find_guest_record(subject)
         if record is None:
             is_probe = name is not None and name != subject
             return None if is_probe else ssl.ALERT_DESCRIPTION_ACCESS_DENIED
@@ -83,12 +106,14 @@ class Authenticator:
         return None
 
 
-def _find_record(records_by_subject: dict[str, Member], certificate: bytes) -> Member | None:
-    record = records_by_subject.get(compute_subject_name(extract_public_key(certificate)))
+def _find_record(find_by_subject: Callable[[str], Member | None], certificate: bytes) -> Member | None:
+    record = find_by_subject(compute_subject_name(extract_public_key(certificate)))
     return record if record is not None and get_certificate(record) == certificate else None
 
 
-def _create_context(side: ssl._SSLMethod, identity: Identity, protocols: list[str]) -> ssl.SSLContext:
+def _create_context(
+    side: ssl._SSLMethod, identity: Identity, protocols: list[str], certificate: bytes = b""
+) -> ssl.SSLContext:
     context = ssl.SSLContext(side)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False
@@ -102,7 +127,10 @@ def _create_context(side: ssl._SSLMethod, identity: Identity, protocols: list[st
         serialization.PrivateFormat.PKCS8,
         serialization.BestAvailableEncryption(password),
     )
-    with tempfile.NamedTemporaryFile(buffering=0) as file:
-        file.write(encrypted_key + ssl.DER_cert_to_PEM_cert(identity.certificate).encode())
-        context.load_cert_chain(file.name, password=password)
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory, "key.pem")
+        path.write_bytes(
+            encrypted_key + ssl.DER_cert_to_PEM_cert(certificate or identity.certificate).encode()
+        )
+        context.load_cert_chain(path, password=password)
     return context

@@ -18,6 +18,7 @@ from peermean.node.automation.export_store import ExportStore
 from peermean.node.automation.runner import Automation
 from peermean.node.automation.schedules import ScheduleStore
 from peermean.node.automation.webhooks import WebhookSender
+from peermean.node.light_gateway import LightGateway
 from peermean.node.monitoring.alerts import AlertMonitor
 from peermean.node.monitoring.clock_monitor import ClockMonitor
 from peermean.node.monitoring.delay_log import DelayLog
@@ -66,6 +67,7 @@ class Node:
         self.sessions = SessionService(self.engines, self.store)
         self.figures = FigureCache(self.sessions, self.store, SOFTWARE_VERSION)
         self.engines.statistics_listener = self.figures.create_writer
+        self.light_gateway = LightGateway(self.engines, self.sessions)
         self.turnout = TurnoutPoll(self.engines, self.sessions, identity.name)
         self.schedules = ScheduleStore(self.store, self.sessions, identity.name)
         self.earlier_results = EarlierResultExchange(

@@ -57,6 +57,8 @@ def run_node(
     roster_watcher: RosterWatcher | None = None,
 ) -> None:
     """Run a node until it receives a signal. A launcher passes a `roster_watcher` that it has loaded."""
+    if config.light:
+        raise InvalidInputError("a light member runs no node; use `peermean session` with this configuration")
     disable_core_dumps()
     configure_logging(config.log_level)
     identity = Identity.load(config.key_file)
@@ -203,6 +205,7 @@ class _Supervisor:
         functions: dict[str, Callable[[], Coroutine[Any, Any, None]]] = {
             "maintenance": node.run_maintenance,
             "roster installer": node.run_roster_installer,
+            "light gateway": node.light_gateway.run,
             "archiver": node.run_archiver,
             "clock monitor": node.clock.run,
             "earlier roster versions": node.sessions.periods.earlier_versions.run,

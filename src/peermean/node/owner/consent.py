@@ -13,20 +13,19 @@ input even if it serves none of them. The organizer thus gets only a part of wha
 import contextlib
 from collections.abc import Callable
 from functools import lru_cache
-from typing import NamedTuple
 
 import msgspec
-import numpy as np
 
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError, NotFoundError
+from peermean.files.costs.file_records import FirstRanges as FirstRanges
+from peermean.files.costs.file_records import FirstRangeStore
 from peermean.files.periods import get_period_format
 from peermean.statistics.names import normalize_name, normalize_session_name
 from peermean.statistics.projection import are_parameters_approved, find_unchanged_lanes
-from peermean.statistics.spec import UNENCODED_GRACE_SECONDS, FloatArray, SessionSpec, encode_spec
+from peermean.statistics.spec import UNENCODED_GRACE_SECONDS, SessionSpec, encode_spec
 from peermean.storage.store import Store
 
-_CHECKED_FILE_PREFIX = "node/checked-files/"
 _APPROVED_TERMS_PREFIX = "node/approved-terms/"
 _WITHDRAWN_PERIOD_PREFIX = "node/withdrawn-periods/"
 _LATEST_SESSION_NAME = "latest"
@@ -38,46 +37,14 @@ MIN_UNCHANGED_SHARE = 0.5
 """Of the approved lanes. A much smaller catalog could be opened at a finer resolution."""
 
 
-class FirstRanges(NamedTuple):
-    """The last arguments of `parse_file`."""
-
-    ranges: FloatArray | None
-    has_raised_minimum: bool = False
-
-
-class ConsentStore:
+class ConsentStore(FirstRangeStore):
     """`find_withdrawn_session` searches the sessions with a result of `normalize_session_name`."""
 
     def __init__(
         self, store: Store, find_withdrawn_session: Callable[[str], str | None] = lambda _: None
     ) -> None:
-        self._store = store
+        self._store: Store = store
         self._find_withdrawn_session = lru_cache(maxsize=1024)(find_withdrawn_session)
-
-    def select_ranges(
-        self, data: bytes, selection_digest: bytes, session_id: str, get_spec: Callable[[str], SessionSpec]
-    ) -> FirstRanges:
-        """Return no ranges under the file's first limits, or else each lane's first.
-
-        The record of a file is the digest of its first limits, and the sessions that brought new lanes,
-        each with its `selection_digest`. Another column or sheet of the file has first ranges of its own.
-        """
-        spec = get_spec(session_id)
-        key = _CHECKED_FILE_PREFIX + compute_digest("checked file", data)[:_DIGEST_SIZE].hex()
-        max_slope = spec.objective and spec.objective.max_slope
-        limits = compute_digest("limits", spec.bounds.tobytes(), spec.decimals, spec.max_volume, max_slope)
-        # The names tie each range to its lane.
-        digest = compute_digest("lane limits", limits, spec.lane_names)[:_DIGEST_SIZE]
-        record = self._store.read(key) or digest
-        suffix, entries = f"/{selection_digest[:4].hex()}", record[_DIGEST_SIZE:].decode().split()
-        earlier_ids = [entry.removesuffix(suffix) for entry in entries if entry.endswith(suffix)]
-        if record.startswith(digest):
-            ranges, has_new_lanes = FirstRanges(None), not earlier_ids
-        else:
-            ranges, has_new_lanes = _find_first_ranges(spec, earlier_ids, get_spec)
-        if has_new_lanes:
-            self._store.write(key, record + f"{session_id}{suffix} ".encode())
-        return ranges
 
     def approve_terms(self, session_id: str, spec: SessionSpec) -> None:
         """Record the owner's submission. A withdrawal revokes what it has added to the topic's approvals."""
@@ -164,31 +131,6 @@ class ConsentStore:
             f"the session's lanes, ranges or parameters are not approved for topic {spec.topic!r}; "
             "review them and submit to this session yourself, which approves them for later periods"
         )
-
-
-def _find_first_ranges(
-    spec: SessionSpec, earlier_ids: list[str], get_spec: Callable[[str], SessionSpec]
-) -> tuple[FirstRanges, bool]:
-    """Return each lane's range in the first session that has it, and whether some lane has only its own."""
-    ranges, is_new = spec.catalog.bounds, np.ones(spec.lane_count, np.bool_)
-    has_raised_minimum = False
-    for session_id in earlier_ids:
-        with contextlib.suppress(NotFoundError):
-            earlier = get_spec(session_id)
-            by_name = {normalize_name(name): index for name, index in earlier.lane_indexes.items()}
-            by_name |= earlier.lane_indexes
-            indexes = np.array(
-                [by_name.get(name, by_name.get(normalize_name(name), -1)) for name in spec.lane_names]
-            )
-            is_found = is_new & (indexes >= 0)
-            ranges[:, is_found] = earlier.catalog.bounds[:, indexes[is_found]]
-            is_new &= ~is_found
-            if normalize_name(earlier.topic) != normalize_name(spec.topic):
-                minimums = spec.catalog.bounds[0]
-                has_raised_minimum |= bool((is_found & (minimums >= 0) & (minimums > ranges[0])).any())
-        if not is_new.any():
-            break
-    return FirstRanges(ranges, has_raised_minimum), bool(is_new.any())
 
 
 def _get_withdrawal_key(spec: SessionSpec) -> str:

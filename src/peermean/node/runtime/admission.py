@@ -42,6 +42,7 @@ class Admission:
         state = rosters[-1], active_rosters, lagging_names, admits_latest
         if state != self._applied_state:
             self._applied_state = state
+            self._transport.set_light_members(rosters[-1].light_members)
             records = {
                 item.name: item for roster in rosters for item in roster.members + roster.draft.suspended
             }

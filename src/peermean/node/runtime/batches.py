@@ -15,6 +15,7 @@ from typing import Annotated, cast
 
 import msgspec
 
+from peermean.api.light import ROSTER_TAG_SIZE as ROSTER_TAG_SIZE
 from peermean.decoding import decode_peer_data
 from peermean.membership.roster import Roster
 from peermean.network.framing import Payload
@@ -23,7 +24,6 @@ from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import DeferrableFrame
 from peermean.protocol.core.timeouts import MIN_ROUND_TRIP_SECONDS
 
-ROSTER_TAG_SIZE = 4
 MAX_BATCH_FRAME_COUNT = 1024
 MAX_BATCH_BYTES = 65_536
 """A larger frame travels alone."""
@@ -67,7 +67,7 @@ class Batcher:
     ) -> None:
         self.sent_byte_counts: Counter[int] = Counter()
         """Per peer, the size of all frames so far."""
-        self._members = roster.members
+        self._members = roster.all_members
         self._roster_tag = get_roster_tag(roster)
         self._send_batches = send_batches
         self._request_flush = request_flush

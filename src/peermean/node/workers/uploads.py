@@ -17,11 +17,8 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVar, cast
 
-import msgspec
-
-from peermean.crypto.hashing import compute_digest
 from peermean.errors import LimitExceededError, PeermeanError, UnavailableError
-from peermean.files.costs.saved_options import SavedOptions
+from peermean.files.costs.file_records import SavedOptionStore
 from peermean.files.costs.submissions import (
     ParsedFile,
     parse_file,
@@ -39,8 +36,6 @@ MAX_THREAD_BYTES = 256 * 1024
 MAX_PLAIN_THREAD_BYTES = 2 * 2**20
 _TIMEOUT_STEP_COUNT = 20
 """A pause of the node, however long, takes one such step of a worker's time."""
-_SAVED_OPTIONS_PREFIX = "node/read-options/"
-_SELECTING_OPTIONS = ("cost_column", "sheet", "filter_column", "filter_value")
 
 T = TypeVar("T")
 
@@ -49,11 +44,11 @@ class WorkerInterruptedError(UnavailableError):
     """A worker did not start, or was killed from outside. Its call may succeed in another."""
 
 
-class UploadParser:
+class UploadParser(SavedOptionStore):
     """It also keeps each topic's saved read options in `store`."""
 
     def __init__(self, store: Store) -> None:
-        self._store = store
+        super().__init__(store)
         self._thread_lock = asyncio.Lock()
         self._worker_lock = asyncio.Lock()
 
@@ -66,7 +61,7 @@ class UploadParser:
         has_raised_minimum: bool = False,
     ) -> ParsedFile:
         """See `parse_file`."""
-        arguments = options, self._read_saved_options(spec.topic), ranges
+        arguments = options, self.read_saved_options(spec.topic), ranges
         if len(data) < MAX_INLINE_BYTES and (parsed := parse_plain_file(data, spec, *arguments)):
             return parsed
         if len(data) < MAX_PLAIN_THREAD_BYTES and not is_workbook(data):
@@ -82,21 +77,6 @@ class UploadParser:
         """Wait for the node's one worker, and `run_worker`."""
         async with self._worker_lock:
             return await run_worker(call, module_names)
-
-    def compute_selection_digest(self, topic: str, options: ReadOptions) -> bytes:
-        """Identify which costs of a file `options` select, together with the saved ones of `topic`."""
-        saved = self._read_saved_options(topic)
-        values = (saved.select_options(options) if saved else {}) | options.explicit_values
-        selected = (values.get(name, getattr(options, name)) or () for name in _SELECTING_OPTIONS)
-        names = [[item] if isinstance(item, str) else item for item in selected]
-        return compute_digest("selection", msgspec.json.encode(names).lower())
-
-    def save_options(self, topic: str, saved: SavedOptions) -> None:
-        self._store.write(_get_options_key(topic), msgspec.json.encode(saved))
-
-    def _read_saved_options(self, topic: str) -> SavedOptions | None:
-        stored = self._store.read(_get_options_key(topic))
-        return msgspec.json.decode(stored, type=SavedOptions) if stored else None
 
 
 async def run_worker(
@@ -139,7 +119,3 @@ async def run_worker(
     if isinstance(response, PeermeanError):
         raise response
     return cast(T, response)
-
-
-def _get_options_key(topic: str) -> str:
-    return _SAVED_OPTIONS_PREFIX + compute_digest("read-options", topic)[:16].hex()

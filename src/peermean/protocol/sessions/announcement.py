@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from peermean.crypto.field import ELEMENT_SIZE
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import verify_signature
 from peermean.decoding import decode_peer_data
@@ -15,14 +16,13 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import Close
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.delivery.fragments import MAX_ASSEMBLED_BYTES
+from peermean.protocol.instance.session_part import create_plan
 from peermean.protocol.lineage.lineage import Lineage
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.validation import (
-    MAX_GROUP_COUNT,
-    MAX_LANE_COUNT,
     check_combination,
-    count_sums,
     validate_spec,
     verify_encoded_spec,
 )
@@ -30,6 +30,7 @@ from peermean.statistics.validation import (
 SESSION_ID_VERSION = 1
 MAX_FULL_LENGTH_INDEX_COUNT = 2
 """A fragmented frame holds this many of the longest vectors."""
+OFFSET_HEADER_BYTES = 2**20
 
 
 class InvalidSpecError(ProtocolViolationError):
@@ -96,12 +97,13 @@ def _verify_spec(roster: Roster, encoded_spec: bytes) -> SessionSpec:
 def _check_offset_size(roster: Roster, spec: SessionSpec) -> None:
     """Light members lengthen the vectors, but add no holders. One holder's offsets must fit a frame."""
     index_count = max(map(len, roster.shard_assignment.lane_mask_shard.share_indexes.values()))
-    share = min(MAX_FULL_LENGTH_INDEX_COUNT / index_count, 1)
-    lane_limit, sum_limit = int(share * MAX_LANE_COUNT), int(share * MAX_GROUP_COUNT)
-    if spec.lane_count > lane_limit or count_sums(spec, roster.total_member_count) > sum_limit:
+    if index_count <= MAX_FULL_LENGTH_INDEX_COUNT:
+        return
+    max_length = (MAX_ASSEMBLED_BYTES - OFFSET_HEADER_BYTES) // (ELEMENT_SIZE * index_count)
+    if (length := create_plan(roster, spec, b"").layout.length) > max_length:
         raise LimitExceededError(
-            f"with light members and {roster.member_count} full members, a session has at most {lane_limit} "
-            f"lanes and {sum_limit} separately opened sums; split the catalog"
+            f"the session's vector has {length} elements, and {roster.member_count} full members can hold "
+            f"{max_length}; split the catalog"
         )
 
 

@@ -1,0 +1,187 @@
+"""A light member's outbound connections, each dialed on demand, and its queries on them."""
+
+import asyncio
+import itertools
+import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import TypeVar
+
+import msgspec
+
+from peermean.api import light
+from peermean.decoding import ProtocolViolationError, decode_peer_data
+from peermean.errors import ForbiddenError, InvalidInputError, UnavailableError
+from peermean.membership.identity import Identity
+from peermean.membership.member import Member
+from peermean.membership.roster import FAULT_BOUND
+from peermean.network.framing import DATA_FRAME, FrameDecoder, encode_frame
+from peermean.network.guests import open_guest_connection
+from peermean.network.tls import create_light_context
+from peermean.protocol.core.frames import encode
+from peermean.protocol.delivery.downloader import MAX_REPLY_BYTES
+
+REPLY_TIMEOUT_SECONDS = 10.0
+"""For each part of a reply, including the connection."""
+HEDGE_SECONDS = 0.5
+"""After this long, a fetch also asks the next gateway, and a poll needs only `FAULT_BOUND + 1` answers."""
+REDIAL_SECONDS = 0.5
+MAX_UNSENT_BYTES = 4 * 2**20
+
+T = TypeVar("T")
+_frame_decoder = msgspec.msgpack.Decoder(light.LinkFrame)
+_reply_decoder = msgspec.msgpack.Decoder(light.Reply)
+
+
+class _Connection:
+    def __init__(self) -> None:
+        self.dialed_at_seconds = time.monotonic()
+        self.unsent: asyncio.Queue[bytes] = asyncio.Queue()
+        self.unsent_bytes = 0
+        self.replies: dict[int, asyncio.Future[bytes | None]] = {}
+        self.is_closed = False
+
+
+class Gateways:
+    """`on_segments` gets the gateway's name, a roster tag and the frames for that roster's engine."""
+
+    def __init__(self, identity: Identity, on_segments: Callable[[str, bytes, list[bytes]], None]) -> None:
+        self.refusing_names: set[str] = set()
+        """The nodes that do not admit this member's key."""
+        self._identity = identity
+        self._on_segments = on_segments
+        self._context = create_light_context(identity)
+        self._connections: dict[str, _Connection] = {}
+        self._tasks: list[asyncio.Task[None]] = []
+        self._numbers = itertools.count()
+        self._responsive_names: set[str] = set()
+
+    async def close(self) -> None:
+        await asyncio.sleep(0)  # The last acknowledgements spare their senders a timeout.
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def send_frame(self, gateway: Member, tag: bytes, frame: bytes) -> None:
+        """Send `frame` at most once."""
+        connection, data = self._connect(gateway), encode(light.LinkFrame(tag, [frame]))
+        if not connection.is_closed and connection.unsent_bytes < MAX_UNSENT_BYTES:
+            connection.unsent_bytes += len(data)
+            connection.unsent.put_nowait(data)
+
+    async def fetch_reply(
+        self, gateways: Sequence[Member], query: light.Query, verify: Callable[[bytes], T]
+    ) -> T | None:
+        """Return the first reply that `verify` accepts, or None. It raises for an invalid one."""
+        waiting = sorted(gateways, key=lambda gateway: gateway.name in self._responsive_names, reverse=True)
+        tasks: set[asyncio.Task[bytes | None]] = set()
+        try:
+            while waiting or tasks:
+                if waiting:
+                    gateway = waiting.pop(0)
+                    tasks.add(asyncio.create_task(self._send_query(gateway, query), name=gateway.name))
+                done, tasks = await asyncio.wait(
+                    tasks, timeout=HEDGE_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                )
+                for reply in filter(None, (task.result() for task in done)):
+                    with suppress(ProtocolViolationError, InvalidInputError):
+                        return verify(reply)
+                if not waiting and all(task.get_name() not in self._responsive_names for task in tasks):
+                    break  # A paused gateway must not delay the next attempt.
+            return None
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def poll_gateways(
+        self, gateways: Sequence[Member], query: light.Query, reply_type: type[T]
+    ) -> list[T]:
+        """Return the well-formed replies, once most of them are honest, or else at least one is.
+
+        There are fewer if the other gateways have failed or have no reply.
+        """
+        tasks = {asyncio.create_task(self._send_query(gateway, query)) for gateway in gateways}
+        decoder, replies = msgspec.msgpack.Decoder(reply_type), list[T]()
+        try:
+            while tasks and len(replies) <= 2 * FAULT_BOUND:
+                timeout_seconds = HEDGE_SECONDS if len(replies) > FAULT_BOUND else None
+                done, tasks = await asyncio.wait(
+                    tasks, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
+                )
+                if not done:
+                    break
+                for reply in filter(None, (task.result() for task in done)):
+                    with suppress(ProtocolViolationError):
+                        replies.append(decode_peer_data(reply, decoder, "reply"))
+            return replies
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _send_query(self, gateway: Member, query: light.Query) -> bytes | None:
+        parts = []
+        for offset in range(0, MAX_REPLY_BYTES, light.REPLY_PART_BYTES):
+            connection, number = self._connect(gateway), next(self._numbers)
+            if connection.is_closed:
+                return None
+            future = connection.replies[number] = asyncio.Future()
+            self.send_frame(gateway, light.QUERY_TAG, encode(light.Request(number, query, offset)))
+            await asyncio.wait([future], timeout=REPLY_TIMEOUT_SECONDS)
+            if not future.done() or (part := future.result()) is None:
+                return None
+            parts.append(part)
+            if len(part) != light.REPLY_PART_BYTES:
+                return b"".join(parts)
+        return None
+
+    def _connect(self, gateway: Member) -> _Connection:
+        connection = self._connections.get(gateway.name)
+        if connection is None or (
+            connection.is_closed and time.monotonic() - connection.dialed_at_seconds > REDIAL_SECONDS
+        ):
+            connection = self._connections[gateway.name] = _Connection()
+            self._tasks.append(asyncio.create_task(self._run_connection(gateway, connection)))
+        return connection
+
+    async def _run_connection(self, gateway: Member, connection: _Connection) -> None:
+        try:
+            async with open_guest_connection(
+                self._identity, self._context, gateway.address or "", gateway.signing_key
+            ) as (reader, writer):
+                self._tasks.append(writing := asyncio.create_task(_write_frames(connection, writer)))
+                try:
+                    await self._read_frames(gateway.name, connection, reader)
+                finally:
+                    writing.cancel()
+        except ForbiddenError:
+            self.refusing_names.add(gateway.name)
+        except (UnavailableError, ProtocolViolationError):
+            pass
+        finally:
+            connection.is_closed = True
+            for future in connection.replies.values():
+                future.set_result(None)
+
+    async def _read_frames(self, name: str, connection: _Connection, reader: asyncio.StreamReader) -> None:
+        decoder = FrameDecoder()
+        while chunk := await reader.read(2**18):
+            self._responsive_names.add(name)
+            for frame_type, payload in decoder.decode_frames(chunk):
+                if frame_type != DATA_FRAME:
+                    continue
+                frame = decode_peer_data(payload, _frame_decoder, "frame")
+                if frame.tag != light.QUERY_TAG:
+                    self._on_segments(name, frame.tag, frame.frames)
+                    continue
+                reply = decode_peer_data(b"".join(frame.frames), _reply_decoder, "reply")
+                if future := connection.replies.pop(reply.number, None):
+                    future.set_result(reply.part)
+
+
+async def _write_frames(connection: _Connection, writer: asyncio.StreamWriter) -> None:
+    while True:
+        frames = [await connection.unsent.get()]
+        frames += [connection.unsent.get_nowait() for _ in range(connection.unsent.qsize())]
+        connection.unsent_bytes = 0
+        writer.write(b"".join(encode_frame(DATA_FRAME, frame) for frame in frames))
+        await writer.drain()

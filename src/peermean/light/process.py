@@ -1,0 +1,99 @@
+"""One operation of a light member: the lock on its state, an event loop, its connections and its engines."""
+
+import asyncio
+import sqlite3
+from collections.abc import Awaitable, Callable
+from contextlib import closing
+from functools import partial
+from typing import Any, TypeVar
+
+from peermean.api.config import NodeConfig
+from peermean.api.light import ROSTER_TAG_SIZE
+from peermean.errors import ConflictError, PeermeanError, UnavailableError
+from peermean.light.gateways import Gateways
+from peermean.light.rosters import LightRosters
+from peermean.light.store import LightHost, LightStore
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Roster
+from peermean.protocol.light.engine import LightEngine
+
+T = TypeVar("T")
+
+
+class LightProcess:
+    def __init__(self, config: NodeConfig, store: LightStore) -> None:
+        self.store = store
+        self.identity = Identity.load(config.key_file)
+        self.failure: asyncio.Future[None] = asyncio.Future()
+        """It has the exception of a callback. Once it is done, no callback runs, so nothing commits."""
+        self.gateways = Gateways(self.identity, self._receive_segments)
+        self.rosters = LightRosters(self.identity, config.roster_directory, store, self.gateways)
+        self._engines: dict[bytes, LightEngine] = {}
+        """By roster tag."""
+
+    def get_engine(self, roster: Roster) -> LightEngine:
+        """Return the started engine of the chain that begins with `roster`."""
+        tag = roster.roster_id[:ROSTER_TAG_SIZE]
+        if tag not in self._engines:
+            index = roster.find_light_index(self.identity.name)
+            key = b"" if index is None else roster.light_members[index].signing_key
+            if (identity := self.identity.find_identity(key)) is None:
+                raise ConflictError(f"the session's roster version {roster.version} lacks this member's key")
+            host = LightHost(roster, self.store, partial(self._send_segment, roster), self._run_callback)
+            self._engines[tag] = LightEngine(roster, identity, host)
+            self._engines[tag].start()
+        return self._engines[tag]
+
+    def _send_segment(self, roster: Roster, gateway: int, frame: bytes) -> None:
+        """The newest version has the gateway's address and key."""
+        latest = self.rosters.latest
+        index = latest.find_index(roster.members[gateway].name)
+        if index is not None and latest.members[index].address:
+            self.gateways.send_frame(latest.members[index], roster.roster_id[:ROSTER_TAG_SIZE], frame)
+
+    def _receive_segments(self, name: str, tag: bytes, frames: list[bytes]) -> None:
+        if (engine := self._engines.get(tag)) and (gateway := engine.roster.find_index(name)) is not None:
+            self._run_callback(partial(engine.receive_frames, gateway, frames))
+
+    def _run_callback(self, callback: Callable[[], None]) -> None:
+        if self.failure.done():
+            return
+        try:
+            callback()
+            while any(engine.run_job() for engine in self._engines.values()):
+                pass
+        except Exception as error:
+            self.failure.set_exception(error)
+
+
+def run_operation(config: NodeConfig, operation: Callable[[LightProcess], Awaitable[T]]) -> T:
+    """Lock the member's state, update its roster, run `operation` in a new event loop, and disconnect."""
+    try:
+        with closing(LightStore(config.state_directory)) as store:
+            return asyncio.run(_run_operation(config, store, operation))
+    except sqlite3.Error as error:
+        raise UnavailableError(f"cannot use the state in {config.state_directory}: {error}") from error
+
+
+async def _run_operation(
+    config: NodeConfig, store: LightStore, operation: Callable[[LightProcess], Awaitable[T]]
+) -> T:
+    process = LightProcess(config, store)
+
+    async def update_and_run() -> T:
+        await process.rosters.fetch_later_versions()
+        return await operation(process)
+
+    task = asyncio.create_task(update_and_run())
+    try:
+        futures: list[asyncio.Future[Any]] = [task, process.failure]
+        await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
+        if process.failure.done():
+            process.failure.result()
+        if isinstance(task.exception(), PeermeanError | None):  # A rejection also has records to keep.
+            store.commit()
+        return task.result()
+    finally:
+        task.cancel()
+        process.failure.cancel()
+        await process.gateways.close()

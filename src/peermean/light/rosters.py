@@ -1,0 +1,147 @@
+"""A light member's roster versions. The first one in its directory is the trust anchor.
+
+Verifying a roster of 10,000 members takes seconds, so the store keeps a few verified documents.
+"""
+
+import random
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from peermean.api import light
+from peermean.decoding import decode_peer_data
+from peermean.errors import ForbiddenError, InvalidInputError, UnavailableError
+from peermean.light.gateways import Gateways
+from peermean.light.store import LightStore
+from peermean.membership.amendments import apply_decision
+from peermean.membership.identity import Identity
+from peermean.membership.member import Member
+from peermean.membership.roster import (
+    FAULT_BOUND,
+    Roster,
+    RosterDelta,
+    RosterDocument,
+    get_roster_path,
+    load_roster,
+    verify_document,
+    verify_succession,
+)
+from peermean.membership.roster_directory import list_roster_paths, load_latest_roster, write_roster_file
+from peermean.protocol.core.frames import encode
+
+MAX_CACHED_VERSION_COUNT = 4
+FALLBACK_NODE_COUNT = 16
+"""They are asked for later versions if too few gateways answer, since those may have left."""
+_CACHE_PREFIX = "light/roster/"
+_document_decoder: msgspec.msgpack.Decoder[RosterDocument | RosterDelta] = msgspec.msgpack.Decoder(
+    RosterDocument | RosterDelta
+)
+
+
+class LightRosters:
+    def __init__(self, identity: Identity, directory: Path, store: LightStore, gateways: Gateways) -> None:
+        self._identity = identity
+        self._directory = directory
+        self._store = store
+        self._gateways = gateways
+        paths = list_roster_paths(directory)
+        latest = (self._read_cache(paths[-1]) if paths else None) or load_latest_roster(directory)
+        if latest is None:
+            raise ForbiddenError(f"{directory} has no roster; install one with `peermean roster install`")
+        self.latest = latest
+        self._rosters = {latest.version: latest}
+        self._write_cache(latest)
+
+    def list_gateways(self) -> list[Member]:
+        """Return those of the newest version. Raise ForbiddenError unless it lists this member's key."""
+        roster, name = self.latest, self._identity.name
+        index = roster.find_light_index(name)
+        if index is None or roster.light_members[index].signing_key != self._identity.signing_key:
+            raise ForbiddenError(f"roster version {roster.version} has no light member {name} with this key")
+        return [roster.members[gateway] for gateway in roster.list_gateways(roster.get_any_index(name))]
+
+    async def fetch_later_versions(self) -> None:
+        """Raise unless more gateways of the newest version have answered than can cheat."""
+        while True:
+            version, gateways = self.latest.version, self._list_own_gateways()
+            answer_count = await self._follow_nodes(gateways)
+            if answer_count <= FAULT_BOUND and self.latest.version == version:
+                others = [item for item in self.latest.members if item.address and item not in gateways]
+                await self._follow_nodes(random.sample(others, min(len(others), FALLBACK_NODE_COUNT)))
+            if self.latest.version == version:
+                break
+        if answer_count > FAULT_BOUND:
+            return
+        if sum(item.name in self._gateways.refusing_names for item in self.list_gateways()) > FAULT_BOUND:
+            raise ForbiddenError(
+                f"the nodes do not admit {self._identity.name}; it may be suspended or expelled"
+            )
+        raise UnavailableError(
+            f"{answer_count} of this member's {len(gateways)} gateways answered, expected {FAULT_BOUND + 1}; "
+            "check the network connection, and retry"
+        )
+
+    async def load_version(self, version: int) -> Roster:
+        """Return an installed version, or an earlier one that the installed ones prove."""
+        if not 1 <= version <= self.latest.version:
+            raise UnavailableError(f"roster version {version} has not reached this member; retry")
+        path = get_roster_path(self._directory, version)
+        if version not in self._rosters and not path.exists():
+            verify = partial(_verify_predecessor, await self.load_version(version + 1))
+            query = light.RosterQuery(version, has_previous=False)
+            if (roster := await self._gateways.fetch_reply(self.list_gateways(), query, verify)) is None:
+                raise UnavailableError(f"no gateway has sent roster version {version}; retry")
+            write_roster_file(self._directory, roster)
+            self._rosters[version] = roster
+        if version not in self._rosters:
+            self._rosters[version] = self._read_cache(path) or load_roster(path)
+            self._write_cache(self._rosters[version])
+        return self._rosters[version]
+
+    def _list_own_gateways(self) -> list[Member]:
+        """A version that omits this member has none, but a later one may list it again."""
+        return [] if self.latest.find_light_index(self._identity.name) is None else self.list_gateways()
+
+    async def _follow_nodes(self, nodes: list[Member]) -> int:
+        """Install what `nodes` have, and return how many have answered."""
+        versions = await self._gateways.poll_gateways(nodes, light.VersionQuery(), int)
+        while self.latest.version < max(versions, default=0):
+            query = light.RosterQuery(self.latest.version + 1, has_previous=True)
+            roster = await self._gateways.fetch_reply(nodes, query, partial(_verify_successor, self.latest))
+            if roster is None:
+                break
+            write_roster_file(self._directory, roster)
+            self.latest = roster
+        self._rosters[self.latest.version] = self.latest
+        self._write_cache(self.latest)
+        return len(versions)
+
+    def _read_cache(self, path: Path) -> Roster | None:
+        stored = self._store.read(_CACHE_PREFIX + path.name)
+        return Roster(msgspec.msgpack.decode(stored, type=RosterDocument)) if stored else None
+
+    def _write_cache(self, roster: Roster) -> None:
+        key = _CACHE_PREFIX + get_roster_path(self._directory, roster.version).name
+        if key not in (keys := self._store.list_keys(_CACHE_PREFIX)):
+            for old_key in keys[: 1 - MAX_CACHED_VERSION_COUNT]:
+                self._store.delete_prefix(old_key)
+            self._store.write(key, encode(roster.document))
+
+
+def _verify_successor(previous: Roster, data: bytes) -> Roster:
+    content = decode_peer_data(data, _document_decoder, "roster")
+    if isinstance(content, RosterDelta):
+        return apply_decision(previous, content.decision)
+    roster = verify_document(content)
+    verify_succession(previous, roster)
+    return roster
+
+
+def _verify_predecessor(successor: Roster, data: bytes) -> Roster:
+    content = decode_peer_data(data, _document_decoder, "roster")
+    if isinstance(content, RosterDelta):
+        raise InvalidInputError("expected a whole roster")
+    roster = verify_document(content)
+    verify_succession(roster, successor)
+    return roster

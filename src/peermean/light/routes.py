@@ -1,0 +1,125 @@
+"""Serves the part of the HTTP API that a light member has, inside the process of its `Client`."""
+
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from importlib.metadata import version
+from typing import cast
+
+import httpx
+import msgspec
+
+from peermean.api.config import NodeConfig
+from peermean.api.documents import SUBMISSION_MEDIA_TYPE, NodeInfo, RosterInfo, SessionInfo, SessionListQuery
+from peermean.errors import ForbiddenError, InvalidInputError
+from peermean.files.options import parse_option_pairs
+from peermean.files.reports.results import export_result
+from peermean.files.reports.templates import export_template
+from peermean.light.process import LightProcess, run_operation
+from peermean.light.sessions import LightSessions
+from peermean.protocol.sessions.outcome import render_result
+
+POLL_INTERVAL_SECONDS = 2.0
+"""Between two polls of a session for which the owner waits. Each one dials all gateways."""
+_SESSION_PATH = re.compile(r"/v1/sessions/([^/]+)(/[a-z]+)?")
+
+
+class LightTransport(httpx.BaseTransport):
+    """Each request runs on a thread of its own, because the caller may have a running event loop."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        self._config = config
+        self._last_poll: tuple[float, SessionInfo] | None = None
+        """The time of the next poll, and the state that the last one has returned."""
+
+    def handle_request(self, request: httpx.Request) -> httpx.Response:
+        match, wait_seconds = _SESSION_PATH.fullmatch(request.url.path), request.url.params.get("wait", 0)
+        document: object
+        if match and (request.method, match[2]) == ("GET", None) and float(wait_seconds):
+            document = self._wait_for_session(request, match[1], time.monotonic() + float(wait_seconds))
+        else:
+            self._last_poll = None
+            document = self._run_request(request)
+        content = document if isinstance(document, bytes) else msgspec.json.encode(document)
+        return httpx.Response(httpx.codes.OK, content=content)
+
+    def _run_request(self, request: httpx.Request) -> object:
+        with ThreadPoolExecutor(1) as executor:
+            return executor.submit(run_operation, self._config, partial(_route_request, request)).result()
+
+    def _wait_for_session(
+        self, request: httpx.Request, session_id: str, deadline_seconds: float
+    ) -> SessionInfo:
+        while True:
+            if self._last_poll and self._last_poll[1].id == session_id:
+                due_seconds, session = self._last_poll
+                if not session.is_final:
+                    time.sleep(max(min(due_seconds, deadline_seconds) - time.monotonic(), 0))
+                if session.is_final or deadline_seconds < due_seconds:
+                    return session
+            session = cast(SessionInfo, self._run_request(request))
+            self._last_poll = time.monotonic() + POLL_INTERVAL_SECONDS, session
+
+
+async def _route_request(request: httpx.Request, process: LightProcess) -> object:
+    match, parameters = _SESSION_PATH.fullmatch(request.url.path), request.url.params
+    session_id, route = (match[1], match[2] or "/") if match else ("", request.url.path)
+    pairs = [pair for pair in parameters.multi_items() if pair[0] != "allow_repeat"]
+    allow_repeat, file_format = parameters.get("allow_repeat") == "true", parameters.get("format")
+    sessions = LightSessions(process)
+    match request.method, route:
+        case "GET", "/v1/node":
+            return _describe_member(process)
+        case "GET", "/v1/sessions":
+            return await sessions.list_sessions(_parse_list_query(parameters))
+        case "GET", "/":
+            return await sessions.get_session(session_id)
+        case "GET", "/spec":
+            spec = await sessions.get_spec(session_id)
+            defaults = {name: getattr(spec, name) for name in ("decimals", "statistics", "mode")}
+            return defaults | msgspec.to_builtins(spec, enc_hook=list)
+        case "GET", "/template":
+            return export_template(await sessions.get_spec(session_id), file_format)
+        case "PUT", "/input":
+            is_encoded = request.headers["Content-Type"] == SUBMISSION_MEDIA_TYPE
+            options = None if is_encoded else parse_option_pairs(pairs)
+            return await sessions.submit_input(session_id, request.read(), options, allow_repeat)
+        case "POST", "/preview":
+            return await sessions.preview_file(
+                session_id, request.read(), parse_option_pairs(pairs), allow_repeat
+            )
+        case "DELETE", "/input":
+            return await sessions.withdraw_input(session_id)
+        case "GET", "/outcome":
+            return (await sessions.get_outcome(session_id))[1]
+        case "GET", "/result":
+            result = render_result(*await sessions.get_outcome(session_id))
+            is_json = file_format in (None, "json")
+            return result if is_json else export_result(msgspec.json.decode(result), file_format)
+        case "GET", "/contribution":
+            return await sessions.compute_contribution(session_id)
+    raise ForbiddenError(
+        f"{process.identity.name} is a light member, and {request.method} {request.url.path} needs a node"
+    )
+
+
+def _parse_list_query(parameters: httpx.QueryParams) -> SessionListQuery:
+    try:
+        return msgspec.convert(dict(parameters), SessionListQuery, strict=False)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid query parameter: {error}") from error
+
+
+def _describe_member(process: LightProcess) -> NodeInfo:
+    roster = process.rosters.latest
+    return NodeInfo(
+        name=process.identity.name,
+        version=version("peermean"),
+        ready=True,
+        is_organizer=False,
+        storage_error=None,
+        warnings=[],
+        rosters=[RosterInfo(roster.version, roster.roster_id.hex(), roster.member_count)],
+        neighbors={},
+    )

@@ -1,0 +1,261 @@
+"""The operations of a light member's owner. Methods raise the classes of `peermean.errors`."""
+
+import asyncio
+import dataclasses
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from peermean.api import light
+from peermean.api.documents import SessionInfo, SessionList, SessionListQuery, SubmissionReceipt
+from peermean.decoding import ProtocolViolationError
+from peermean.errors import ConflictError, InvalidInputError, NotFoundError, PeermeanError, UnavailableError
+from peermean.files.costs.file_records import FirstRangeStore, SavedOptionStore
+from peermean.files.costs.submissions import ParsedFile, build_preview, parse_file
+from peermean.files.options import ReadOptions
+from peermean.files.previews import SubmissionPreview
+from peermean.light.listing import merge_pages
+from peermean.light.process import LightProcess
+from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS, PROPAGATION_SECONDS
+from peermean.protocol.engine.owner_api import ConfirmationCallback
+from peermean.protocol.light.engine import LightEngine
+from peermean.protocol.light.proofs import AdmissionProof, decode_admission_proof
+from peermean.protocol.sessions.announcement import decode_announcement
+from peermean.protocol.sessions.contributions import build_contribution_report
+from peermean.protocol.sessions.registry import SessionRecord
+from peermean.statistics.contribution_report import ContributionReport
+from peermean.statistics.spec import SessionSpec, decode_encoded_spec
+from peermean.statistics.submission import Submission, remove_limits, validate_submission
+
+_POLL_SECONDS = 0.01
+_ADMISSION_POLL_SECONDS = 0.2
+_ANNOUNCEMENT_PREFIX = "light/announcement/"
+_UNSETTLED_PREFIX = "light/unsettled/"
+"""The sessions with a request of the owner, until their outcomes have settled its locks."""
+
+T = TypeVar("T")
+
+
+class _Session(NamedTuple):
+    info: SessionInfo
+    engine: LightEngine
+    record: SessionRecord
+
+
+class LightSessions:
+    def __init__(self, process: LightProcess) -> None:
+        self._process = process
+        self._gateways = process.gateways
+        self._rosters = process.rosters
+        self._store = process.store
+
+    async def list_sessions(self, query: SessionListQuery) -> SessionList:
+        page = await self._poll_sessions(query)
+        sessions = page.sessions[-query.limit :] if query.limit else page.sessions
+        while query.limit is None and page.has_older and page.sessions:
+            page = await self._poll_sessions(replace(query, cursor=sessions[0].id))
+            sessions = page.sessions + sessions
+        for index, info in enumerate(sessions):
+            if self._store.read(_ANNOUNCEMENT_PREFIX + info.id):
+                sessions[index] = (await self._load_session(info)).info
+        if query.limit is None:
+            return SessionList(sessions)
+        return SessionList(sessions, next_cursor=sessions[0].id if page.has_older and sessions else None)
+
+    async def get_session(self, session_id: str) -> SessionInfo:
+        return (await self._find_session(session_id)).info
+
+    async def get_spec(self, session_id: str) -> SessionSpec:
+        if self._store.read(_ANNOUNCEMENT_PREFIX + session_id) is None:
+            await self._find_session(session_id)
+        return self._read_spec(session_id)
+
+    async def get_outcome(self, session_id: str) -> tuple[Roster, bytes]:
+        """Return the session's roster version and its verified outcome."""
+        session = await self._find_session(session_id)
+        if not session.info.is_final:
+            raise ConflictError(f"session {session_id} is {session.info.status}, and has no result yet")
+        return session.engine.roster, await self._fetch_outcome(session.engine, session.record)
+
+    async def compute_contribution(self, session_id: str) -> ContributionReport:
+        roster, outcome = await self.get_outcome(session_id)
+        engine = self._process.get_engine(roster)
+        record = engine.registry.read_required_record(bytes.fromhex(session_id))
+        submission = engine.submissions.read_submission(record)
+        return build_contribution_report(roster, engine.services.identity, outcome, submission)
+
+    async def submit_input(
+        self, session_id: str, data: bytes, options: ReadOptions | None, allow_repeat: bool
+    ) -> SubmissionReceipt:
+        """`data` is a file, or without `options` the encoding of `Submission.to_bytes`."""
+        session, parsed = await self._prepare_input(session_id, data, options)
+        session.engine.check_input(session.record, parsed.submission, allow_repeat)
+        await self._open_session(session)
+        await self._wait_until_ready(session.engine)
+        submit = partial(session.engine.submit_input, session.record, parsed.submission, allow_repeat)
+        exposure = await self._write_request(session_id, submit)
+        if parsed.options_to_save is not None:
+            SavedOptionStore(self._store).save_options(session.record.topic, parsed.options_to_save)
+        report = msgspec.structs.asdict(_report_limits(session, parsed).report)
+        return SubmissionReceipt(session_id, int(parsed.submission.present.sum()), exposure, **report)
+
+    async def preview_file(
+        self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool
+    ) -> SubmissionPreview:
+        """A preview requests no admission, so it reports the limits only of an admitted session."""
+        session, parsed = await self._prepare_input(session_id, data, options)
+        exposure = session.engine.check_input(session.record, parsed.submission, allow_repeat)
+        if proof := await self._fetch_admission(session):
+            session.engine.open_session(session.record, proof)
+            parsed = _report_limits(session, parsed)
+        return replace(build_preview(self._read_spec(session_id), parsed), exposure=exposure)
+
+    async def withdraw_input(self, session_id: str) -> SessionInfo:
+        session = await self._find_open_session(session_id)
+        await self._open_session(session)
+        await self._write_request(session_id, partial(session.engine.withdraw_input, session.record))
+        return (await self._load_session(session.info)).info
+
+    async def _prepare_input(
+        self, session_id: str, data: bytes, options: ReadOptions | None
+    ) -> tuple[_Session, ParsedFile]:
+        session, spec = await self._find_open_session(session_id), self._read_spec(session_id)
+        await self._settle_locks(session.info)
+        saved = SavedOptionStore(self._store)
+        selection = saved.compute_selection_digest(spec.topic, options or ReadOptions(saved_options="ignore"))
+        first = FirstRangeStore(self._store).select_ranges(data, selection, session_id, self._read_spec)
+        if options is not None:
+            return session, parse_file(data, spec, options, saved.read_saved_options(spec.topic), *first)
+        try:
+            submission = Submission.from_bytes(data)
+        except (ValueError, MemoryError) as error:
+            raise InvalidInputError(f"the data is no encoded submission: {error}") from error
+        validate_submission(spec if first.ranges is None else remove_limits(spec), submission)
+        return session, ParsedFile(submission)
+
+    async def _settle_locks(self, info: SessionInfo) -> None:
+        """Fetch the outcomes that may release a lock, or may count a lost disk's input for the period."""
+        queries = [SessionListQuery(topic=info.topic, period=info.period, normalize=True)]
+        for key in self._store.list_keys(_UNSETTLED_PREFIX):
+            if key != _UNSETTLED_PREFIX + info.id:
+                queries.append(SessionListQuery(id_prefix=key.removeprefix(_UNSETTLED_PREFIX)))
+        for query in queries:
+            for other in (await self._poll_sessions(query)).sessions:
+                if other.is_final:
+                    await self._load_session(other)
+
+    async def _poll_sessions(self, query: SessionListQuery) -> light.ListedPage:
+        gateways = self._rosters.list_gateways()
+        pages = await self._gateways.poll_gateways(gateways, light.ListQuery(query), light.ListedPage)
+        if len(pages) <= FAULT_BOUND:
+            raise UnavailableError(f"only {len(pages)} gateways have listed their sessions; retry")
+        return merge_pages(pages)
+
+    async def _find_session(self, session_id: str) -> _Session:
+        for info in (await self._poll_sessions(SessionListQuery(id_prefix=session_id[:64]))).sessions:
+            if info.id == session_id:
+                return await self._load_session(info)
+        raise NotFoundError(
+            f"this member's gateways know no session {session_id[:80]!r} that was announced after it joined"
+        )
+
+    async def _find_open_session(self, session_id: str) -> _Session:
+        session = await self._find_session(session_id)
+        if session.info.status != "open":
+            raise ConflictError(f"session {session_id} is closed, so its input can no longer change")
+        return session
+
+    async def _load_session(self, info: SessionInfo) -> _Session:
+        """Verify the session's announcement and any outcome, and add this member's state to `info`."""
+        engine = self._process.get_engine(await self._rosters.load_version(info.roster_version))
+        session_id = bytes.fromhex(info.id)
+        record = engine.registry.get_record(session_id) or await self._fetch_announcement(engine, session_id)
+        if info.is_final and record.finished_at is None:
+            await self._fetch_outcome(engine, record)
+        if record.finished_at is not None:
+            status = "refused" if record.refusal else "done"
+            info = replace(info, status=status, reason=record.refusal, phase="finished")
+        own_state = {name: getattr(record, name) for name in ("has_input", "is_counted", "exclusion_reason")}
+        return _Session(
+            replace(info, input_state=engine.get_input_status(record), **own_state), engine, record
+        )
+
+    async def _fetch_announcement(self, engine: LightEngine, session_id: bytes) -> SessionRecord:
+        def add_announcement(data: bytes) -> SessionRecord:
+            announcement = decode_announcement(data)
+            if announcement.compute_session_id(engine.roster) != session_id:
+                raise ProtocolViolationError("the announcement belongs to another session")
+            record = engine.add_announcement(announcement)
+            self._store.write(_ANNOUNCEMENT_PREFIX + session_id.hex(), data)
+            return record
+
+        return await self._fetch_required(
+            light.AnnouncementQuery(session_id), add_announcement, "announcement"
+        )
+
+    async def _fetch_outcome(self, engine: LightEngine, record: SessionRecord) -> bytes:
+        def add_outcome(outcome: bytes) -> bytes:
+            engine.add_outcome(record, outcome)
+            self._store.delete_prefix(_UNSETTLED_PREFIX + record.session_id.hex())
+            return outcome
+
+        return await self._fetch_required(light.OutcomeQuery(record.session_id), add_outcome, "outcome")
+
+    async def _fetch_required(self, query: light.Query, verify: Callable[[bytes], T], noun: str) -> T:
+        if (reply := await self._gateways.fetch_reply(self._rosters.list_gateways(), query, verify)) is None:
+            raise UnavailableError(f"no gateway has sent a valid {noun} of the session; retry")
+        return reply
+
+    async def _fetch_admission(self, session: _Session) -> AdmissionProof | None:
+        gateways, session_id = self._rosters.list_gateways(), session.record.session_id
+        verify = partial(decode_admission_proof, session.engine.roster, session_id)
+        proof = await self._gateways.fetch_reply(gateways, light.AdmissionQuery(session_id), verify)
+        if proof is None or len(proof.histories) <= 1:
+            return proof
+        claims = await self._gateways.poll_gateways(gateways, light.GenerationQuery(session_id), list[int])
+        agreed = (item for item in claims if claims.count(item) > FAULT_BOUND)
+        return next(map(proof.replace_generations, agreed), None)
+
+    async def _open_session(self, session: _Session) -> None:
+        started_at_seconds = time.monotonic()
+        while (proof := await self._fetch_admission(session)) is None:
+            elapsed_seconds = time.monotonic() - started_at_seconds
+            if elapsed_seconds > INPUT_CALL_SECONDS:
+                raise UnavailableError(f"the nodes have not admitted session {session.info.id} yet; retry")
+            await self._find_open_session(session.info.id)
+            if elapsed_seconds > PROPAGATION_SECONDS:
+                session.engine.request_admission(session.record)
+            await asyncio.sleep(_ADMISSION_POLL_SECONDS)
+        session.engine.open_session(session.record, proof)
+
+    async def _wait_until_ready(self, engine: LightEngine) -> None:
+        deadline_seconds = time.monotonic() + INPUT_CALL_SECONDS
+        while not engine.is_ready:
+            if time.monotonic() > deadline_seconds:
+                raise UnavailableError("too few issuers have sent prekeys, so the input is unchanged; retry")
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def _write_request(self, session_id: str, request: Callable[[ConfirmationCallback], T]) -> T:
+        verdict: asyncio.Future[PeermeanError | None] = asyncio.Future()
+        result = request(verdict.set_result)
+        self._store.write(_UNSETTLED_PREFIX + session_id, b"")
+        if error := await verdict:
+            raise type(error)(str(error).replace("keep the node running, and retry", "repeat the request"))
+        return result
+
+    def _read_spec(self, session_id: str) -> SessionSpec:
+        if (stored := self._store.read(_ANNOUNCEMENT_PREFIX + session_id)) is None:
+            raise NotFoundError(f"this member does not know session {session_id}")
+        return decode_encoded_spec(decode_announcement(stored).encoded_spec)
+
+
+def _report_limits(session: _Session, parsed: ParsedFile) -> ParsedFile:
+    plan, submission = session.engine.plans[session.record.session_id], parsed.submission
+    limits, lane_count = plan.preview_limits(submission), plan.count_lanes_without_band(submission)
+    report = replace(parsed.report, limits=limits, lane_count_without_band=lane_count)
+    return dataclasses.replace(parsed, report=report)

@@ -1,0 +1,125 @@
+"""A light member's state in one SQLite file, which one process has at a time."""
+
+import asyncio
+import os
+import sqlite3
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from peermean.documents import create_directory
+from peermean.errors import UnavailableError
+from peermean.membership.roster import Roster
+from peermean.protocol.core.host import LOCK_PREFIX
+from peermean.protocol.core.job_guard import JobGuard
+
+STORE_FILE_NAME = "light.sqlite3"
+LOCK_TIMEOUT_SECONDS = 60.0
+_PREFIX_RANGE = "key >= ?1 AND key < ?1 || char(1114111)"
+
+
+class LightStore:
+    """Writes are lost unless `commit` follows. Methods raise `sqlite3.Error`."""
+
+    def __init__(self, directory: Path) -> None:
+        path = directory / STORE_FILE_NAME
+        try:
+            create_directory(directory, 0o700)
+            if not path.exists():  # Closing a descriptor would release the locks of another thread.
+                path.touch(0o600)
+        except OSError as error:
+            raise UnavailableError(f"cannot create {path}: {error.strerror}") from error
+        self._connection = sqlite3.connect(path, timeout=LOCK_TIMEOUT_SECONDS)
+        try:
+            self._connection.execute("BEGIN EXCLUSIVE")
+            self._connection.execute("PRAGMA locking_mode = EXCLUSIVE")
+            self._connection.execute("PRAGMA secure_delete = ON")
+            self._connection.execute("CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value BLOB)")
+        except sqlite3.Error:
+            self._connection.close()
+            raise
+
+    def read(self, key: str) -> bytes | None:
+        row = self._connection.execute("SELECT value FROM records WHERE key = ?", (key,)).fetchone()
+        return bytes(row[0]) if row else None
+
+    def list_keys(self, prefix: str) -> list[str]:
+        statement = f"SELECT key FROM records WHERE {_PREFIX_RANGE} ORDER BY key"
+        return [key for (key,) in self._connection.execute(statement, (prefix,))]
+
+    def write(self, key: str, value: bytes) -> None:
+        self._connection.execute("INSERT OR REPLACE INTO records VALUES (?, ?)", (key, value))
+
+    def delete_prefix(self, prefix: str) -> None:
+        self._connection.execute(f"DELETE FROM records WHERE {_PREFIX_RANGE}", (prefix,))
+
+    def commit(self) -> None:
+        self._connection.commit()
+
+    def close(self) -> None:
+        self._connection.close()
+
+
+class LightHost:
+    """Implements `Host` for one chain. `run_callback` runs each timer."""
+
+    job_guard: JobGuard
+    """No light engine uses it: an error ends the process's operation before the next commit."""
+
+    def __init__(
+        self,
+        roster: Roster,
+        store: LightStore,
+        send_frame: Callable[[int, bytes], None],
+        run_callback: Callable[[Callable[[], None]], None],
+    ) -> None:
+        self.send_frame = send_frame
+        self._key_prefix = f"roster/{roster.roster_id[:8].hex()}/"
+        self._store = store
+        self._run_callback = run_callback
+        self._loop = asyncio.get_running_loop()
+
+    def write(self, key: str, value: bytes) -> None:
+        self._store.write(self._get_namespace(key) + key, value)
+
+    def delete_prefix(self, prefix: str) -> None:
+        self._store.delete_prefix(self._get_namespace(prefix) + prefix)
+
+    def read(self, key: str) -> bytes | None:
+        return self._store.read(self._get_namespace(key) + key)
+
+    def list_keys(self, prefix: str) -> list[str]:
+        namespace = self._get_namespace(prefix)
+        return [key.removeprefix(namespace) for key in self._store.list_keys(namespace + prefix)]
+
+    list_recent_keys = list_keys
+
+    def list_lost_keys(self, prefix: str) -> list[str]:
+        return []
+
+    def call_when_durable(self, callback: Callable[[], None]) -> None:
+        def commit_and_call() -> None:
+            self._store.commit()
+            callback()
+
+        self.call_later(0.0, commit_and_call)
+
+    def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None:
+        self._loop.call_later(delay_seconds, self._run_callback, callback)
+
+    def call_when_solved(
+        self, solve: Callable[[], bytes], callback: Callable[[bytes], None]
+    ) -> Callable[[], object]:
+        raise NotImplementedError("a light member solves no prices")
+
+    def get_monotonic_seconds(self) -> float:
+        return time.monotonic()
+
+    def get_unix_seconds(self) -> float:
+        return time.time()
+
+    def generate_random_bytes(self, size: int) -> bytes:
+        return os.urandom(size)
+
+    def _get_namespace(self, key: str) -> str:
+        return "" if key.startswith(LOCK_PREFIX) else self._key_prefix

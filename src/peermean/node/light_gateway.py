@@ -1,0 +1,125 @@
+"""Answers the queries of light members, and passes the segments of their tunnels to the engines.
+
+Any light member of the newest roster may ask, because one with an old roster may not know its gateways. It
+learns only about the sessions of the versions that list it.
+"""
+
+import asyncio
+import time
+from contextlib import suppress
+
+import msgspec
+
+from peermean.api import light
+from peermean.api.documents import SessionListQuery
+from peermean.decoding import ProtocolViolationError, decode_peer_data
+from peermean.errors import PeermeanError
+from peermean.membership.roster import RosterDelta
+from peermean.node.owner.sessions import SessionService
+from peermean.node.runtime.batches import decode_batch, get_roster_tag
+from peermean.node.runtime.engines import EngineGroup
+from peermean.protocol.core.frames import encode
+from peermean.protocol.light.proofs import build_admission_proof
+
+MAX_PENDING_QUERY_COUNT = 4
+"""Per member. Further ones are dropped."""
+MAX_PROCESSOR_SHARE = 0.2
+BURST_SECONDS = 2.0
+"""All queries together get that share of the node's time, after a burst of this long."""
+
+_request_decoder = msgspec.msgpack.Decoder(light.Request)
+
+
+class LightGateway:
+    def __init__(self, engines: EngineGroup, sessions: SessionService) -> None:
+        self._engines = engines
+        self._sessions = sessions
+        self._links = engines.transport.light_links
+        self._links.on_frame = self._receive_batch
+        self._pending: dict[str, list[light.Request]] = {}
+        """The member whose turn is next comes first."""
+        self._request_event = asyncio.Event()
+
+    async def run(self) -> None:
+        """Answer the members in turn, until cancelled."""
+        refill_at_seconds = 0.0
+        while True:
+            while not self._pending:
+                self._request_event.clear()
+                await self._request_event.wait()
+            name = next(iter(self._pending))
+            request, *others = self._pending.pop(name)
+            if others:
+                self._pending[name] = others
+            started_at_seconds = time.thread_time()
+            await self._answer_request(name, request)
+            cost_seconds = (time.thread_time() - started_at_seconds) / MAX_PROCESSOR_SHARE
+            refill_at_seconds = max(refill_at_seconds, time.monotonic()) + cost_seconds
+            await asyncio.sleep(max(refill_at_seconds - time.monotonic() - BURST_SECONDS, 0))
+
+    def _receive_batch(self, name: str, data: bytes) -> None:
+        with suppress(ProtocolViolationError):
+            batch = decode_batch(data)
+            if len(batch.frames) != 1:  # The link's rate counts batches.
+                return
+            if batch.roster_tag != light.QUERY_TAG:
+                self._deliver_segment(name, batch.roster_tag, batch.frames)
+            elif len(self._pending.get(name, ())) < MAX_PENDING_QUERY_COUNT:
+                request = decode_peer_data(batch.frames[0], _request_decoder, "request")
+                self._pending.setdefault(name, []).append(request)
+                self._request_event.set()
+
+    def _deliver_segment(self, name: str, tag: bytes, frames: list[bytes]) -> None:
+        for version in reversed(self._engines.versions):
+            if get_roster_tag(version.roster) == tag and version.roster.find_light_index(name) is not None:
+                peer = version.roster.get_any_index(name)
+                self._engines.scheduler.run_callback(version.engine.receive_frames, peer, frames)
+                return
+
+    async def _answer_request(self, name: str, request: light.Request) -> None:
+        data = None
+        if name in self._links.connections and self._engines.is_loaded:
+            with suppress(PeermeanError):
+                data = await self._answer_query(name, request.query)
+        part = data and data[request.offset : request.offset + light.REPLY_PART_BYTES]
+        reply = encode(light.Reply(request.number, part))
+        self._links.send_frames(name, [encode(light.LinkFrame(light.QUERY_TAG, [reply]))])
+
+    async def _answer_query(self, name: str, query: light.Query) -> bytes | None:
+        lineage = self._engines.lineage
+        if isinstance(query, light.VersionQuery):
+            return encode(lineage.latest.version)
+        if isinstance(query, light.RosterQuery):
+            if (roster := lineage.rosters.get(query.version)) is None:
+                return None
+            decision = roster.document.decision
+            return encode(
+                RosterDelta(roster.version, decision) if decision and query.has_previous else roster.document
+            )
+        if isinstance(query, light.ListQuery):
+            return encode(await self._list_sessions(name, query.selection))
+        for version in reversed(self._engines.versions):
+            lifecycle = version.engine.lifecycle
+            if version.roster.find_light_index(name) is None:
+                continue
+            if (record := lifecycle.registry.get_record(query.session_id)) is None:
+                continue
+            if isinstance(query, light.AnnouncementQuery):
+                return encode(lifecycle.registry.read_announcement(record))
+            if isinstance(query, light.OutcomeQuery):
+                return version.engine.owner.get_outcome(query.session_id.hex())
+            if proof := build_admission_proof(version.roster, lifecycle, query.session_id):
+                return encode(proof if isinstance(query, light.AdmissionQuery) else proof.generations)
+        return None
+
+    async def _list_sessions(self, name: str, selection: SessionListQuery) -> light.ListedPage:
+        limit = min(selection.limit or light.MAX_LISTED_SESSION_COUNT, light.MAX_LISTED_SESSION_COUNT)
+        page = await self._sessions.get_session_page(msgspec.structs.replace(selection, limit=limit))
+        rosters = self._engines.lineage.rosters
+        sessions = [
+            light.copy_public_state(item)
+            for item in page.sessions
+            if item.roster_version in rosters
+            and rosters[item.roster_version].find_light_index(name) is not None
+        ]
+        return light.ListedPage(sessions, has_older=bool(sessions and page.next_cursor))

@@ -1,0 +1,159 @@
+"""Light members on node processes, through the commands and the Python client."""
+
+import json
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from peermean.cli.common import ExitCode
+from peermean.client import Client
+from peermean.cluster.processes import Cluster
+from peermean.errors import ConflictError, ForbiddenError, NotFoundError
+from peermean.membership.roster_directory import load_latest_roster
+from tests.alliance.test_live_changes import wait_for_version
+from tests.cli.support import run_command
+from tests.node.support import wait_until
+
+NODE_COUNT = 10
+LANES = [{"lane": name, "min": 0, "max": 1000} for name in "ab"]
+WITHOUT_UNIX_MODULES = """
+import sys
+names = "fcntl", "resource", "uvloop", "psutil", "peermean.node", "peermean.storage"
+sys.modules.update(dict.fromkeys(names))
+from peermean.cli.application import run_application
+run_application()
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("light")
+    run_command(
+        "cluster", "up", "--directory", directory, "--nodes", NODE_COUNT, "--light-members", 3, "--seed", 1
+    )
+    yield Cluster(directory)
+    Cluster(directory).stop()
+
+
+def open_session(cluster, topic, nodes=slice(None), **fields):
+    spec = {"topic": topic, "period": "1", "lanes": LANES, "mode": "exact", "statistics": ["mean"]} | fields
+    with cluster.nodes[0].create_client() as client:
+        session_id = client.create_session(spec)
+    for node in cluster.nodes[nodes]:
+        with node.create_client() as client:
+            client.wait_for_announcement(session_id, 30)
+            client.submit_file(session_id, b"lane,cost\na,100\nb,200\n", allow_repeat=True)
+    return session_id
+
+
+def close_session(cluster, session_id):
+    with cluster.nodes[0].create_client() as client:
+        client.close_session(session_id)
+        client.wait_until_final(session_id, 60)
+
+
+def approve_changes(cluster, *options):
+    proposal_id = run_command("roster", "propose", *options, "--config", cluster.nodes[0].config_file).strip()
+    for node in cluster.nodes:
+        run_command("roster", "approve", proposal_id, "--yes", "--config", node.config_file)
+    with cluster.nodes[0].create_client() as client:
+        assert client.wait_for_proposal(proposal_id, 60).status == "applied"
+        wait_for_version(cluster.nodes, wait_until(lambda: client.get_proposal(proposal_id).roster_version))
+
+
+def test_commands_need_no_node_and_no_module_of_unix(cluster, tmp_path):
+    listed = json.loads((cluster.directory / "cluster.json").read_text())["light_members"]
+    assert [sorted(item) for item in listed] == [["config_file", "name"]] * 3
+    first, second = (("--config", item["config_file"]) for item in listed[:2])
+    session_id, file = open_session(cluster, "commands"), tmp_path / "costs.csv"
+    assert "a," in run_command("session", "template", session_id[:8], *first)
+    file.write_text("lane,cost\na,900\nb,nine\n")
+    assert "row 3" in run_command(
+        "session", "submit", session_id, file, *first, expected_code=ExitCode.INVALID_INPUT
+    )
+    file.write_text("lane,cost\na,900\n")
+    assert "Dry run" in run_command("session", "submit", session_id, file, "--dry-run", *first)
+    for options in (first, second):
+        assert "Submitted 1 lane" in run_command("session", "submit", session_id, file, *options)
+    assert "Submitted: no" in run_command("session", "withdraw", session_id, *second)
+    file.write_text("lane,cost\na,210\nb,310\n")
+    command = sys.executable, "-c", WITHOUT_UNIX_MODULES, "session"
+    subprocess.run([*command, "submit", session_id, file, *first], check=True)
+    sessions = json.loads(run_command("session", "list", "--topic", "commands", "--json", *first))
+    assert [(item["id"], item["input_state"]) for item in sessions] == [(session_id, "committed")]
+    run_command("session", "result", session_id, *first, expected_code=ExitCode.CONFLICT)
+    close_session(cluster, session_id)
+    output = subprocess.run(
+        [*command, "result", session_id, "--wait", "--json", *first], check=True, capture_output=True
+    )
+    result = json.loads(output.stdout)
+    assert result == json.loads(
+        run_command("session", "result", session_id, "--json", "-c", cluster.nodes[0].config_file)
+    )
+    assert [lane["mean"] for lane in result["lanes"]] == [110, 210]
+    assert (result["counted"][-1], list(result["excluded"])) == ("light-0000", ["light-0001", "light-0002"])
+    assert "closed" in run_command("session", "withdraw", session_id, *first, expected_code=ExitCode.CONFLICT)
+    assert "light member" in run_command(
+        "session", "close", session_id, *first, expected_code=ExitCode.FORBIDDEN
+    )
+
+
+def test_client_passes_paused_gateways_and_keeps_its_locks_after_a_lost_disk(cluster):
+    config_file = Path(cluster.light_members[2].config_file)
+    roster = load_latest_roster(config_file.with_name("rosters"))
+    paused = [cluster.nodes[index] for index in roster.list_gateways(NODE_COUNT + 2) if index][:1]
+    session_id = open_session(cluster, "client", mode="protected")
+    with Client.from_config(config_file) as client:
+        with pytest.raises(NotFoundError):
+            client.get_session("0" * 64)
+        for node in paused:
+            node.send_signal(signal.SIGSTOP)
+        try:
+            first = client.submit_file(session_id, b"lane,cost\na,120\nb,220\n")
+        finally:
+            for node in paused:
+                node.send_signal(signal.SIGCONT)
+        close_session(cluster, session_id)
+        assert "light-0002" in client.wait_for_result(session_id, 60).counted
+        assert len(client.get_contribution(session_id).lanes) == 2
+        next_id = open_session(cluster, "client", slice(0), mode="protected", period="2")
+        client.wait_for_announcement(next_id, 30)
+        second = client.submit_file(next_id, b"lane,cost\na,120\nb,220\n")
+        assert second.exposure.remaining_count == first.exposure.remaining_count - 1
+        shutil.rmtree(config_file.with_name("state"))
+        repeat_id = open_session(cluster, "client", slice(0), lanes=LANES[:1])
+        client.wait_for_announcement(repeat_id, 30)
+        with pytest.raises(ConflictError, match="period"):
+            client.submit_file(repeat_id, b"lane,cost\na,500\n")
+
+
+def test_new_light_member_follows_the_roster_and_an_expelled_one_is_dropped(cluster, tmp_path):
+    directory, config = tmp_path / "small", ("--config", tmp_path / "small" / "peermean.toml")
+    run_command("init", "small", "--light", "--directory", directory)
+    assert "roster install" in run_command("session", "list", *config, expected_code=ExitCode.FORBIDDEN)
+    assert "runs no node" in run_command("node", "run", *config, expected_code=ExitCode.INVALID_INPUT)
+    approve_changes(cluster, "--add", directory / "small.request.json")
+    run_command(
+        "roster", "export", "--output", tmp_path / "roster.json", "--config", cluster.nodes[0].config_file
+    )
+    run_command("roster", "install", tmp_path / "roster.json", *config)
+    session_id = open_session(cluster, "changes")
+    with (
+        Client.from_config(config[1]) as small,
+        Client.from_config(cluster.light_members[1].config_file) as other,
+    ):
+        small.submit_file(session_id, b"lane,cost\na,210\n")
+        other.submit_file(session_id, b"lane,cost\na,999\n")
+        approve_changes(cluster, "--expel", "light-0001")
+        with pytest.raises(ForbiddenError, match="expelled"):
+            other.withdraw_input(session_id)
+        small.submit_file(session_id, b"lane,cost\na,320\n")
+        close_session(cluster, session_id)
+        result = small.wait_for_result(session_id, 60)
+        assert [session.id for session in small.list_sessions()] == [session_id]
+    assert (result.counted[-1], result.lanes[0].mean) == ("small", 120)
+    assert "expelled" in result.excluded["light-0001"]
