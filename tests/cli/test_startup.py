@@ -4,15 +4,16 @@ import subprocess
 import sys
 
 SCRIPT = """
-import sys
+import importlib, sys
 from peermean.cli.application import create_application
 create_application(sys.argv[1])
+list(map(importlib.import_module, sys.argv[2:]))
 print(*sys.modules)
 """
 
 
-def list_loaded_modules(command):
-    arguments = [sys.executable, "-c", SCRIPT, command]
+def list_loaded_modules(command, *imported_names):
+    arguments = [sys.executable, "-c", SCRIPT, command, *imported_names]
     return set(subprocess.run(arguments, stdout=subprocess.PIPE, text=True, check=True).stdout.split())
 
 
@@ -30,3 +31,9 @@ def test_cluster_commands_load_no_simulator_fuzzer_or_checker():
         "peermean.testing.freight",
         "peermean.testing.placement",
     }
+
+
+def test_node_loads_neither_cheaters_nor_test_data():
+    modules = list_loaded_modules("node", "peermean.node.process", "peermean.protocol.sharded.engine")
+    assert "peermean.cli.node" in modules
+    assert not {"peermean.testing", "peermean.cluster"} & modules

@@ -52,30 +52,32 @@ def parse_global_options(
 
 
 def create_application(command_name: str | None) -> typer.Typer:
-    """Return the commands. Scripts run `session` most often, so it loads none of the others."""
+    """Return the commands. `session` starts faster without the others, and `node` needs no test tools."""
     app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False, add_completion=False)
     app.callback()(parse_global_options)
     app.add_typer(sessions.app, name="session")
     if command_name == "session":
         return app
+    from peermean.cli import backups, node
+
+    node.app.command("backup")(backups.write_backup)
+    node.app.command("backup-key")(backups.write_backup_key)
+    node.app.command("decrypt-backup")(backups.write_decrypted_backup)
+    app.add_typer(node.app, name="node")
+    if command_name == "node":
+        return app
     from peermean.cli import (
         alliance,
-        backups,
         cluster,
         demo,
         doctor,
         member_setup,
-        node,
         proposals,
         roster,
         seeding,
         tokens,
     )
 
-    node.app.command("backup")(backups.write_backup)
-    node.app.command("backup-key")(backups.write_backup_key)
-    node.app.command("decrypt-backup")(backups.write_decrypted_backup)
-    app.add_typer(node.app, name="node")
     app.add_typer(alliance.app, name="alliance")
     app.add_typer(tokens.app, name="token")
     app.add_typer(cluster.app, name="cluster")
