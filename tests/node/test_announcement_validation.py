@@ -36,7 +36,7 @@ def test_document_is_decoded_and_validated_once_on_another_thread(monkeypatch):
         monkeypatch.setattr(module, name, call_function)
 
     async def announce_document():
-        engines = MagicMock(current=RosterEngine(simulation.roster, engine))
+        engines = MagicMock(current=RosterEngine(simulation.roster, engine), holds_announcements=False)
         engines.scheduler.wake = lambda: asyncio.get_running_loop().call_soon(simulation.run_for, 5)
         service = SessionService(engines, MagicMock(error=None, read={}.get, list_lost_keys=lambda _: []))
         service.periods.find_earlier_announcement = service._wait_until_replicated = AsyncMock(
