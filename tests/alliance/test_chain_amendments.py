@@ -2,10 +2,13 @@
 
 import threading
 
+import msgspec
 import pytest
 
 from peermean.alliance.drafts import RosterChanges
+from peermean.api.proposals import ProposalRequest
 from peermean.errors import ConflictError
+from peermean.membership.identity import Identity
 from peermean.membership.roster import save_roster
 from peermean.membership.roster_directory import get_roster_path
 from tests.alliance.support import create_document, run_alliance
@@ -23,7 +26,14 @@ from tests.alliance.test_periods_across_versions import (
     run_new_nodes,
 )
 from tests.alliance.test_superseded_versions import is_admitted
-from tests.node.support import TIMEOUT_SECONDS, finish_session, open_session, run_cluster, wait_until
+from tests.node.support import (
+    TIMEOUT_SECONDS,
+    finish_session,
+    open_session,
+    read_log_events,
+    run_cluster,
+    wait_until,
+)
 from tests.node.test_consent import has_warning
 
 
@@ -167,3 +177,27 @@ def test_replaced_key_withdraws_from_an_older_session_and_cancels_its_own(tmp_pa
             assert client.wait_for_result(session_id, TIMEOUT_SECONDS).counted == [
                 item.name for item in others
             ]
+
+
+def test_first_announcement_after_changes_of_light_members_waits_for_one_new_chain(tmp_path):
+    with run_alliance(tmp_path, late_indexes=[5]) as alliance:
+        alliance.submit_costs(open_id := alliance.announce_session("van"))
+        for name in "abc":
+            record = msgspec.json.decode(msgspec.json.encode(Identity.generate(name).describe_light_member()))
+            proposal = alliance.clients[0].propose_changes(ProposalRequest(add=[record]))
+            for client in alliance.clients[1:7]:
+                wait_until(lambda item=client: item.list_proposals())
+                client.approve_proposal(proposal.id)
+            alliance.clients[0].wait_for_proposal(proposal.id, TIMEOUT_SECONDS)
+            wait_for_version(alliance.nodes, alliance.clients[0].get_node().rosters[-1].version)
+        session_id = alliance.clients[0].create_session(create_document("reefer"))
+        assert alliance.clients[0].get_session(session_id).roster_version == 5
+        assert read_log_events(alliance.nodes[0]).count("roster version started") == 2
+
+        kill_nodes(alliance.late_nodes)
+        alliance.start_nodes()
+        for client in alliance.clients:
+            client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        alliance.submit_costs(session_id)
+        for key in open_id, session_id:
+            assert len(alliance.finish_session(key, index=5).counted) == len(alliance.nodes)

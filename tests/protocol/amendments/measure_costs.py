@@ -30,7 +30,7 @@ def create_changes(is_light, number):
 def measure_versions(is_light, keeps_sessions_open):
     network, durations = Network(), []
     for number in range(VERSION_COUNT):
-        if keeps_sessions_open:
+        if keeps_sessions_open and not (is_light and number):  # Each later one would renew the chain.
             network.announce_session(str(number))
         started_at_seconds = network.now_seconds
         network.wait_for_version(network.amend_roster(**create_changes(is_light, number)).version)
