@@ -57,7 +57,12 @@ def close_session(cluster, session_id):
 
 
 def approve_changes(cluster, *options):
-    proposal_id = run_command("roster", "propose", *options, "--config", cluster.nodes[0].config_file).strip()
+    approve_proposal(
+        cluster, run_command("roster", "propose", *options, "-c", cluster.nodes[0].config_file).strip()
+    )
+
+
+def approve_proposal(cluster, proposal_id):
     for node in cluster.nodes:
         run_command("roster", "approve", proposal_id, "--yes", "--config", node.config_file)
     with cluster.nodes[0].create_client() as client:
@@ -129,6 +134,27 @@ def test_client_passes_paused_gateways_and_keeps_its_locks_after_a_lost_disk(clu
         client.wait_for_announcement(repeat_id, 30)
         with pytest.raises(ConflictError, match="period"):
             client.submit_file(repeat_id, b"lane,cost\na,500\n")
+        close_session(cluster, repeat_id)
+        shutil.rmtree(config_file.with_name("state"))
+        preview = client.preview_file(next_id, b"lane,cost\na,120\nb,220\n")
+        assert preview.exposure.remaining_count == second.exposure.remaining_count
+
+
+def test_invited_light_member_joins_and_submits(cluster, tmp_path):
+    with cluster.nodes[0].create_client() as client:
+        arguments = "join", client.create_invitation("invited").invitation, "--directory", tmp_path
+        run_command(*arguments, "--light", "--outbound-only", expected_code=ExitCode.INVALID_INPUT)
+        run_command(*arguments, "--light", "--timeout", 0, expected_code=ExitCode.TIMEOUT)
+        (proposal,) = (item for item in client.list_proposals() if item.status == "pending")
+    approve_proposal(cluster, proposal.id)
+    assert "session list" in run_command(*arguments, "--timeout", 60)
+    session_id = open_session(cluster, "invited")
+    with Client.from_config(tmp_path / "peermean.toml") as client:
+        client.submit_file(session_id, b"lane,cost\na,210\n")
+        close_session(cluster, session_id)
+        assert client.wait_for_result(session_id, 60).counted[-1] == "invited"
+    with cluster.nodes[0].create_client() as client:
+        assert client.get_report().session_count
 
 
 def test_new_light_member_follows_the_roster_and_an_expelled_one_is_dropped(cluster, tmp_path):

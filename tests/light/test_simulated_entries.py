@@ -15,6 +15,7 @@ from peermean.protocol.delivery.tunnel import QUEUE_TIMEOUT_SECONDS, Tunneled
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.prekey_directory import PrekeyNotice
 from peermean.protocol.light.proofs import build_admission_proof, verify_admission_proof
+from peermean.protocol.light.roles import LightEntry
 from peermean.protocol.sessions.announcement import (
     MAX_FULL_LENGTH_INDEX_COUNT,
     OFFSET_HEADER_BYTES,
@@ -23,6 +24,7 @@ from peermean.protocol.sessions.announcement import (
 from peermean.protocol.sharded.light_service import MAX_FRAMES_PER_SECOND
 from peermean.statistics.plan import Plan
 from peermean.statistics.validation import MAX_MEMBER_COUNT
+from peermean.testing.cheaters.false_offsets import FalseOffsetEntry
 from peermean.testing.cheaters.out_of_range import FORGED_DIGIT, LOWEST_DIGIT_ROW
 from peermean.testing.light_network import LightSimulation
 from peermean.testing.resources import Resources
@@ -216,6 +218,23 @@ def test_input_out_of_range_is_never_certified():
     network.submit_light_inputs(session_id, [13])
     assert network.finish_session(session_id) == [*FULL, 13]
     check_means(network, session_id, [*FULL, 13])
+
+
+def test_false_shares_of_a_light_member_change_no_sum_and_bar_its_later_inputs(monkeypatch):
+    network = create_network(light_count=1)
+    session_id = network.open_session("1", FULL, **EXACT)
+    with monkeypatch.context() as patch:
+        patch.setattr(LightEntry, "submitter_class", FalseOffsetEntry.submitter_class)
+        network.submit_light_inputs(session_id, [12])
+    network.run_for(5)
+    assert all(
+        network.nodes[item].engine.chain.pipeline.entry.context.fraudulent_dealers == {12} for item in FULL
+    )
+    correction = network.markets[session_id].advance_period().get_submission(12)
+    with pytest.raises(UnavailableError, match="unchanged"):
+        network.wait_for_acknowledgement(network.start_light_request(12, session_id, correction))
+    assert network.finish_session(session_id) == [*FULL, 12]
+    check_means(network, session_id, [*FULL, 12])
 
 
 def test_member_without_a_working_issuer_deals_its_own_mask():

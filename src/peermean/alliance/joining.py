@@ -10,7 +10,7 @@ from peermean.alliance.member_directory import MemberDirectory
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.errors import ConflictError, UnavailableError
 from peermean.membership.invitations import Invitation, JoinReply
-from peermean.membership.member import Member
+from peermean.membership.member import Record
 from peermean.membership.roster import Roster, verify_document
 from peermean.network.guests import MIN_INTERVAL_SECONDS, send_guest_request
 
@@ -22,7 +22,7 @@ _reply_decoder = msgspec.msgpack.Decoder(JoinReply)
 def join_alliance(
     member: MemberDirectory,
     invitation: Invitation,
-    request: Member,
+    request: Record,
     timeout_seconds: float,
     report_progress: Callable[[str], None],
 ) -> Roster | None:
@@ -52,7 +52,7 @@ def join_alliance(
     return roster
 
 
-def _send_request(invitation: Invitation, request: Member) -> JoinReply:
+def _send_request(invitation: Invitation, request: Record) -> JoinReply:
     identity, data = invitation.create_guest_identity(), msgspec.msgpack.encode(request)
     reply = asyncio.run(
         send_guest_request(identity, invitation.inviter_address, invitation.inviter_key, data)

@@ -16,6 +16,7 @@ from peermean.alliance.seeding import SeedRequest, sign_seed
 from peermean.api.config import CONFIG_FILE_NAME, NodeConfig, generate_token, load_config, save_config
 from peermean.documents import create_directory, load_document, save_document
 from peermean.errors import ConflictError, ForbiddenError, InvalidInputError
+from peermean.light.store import initialize_light_state
 from peermean.membership.identity import Identity
 from peermean.membership.key_files import adopt_next_key, load_next_identity, prepare_next_identity
 from peermean.membership.member import LightMember, Member, Record, validate_public_address
@@ -78,8 +79,8 @@ def _write_member_files(directory: Path, identity: Identity, config: NodeConfig)
     try:
         create_directory(directory, 0o700)
         create_directory(directory / config.roster_directory)
-        if not config.light:
-            initialize_state_directory(directory / config.state_directory)
+        initialize_state = initialize_light_state if config.light else initialize_state_directory
+        initialize_state(directory / config.state_directory)
         identity.save(directory / config.key_file)
         save_config(config, directory / CONFIG_FILE_NAME)
     except OSError as error:

@@ -35,6 +35,7 @@ AddressOption = Annotated[
 OutboundOnlyOption = Annotated[
     bool, typer.Option("--outbound-only", help="The node accepts no connections, as behind NAT.")
 ]
+LightOption = Annotated[bool, typer.Option("--light", help="The member runs no node.")]
 RequestFileOption = Annotated[
     Path | None, typer.Option("--output", "-o", help="Default: NAME.request.json beside the configuration.")
 ]
@@ -52,20 +53,15 @@ def initialize_member(
     name: Annotated[str, typer.Argument(help="The member's name in the roster: letters, digits, . _ -")],
     address: AddressOption = None,
     is_outbound_only: OutboundOnlyOption = False,
-    is_light: Annotated[bool, typer.Option("--light", help="The member runs no node.")] = False,
+    is_light: LightOption = False,
     directory: DirectoryOption = Path(),
     listen_address: ListenAddressOption = None,
     api_address: ApiAddressOption = DEFAULT_API_ADDRESS,
     as_json: JsonOption = False,
 ) -> None:
     """Create a member's keys, node configuration and join request."""
-    if is_light:
-        if address or listen_address or is_outbound_only:
-            raise InvalidInputError("--light takes no --address, --listen-address or --outbound-only")
-        _publish_request(create_light_member(directory, Identity.generate(name)), directory, None, as_json)
-        return
-    _check_address_options(address, is_outbound_only)
-    request = create_member(directory, name, address, listen_address, api_address)
+    _check_address_options(address, is_outbound_only, is_light)
+    request = _create_member(directory, name, is_light, address, listen_address, api_address)
     _publish_request(request, directory, None, as_json)
 
 
@@ -73,6 +69,7 @@ def join_by_invitation(
     invitation_text: Annotated[str, typer.Argument(metavar="INVITATION", help="From `roster invite`.")],
     address: AddressOption = None,
     is_outbound_only: OutboundOnlyOption = False,
+    is_light: LightOption = False,
     directory: DirectoryOption = Path(),
     listen_address: ListenAddressOption = None,
     api_address: ApiAddressOption = DEFAULT_API_ADDRESS,
@@ -84,16 +81,20 @@ def join_by_invitation(
     invitation = Invitation.from_text(invitation_text)
     config_file, request_file = directory / CONFIG_FILE_NAME, directory / f"{invitation.name}.request.json"
     if not config_file.exists():
-        _check_address_options(address, is_outbound_only)
-        save_document(
-            create_member(directory, invitation.name, address, listen_address, api_address), request_file
-        )
+        _check_address_options(address, is_outbound_only, is_light)
+        request = _create_member(directory, invitation.name, is_light, address, listen_address, api_address)
+        save_document(request, request_file)
     member = MemberDirectory(config_file)
     if member.identity.name != invitation.name:
         raise ConflictError(
             f"{directory} belongs to {member.identity.name}; the invitation is for {invitation.name}"
         )
-    if address is not None or is_outbound_only:
+    if member.config.light:
+        _check_address_options(address, is_outbound_only, is_light=True)
+        request = member.identity.describe_light_member()
+    elif is_light:
+        raise ConflictError(f"{directory} belongs to a member with a node; join in an empty directory")
+    elif address is not None or is_outbound_only:
         _check_address_options(address, is_outbound_only)
         request = member.create_request(address)
     else:
@@ -110,7 +111,10 @@ def join_by_invitation(
         print("Run the same command again to continue waiting.")
         raise typer.Exit(ExitCode.TIMEOUT)
     print(f"Installed: {describe_roster(roster)}")
-    print("Compare that id with another member's, and start your node with `peermean node run`.")
+    next_step = (
+        "run `peermean session list`" if member.config.light else "start your node with `peermean node run`"
+    )
+    print(f"Compare that id with another member's, and {next_step}.")
 
 
 @app.command("request")
@@ -139,8 +143,23 @@ def rotate_key(
     _publish_update(MemberDirectory(config_file).rotate_key(), is_proposed, output_file, config_file, as_json)
 
 
-def _check_address_options(address: str | None, is_outbound_only: bool) -> None:
-    if (address is None) != is_outbound_only:
+def _create_member(
+    directory: Path,
+    name: str,
+    is_light: bool,
+    address: str | None,
+    listen_address: str | None,
+    api_address: str,
+) -> Record:
+    if is_light:
+        return create_light_member(directory, Identity.generate(name))
+    return create_member(directory, name, address, listen_address, api_address)
+
+
+def _check_address_options(address: str | None, is_outbound_only: bool, is_light: bool = False) -> None:
+    if is_light and (address is not None or is_outbound_only):
+        raise InvalidInputError("a light member takes neither --address nor --outbound-only")
+    if not is_light and (address is None) != is_outbound_only:
         raise InvalidInputError("give either --address HOST:PORT or --outbound-only")
 
 

@@ -20,6 +20,7 @@ from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.light.listing import merge_pages
 from peermean.light.process import LightProcess
+from peermean.light.store import COMPLETE_KEY
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS, PROPAGATION_SECONDS
 from peermean.protocol.engine.owner_api import ConfirmationCallback
@@ -139,8 +140,14 @@ class LightSessions:
         return session, ParsedFile(submission)
 
     async def _settle_locks(self, info: SessionInfo) -> None:
-        """Fetch the outcomes that may release a lock, or may count a lost disk's input for the period."""
+        """Fetch the outcomes that may release a lock, or may count an input that the store lacks.
+
+        A replaced store also charges the topic's latest results to the exposure budget.
+        """
         queries = [SessionListQuery(topic=info.topic, period=info.period, normalize=True)]
+        if not self._store.read(COMPLETE_KEY):
+            limit = self._rosters.latest.policy.session_policy.exposure_budget
+            queries.append(SessionListQuery(min(limit, light.MAX_LISTED_SESSION_COUNT), topic=info.topic))
         for key in self._store.list_keys(_UNSETTLED_PREFIX):
             if key != _UNSETTLED_PREFIX + info.id:
                 queries.append(SessionListQuery(id_prefix=key.removeprefix(_UNSETTLED_PREFIX)))

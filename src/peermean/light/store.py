@@ -5,6 +5,7 @@ import os
 import sqlite3
 import time
 from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 
 from peermean.documents import create_directory
@@ -15,6 +16,8 @@ from peermean.protocol.core.job_guard import JobGuard
 
 STORE_FILE_NAME = "light.sqlite3"
 LOCK_TIMEOUT_SECONDS = 60.0
+COMPLETE_KEY = "light/complete"
+"""Present if the store is as old as the member, so that it has had every request."""
 _PREFIX_RANGE = "key >= ?1 AND key < ?1 || char(1114111)"
 
 
@@ -58,6 +61,12 @@ class LightStore:
 
     def close(self) -> None:
         self._connection.close()
+
+
+def initialize_light_state(directory: Path) -> None:
+    with closing(LightStore(directory)) as store:
+        store.write(COMPLETE_KEY, b"1")
+        store.commit()
 
 
 class LightHost:

@@ -4,6 +4,7 @@ import secrets
 import time
 from collections.abc import Callable
 from functools import partial
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -20,7 +21,7 @@ from peermean.errors import (
 from peermean.membership.changes import RosterChanges
 from peermean.membership.identity import SEED_SIZE
 from peermean.membership.invitations import Invitation, JoinReply
-from peermean.membership.member import Member, validate_name
+from peermean.membership.member import LightMember, Member, Record, convert_record, validate_name
 from peermean.membership.proposals import PROPOSAL_LIFETIME_SECONDS
 from peermean.membership.roster import Roster
 from peermean.node.owner.proposals import get_proposal_component
@@ -32,14 +33,19 @@ INVITATION_LIFETIME_SECONDS = 14 * 86_400
 MAX_INVITATION_COUNT = 4096
 
 _PREFIX = "node/invitation/"
-_request_decoder = msgspec.msgpack.Decoder(Member)
+_request_decoder = msgspec.msgpack.Decoder(dict[str, Any])
 
 
 class _IssuedInvitation(msgspec.Struct, frozen=True, array_like=True):
     guest: Member
     expires_at: float
-    request: Member | None = None
+    full_request: Member | None = None
     proposal_id: bytes = b""
+    light_request: LightMember | None = None
+
+    @property
+    def request(self) -> Record | None:
+        return self.full_request or self.light_request
 
 
 class InvitationService:
@@ -85,14 +91,16 @@ class InvitationService:
 
     def _handle_request(self, guest: Member, data: bytes, send_reply: Callable[[bytes], None]) -> None:
         try:
-            reply = self._answer_request(guest, decode_peer_data(data, _request_decoder, "join request"))
+            reply = self._answer_request(
+                guest, convert_record(decode_peer_data(data, _request_decoder, "join request"))
+            )
         except (UnavailableError, LimitExceededError) as error:
             reply = JoinReply("pending", f"the inviter's node cannot propose yet: {error}")
         except (PeermeanError, ProtocolViolationError) as error:
             reply = JoinReply("refused", str(error))
         self._store.call_when_durable(partial(send_reply, encode(reply)))
 
-    def _answer_request(self, guest: Member, request: Member) -> JoinReply:
+    def _answer_request(self, guest: Member, request: Record) -> JoinReply:
         issued = self._issued.get(guest.name)
         if issued is None or issued.guest != guest or issued.expires_at <= time.time():
             raise ConflictError("the invitation has expired, or a newer one has replaced it")
@@ -112,9 +120,9 @@ class InvitationService:
             tally = component.propose_changes(RosterChanges(added=[request]))
             expires_at = time.time() + PROPOSAL_LIFETIME_SECONDS + INVITATION_LIFETIME_SECONDS
             expires_at = issued.expires_at if issued.request else expires_at
-            self._save_invitation(
-                replace(issued, expires_at=expires_at, request=request, proposal_id=tally.proposal_id)
-            )
+            field = "full_request" if isinstance(request, Member) else "light_request"
+            issued = replace(issued, expires_at=expires_at, proposal_id=tally.proposal_id, **{field: request})
+            self._save_invitation(issued)
         if tally.is_withdrawn:
             self._save_invitation(replace(issued, expires_at=0.0))
             raise ConflictError("the inviter has withdrawn its proposal")
@@ -122,13 +130,14 @@ class InvitationService:
             "pending", f"proposal {tally.proposal_id.hex()[:PROPOSAL_ID_LENGTH]} awaits approvals"
         )
 
-    def _find_first_roster(self, member: Member) -> Roster | None:
+    def _find_first_roster(self, member: Record) -> Roster | None:
         return next((item for item in self._engines.installed_rosters if _lists_key(item, member)), None)
 
 
-def _lists_key(roster: Roster, member: Member) -> bool:
-    index = roster.find_index(member.name)
-    return index is not None and roster.members[index].signing_key == member.signing_key
+def _lists_key(roster: Roster, member: Record) -> bool:
+    if roster.find_index(member.name) is None and roster.find_light_index(member.name) is None:
+        return False
+    return roster.all_members[roster.get_any_index(member.name)].signing_key == member.signing_key
 
 
 def _get_key(name: str) -> str:
