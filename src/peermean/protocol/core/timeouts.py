@@ -45,6 +45,8 @@ LOST_SUMMARY_SECONDS = 2 * SEAL_TIMEOUT_SECONDS
 """After an engine's start, for the summary of an earlier chain to reach F + 1 of its neighbors."""
 ABANDONED_SESSION_SECONDS = 7 * 86_400
 """After its expulsion, for an organizer to close its sessions. They keep their chain from retiring."""
+DISTANT_CLOSE_SECONDS = 90 * 86_400
+"""A `closes_at` that is further ahead does not keep an expelled organizer's session open."""
 
 INPUT_CALL_SECONDS = 20 * IDLE_ROUND_SECONDS
 """For a manual submission or withdrawal to be committed. No shard waits longer for one after the close."""

@@ -24,7 +24,12 @@ from peermean.membership.amendments import RENEWAL, DecidedChange, apply_amendme
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap
-from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, PROPAGATION_SECONDS, SEAL_TIMEOUT_SECONDS
+from peermean.protocol.core.timeouts import (
+    MAX_LAG_SECONDS,
+    OUTAGE_SECONDS,
+    PROPAGATION_SECONDS,
+    SEAL_TIMEOUT_SECONDS,
+)
 from peermean.protocol.lineage.succession import (
     MAX_DEFERRAL_COUNT,
     MAX_RESERVED_COUNT,
@@ -72,9 +77,15 @@ class AmendmentRules:
         self._version = self._services.roster.version + state.continued_count
 
     def find_ready_change(self) -> RosterChange | None:
-        """A seal waits for the announcements that their organizers have made before they knew of it."""
+        """A seal waits for the announcements that their organizers have made before they knew of it.
+
+        After an offline amendment the quorum may never return, so only a session keeps the attempt going.
+        """
         if (change := self._find_change()) is None or not self._is_sealing(change):
             return change
+        is_idle = self._others.find_own_summary() is not None and not self._registry.unfinished
+        if is_idle and self._others.has_known(self._version, OUTAGE_SECONDS):
+            return None
         return change if self._others.has_known(self._version, PROPAGATION_SECONDS) else None
 
     def needs_renewal(self) -> bool:
@@ -98,9 +109,7 @@ class AmendmentRules:
 
     def has_item(self, record: SessionRecord) -> bool:
         """Return whether this member would propose to refuse or to defer the session."""
-        if self._must_refuse(record):
-            return self._eligibility.may_propose(record)
-        return any(self.iterate_deferrals(record))
+        return self._may_propose_refusal(record) or any(self.iterate_deferrals(record))
 
     def may_admit(self, record: SessionRecord) -> bool:
         if self.state.seal is not None:
@@ -148,7 +157,7 @@ class AmendmentRules:
     ) -> RosterItems:
         """`other_records` are the ready sessions that `agenda` lacks. A retry reserves no recent session."""
         change = self.find_ready_change() if has_change else None
-        refused_ids = tuple(item.session_id for item in filter(self._must_refuse, other_records))
+        refused_ids = tuple(item.session_id for item in filter(self._may_propose_refusal, other_records))
         deferrals = (
             next(self.iterate_deferrals(record), None)
             for record in other_records
@@ -204,6 +213,10 @@ class AmendmentRules:
             seal.repeaters + tuple((item.session_id, item.members) for item in consents),
         )
         return replace(state, seal=seal)
+
+    def _may_propose_refusal(self, record: SessionRecord) -> bool:
+        """Beyond its organizer's limit of forks, a session is never refused, but is still deferred."""
+        return self._must_refuse(record) and self._eligibility.may_propose(record)
 
     def _must_refuse(self, record: SessionRecord) -> bool:
         if self.state.seal is None or self._eligibility.find_pending_record(record.session_id) is None:

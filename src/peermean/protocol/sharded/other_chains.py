@@ -7,7 +7,7 @@ import numpy as np
 from peermean.membership.amendments import Amendment
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap
 from peermean.protocol.core.step import Callback
-from peermean.protocol.core.timeouts import ABANDONED_SESSION_SECONDS
+from peermean.protocol.core.timeouts import ABANDONED_SESSION_SECONDS, DISTANT_CLOSE_SECONDS
 from peermean.protocol.lineage.lineage import ClosedSession
 from peermean.protocol.lineage.succession import Deferral
 from peermean.protocol.lineage.summaries import ChainSummary
@@ -81,14 +81,15 @@ class OtherChains:
         return mask
 
     def is_abandoned(self, record: SessionRecord) -> bool:
-        """Return whether only the session's organizer could end it, and has long been expelled."""
-        if (
-            not record.is_open
-            or record.closes_at is not None
-            or not self.find_expelled_mask()[record.organizer]
-        ):
+        """Return whether only the session's organizer could end it soon, and has long been expelled."""
+        if not record.is_open or not self.find_expelled_mask()[record.organizer]:
             return False
         host, key = self.services.host, f"{_EXPELLED_AT_PREFIX}{record.organizer}"
+        if (
+            record.closes_at is not None
+            and record.closes_at < host.get_unix_seconds() + DISTANT_CLOSE_SECONDS
+        ):
+            return False
         if (stored := host.read(key)) is None:
             host.write(key, stored := b"%d" % host.get_unix_seconds())
         return host.get_unix_seconds() - int(stored) > ABANDONED_SESSION_SECONDS
