@@ -25,7 +25,7 @@ Its value holds the amendment, so the same bytes are the delta (`membership/deci
 
 The first plan was to check only whether the changes still apply. That lets a cheater undo an expulsion: two members propose to add X, both proposals
 are approved, one applies, X is expelled, and the other now applies again. So the roster lists the proposals of the last 60 days with their *subjects*, and a proposal
-is void once a later version than its base has changed one of its subjects. The kinds of subjects are separate, and a member's own rotation has none. Otherwise a member
+is void once a later version than its base has changed one of its subjects. The kinds of subjects are separate, and a member's own rotation has only its new keys. Otherwise a member
 could void its expulsion with a new key, the board could with a suspension, and a thief could void the replacement of a stolen key.
 
 ## The board
@@ -46,7 +46,7 @@ allowance is cumulative until a quorum renews it. At 5%, an alliance that replac
 A new member's neighbors must be unknown until its keys are fixed. The commit certificate cannot be the seed, because its collector can try subsets of the votes.
 A threshold signature would need a key generation per version. So the previous version fixes 16 sets of three members with a common neighbor, which sign only an approved proposal.
 With a quarter absent, all 16 are incomplete with a chance of 0.00016. Set `k` waits `20 k` round trips, so normally one graph can result. A coordinator that delays the slot
-can choose among up to 16. With 5% colluders, one of the sets is wholly theirs in 0.16% of the versions, and they can then predict its graph.
+can choose among up to 16. With 5% colluders, one of the sets is wholly theirs in 0.16% of the versions, and they can then predict its graph. The roster's ID covers the seed, so that [nobody can choose the sets](roster-review.md).
 
 ## Spreading
 
