@@ -57,7 +57,7 @@ These were only read:
 ## What held
 
 - **Turnover in the simulator.** `tests/protocol/amendments/test_turnover_runs.py` has 16 members and 4 amendments per run: additions, expulsions, suspensions, rotations, replaced keys and policies.
-  Three members are off, cut off, restored or emptied, and all forget their locks. Its first 16 seeds found fault 8, and 38 seeds passed after that fix.
+  Three members are off, cut off, restored or emptied, and all forget their locks. Three of its first seeds found fault 8, and 38 seeds passed after that fix.
 - **Cheaters.** Two of 12 members ran each of 17 strategies during a policy change and their own expulsion. Every count and mean was right. An amendment took 1.3 s, or up to 12 s under a slow, stalling or censoring coordinator.
 - **Proposals.** 1,496 random valid ones gave valid rosters, and about 9,000 malformed ones raised only `InvalidInputError`.
 - **An upgrade.** A cluster of 0.4.0 with open sessions in three versions expelled a member by a proposal, and dropped only its inputs.
