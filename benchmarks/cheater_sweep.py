@@ -8,8 +8,8 @@ maximal  A maximal placement of 2 cheaters per neighborhood; consecutive session
 paused   5% cheaters and 5% members that pause after their submissions; concurrent sessions.
 excess   3 or 4 cheaters around one center, which is beyond the fault bound. Nothing counts as a failure.
 
-The sessions run on the sharded engine in the simulator, or with --processes on a local cluster of the
-selected engine. The exit status is 1 if a promise does not hold.
+The sessions run in the simulator, or with --processes on a local cluster.
+The exit status is 1 if a promise does not hold.
 """
 
 import argparse

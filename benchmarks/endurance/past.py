@@ -20,7 +20,6 @@ from peermean.node.archive.archiver import Archiver
 from peermean.node.node import SOFTWARE_VERSION
 from peermean.node.owner.result_figures import STORED_PERIOD_COUNT, FigureCache
 from peermean.node.runtime.host import NodeHost
-from peermean.protocol.chain.base import NumberedDecision
 from peermean.protocol.chain.checkpoint import Checkpoint, SequenceRange
 from peermean.protocol.consensus.decision import Decision, compute_value_digest, compute_vote_statement
 from peermean.protocol.consensus.messages import Phase
@@ -35,6 +34,7 @@ from peermean.protocol.sessions.outcome import Outcome, describe_outcome
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry
 from peermean.protocol.sessions.submissions import SubmissionStore
+from peermean.protocol.sharded.chain import NumberedDecision
 from peermean.protocol.sharded.values import Agenda, SlotValue
 from peermean.statistics.repeats.differencing import summarize_submission
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec, decode_spec, encode_spec

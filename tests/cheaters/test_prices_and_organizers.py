@@ -11,7 +11,7 @@ from peermean.protocol.core.frames import Direct, encode
 from peermean.protocol.core.slots import MANIFEST_ROLE, compute_consensus_id
 from peermean.protocol.phases.certification.messages import ResultAnnouncement
 from peermean.protocol.phases.prices.phase import PRICES_ROLE, WITHHELD_PRICES, PriceAgreement
-from peermean.protocol.sharded.engine import ShardedEngine
+from peermean.protocol.sharded.engine import Engine
 from peermean.statistics.layout import Layout
 from peermean.testing.cheater_trial import Trial
 from peermean.testing.cheaters import ATTACK_COUNTER, trials
@@ -122,7 +122,7 @@ def test_close_that_reaches_only_three_members_loses_no_acknowledged_input():
     assert {member for member, call in calls.items() if call.is_acknowledged} <= set(counted)
 
 
-class CertificateReplayer(ShardedEngine):
+class CertificateReplayer(Engine):
     """Announces each result certificate of a slot in the slot's other runs."""
 
     has_replayed = False

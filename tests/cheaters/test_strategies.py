@@ -6,7 +6,7 @@ import pytest
 
 from peermean.errors import InvalidInputError
 from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
-from peermean.protocol.sharded.engine import ShardedEngine
+from peermean.protocol.sharded.engine import Engine
 from peermean.testing import cheaters
 from peermean.testing.cheater_trial import Trial
 from peermean.testing.cheaters import (
@@ -48,7 +48,7 @@ def test_every_released_name_selects_a_cheater_and_every_module_has_a_name():
     assert {name for name in modules if name[0] != "-"} == {*CLUSTER_STRATEGIES, "trials"} - {
         *STRATEGY_ALIASES
     }
-    assert all(issubclass(get_engine_class(strategy), ShardedEngine) for strategy in CLUSTER_STRATEGIES)
+    assert all(issubclass(get_engine_class(strategy), Engine) for strategy in CLUSTER_STRATEGIES)
 
 
 def test_unknown_strategy_is_rejected_with_the_choices():

@@ -4,7 +4,7 @@ from collections import defaultdict
 
 import pytest
 
-from peermean.protocol.sharded.engine import ShardedEngine
+from peermean.protocol.sharded.engine import Engine
 from peermean.testing.engine_adapter import describe_frame
 from peermean.testing.fault_injector import FaultInjector, list_record_kinds
 from peermean.testing.fault_schedule import Fault, Incident
@@ -15,7 +15,7 @@ from peermean.testing.simulator import Simulation
 MEMBERS = tuple(range(9))
 
 
-class RecordingEngine(ShardedEngine):
+class RecordingEngine(Engine):
     def start(self):
         self.received_frames, self.lost_peers = defaultdict(list), []
         super().start()

@@ -16,7 +16,7 @@ from benchmarks.alternatives.histogram_means.layout import VARIANTS, HistogramPl
 from benchmarks.burst import checks
 from peermean.node.runtime.engine_selection import ENGINE_VARIABLE
 from peermean.protocol.instance import session_part
-from peermean.protocol.sharded.engine import ShardedEngine as ShardedEngine
+from peermean.protocol.sharded.engine import Engine as Engine
 from peermean.statistics.plan import Plan
 
 ENCODING = os.environ["ENCODING"]
@@ -51,10 +51,10 @@ def list_bound_failures(market, result, outcome, strategies, revisions):
     return failures
 
 
-session_part.Plan = create_plan  # Each node imports this module to get `ShardedEngine`.
+session_part.Plan = create_plan  # Each node imports this module to get `Engine`.
 
 if __name__ == "__main__":
-    os.environ[ENGINE_VARIABLE] = f"{__spec__.name}:ShardedEngine"
+    os.environ[ENGINE_VARIABLE] = f"{__spec__.name}:Engine"
     if ENCODING != "bands":
         checks._list_failures = list_bound_failures
     sys.argv.append("--rush-rate=0")  # The check of the bounds knows no corrections.

@@ -26,7 +26,7 @@ from peermean.kernel_cache import import_kernels
 from peermean.node.runtime.roster_watcher import RosterWatcher
 
 if TYPE_CHECKING:
-    from peermean.protocol.engine.base import BaseEngine
+    from peermean.protocol.sharded.engine import Engine
 
 PRELOADED_MODULES = (
     "peermean.statistics.validation",
@@ -60,7 +60,7 @@ def launch_nodes(directory: Path, names: set[str]) -> None:
             os.wait()
 
 
-def _get_engine_class(strategy: str | None) -> type["BaseEngine"]:
+def _get_engine_class(strategy: str | None) -> type["Engine"]:
     if strategy is None:
         from peermean.node.runtime.engine_selection import load_engine_class
 
@@ -70,7 +70,7 @@ def _get_engine_class(strategy: str | None) -> type["BaseEngine"]:
     return get_engine_class(strategy)
 
 
-def _fork_node(node: ClusterNode, engine_class: type["BaseEngine"], rosters: RosterWatcher) -> int:
+def _fork_node(node: ClusterNode, engine_class: type["Engine"], rosters: RosterWatcher) -> int:
     # The child inherits the locked descriptor and holds it until it exits.
     with node.pid_file.open("w") as pid_file:
         fcntl.flock(pid_file, fcntl.LOCK_EX)
@@ -81,7 +81,7 @@ def _fork_node(node: ClusterNode, engine_class: type["BaseEngine"], rosters: Ros
     return pid
 
 
-def _run_child(node: ClusterNode, engine_class: type["BaseEngine"], rosters: RosterWatcher) -> NoReturn:
+def _run_child(node: ClusterNode, engine_class: type["Engine"], rosters: RosterWatcher) -> NoReturn:
     from peermean.node.process import run_node
 
     exit_code = 1

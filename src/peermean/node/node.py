@@ -34,7 +34,7 @@ from peermean.node.runtime.roster_copies import RosterCopyStore
 from peermean.node.runtime.roster_watcher import RosterWatcher
 from peermean.node.runtime.state_loss import list_loss_warnings
 from peermean.node.runtime.store_warnings import list_store_warnings
-from peermean.protocol.engine.base import BaseEngine
+from peermean.protocol.sharded.engine import Engine
 from peermean.storage.database import Database
 from peermean.storage.store import Store
 from peermean.storage.store_format import CorruptionError
@@ -57,7 +57,7 @@ class Node:
         identity: Identity,
         roster_watcher: RosterWatcher,
         database: Database,
-        engine_class: type[BaseEngine],
+        engine_class: type[Engine],
         on_corruption: Callable[[CorruptionError], None],
     ) -> None:
         self.config = config

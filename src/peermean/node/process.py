@@ -35,7 +35,7 @@ from peermean.node.runtime.memory import configure_allocator, configure_garbage_
 from peermean.node.runtime.roster_watcher import RosterWatcher
 from peermean.node.runtime.scheduler import configure_thread_switching
 from peermean.protocol.core.job_guard import AbortHistory
-from peermean.protocol.engine.base import BaseEngine
+from peermean.protocol.sharded.engine import Engine
 from peermean.storage.database import quarantine_database
 from peermean.storage.migrations import open_database
 from peermean.storage.store import Store
@@ -53,7 +53,7 @@ logger = logging.getLogger(__name__)
 
 def run_node(
     config: NodeConfig,
-    engine_class: type[BaseEngine] | None = None,
+    engine_class: type[Engine] | None = None,
     roster_watcher: RosterWatcher | None = None,
 ) -> None:
     """Run a node until it receives a signal. A launcher passes a `roster_watcher` that it has loaded."""
@@ -95,7 +95,7 @@ async def _fetch_lost_results(node: Node) -> None:
 
 class _Supervisor:
     def __init__(
-        self, config: NodeConfig, identity: Identity, rosters: RosterWatcher, engine_class: type[BaseEngine]
+        self, config: NodeConfig, identity: Identity, rosters: RosterWatcher, engine_class: type[Engine]
     ) -> None:
         self._config = config
         self._tls_context = create_api_tls_context(config)

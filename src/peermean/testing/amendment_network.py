@@ -16,10 +16,9 @@ from peermean.node.runtime.batches import ROSTER_TAG_SIZE, get_roster_tag
 from peermean.node.runtime.host import get_key_prefix
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
-from peermean.protocol.engine.base import BaseEngine
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.lineage.roster_exchange import ROSTER_EXCHANGE_TAG
-from peermean.protocol.sharded.engine import ShardedEngine
+from peermean.protocol.sharded.engine import Engine
 from peermean.protocol.sharded.engine_set import EngineSet
 from peermean.storage.store import NEW_MEMBER_KEY
 from peermean.testing.simulated_node import SimulatedHost, SimulatedNode
@@ -66,11 +65,11 @@ class SimulatedMember(EngineSet):
         self._simulation = simulation
         self._address = simulation.addresses[identity.name]
         self._host = cast(SimulatedHost, host)
-        self._engines_by_tag: dict[bytes, BaseEngine] = {}
+        self._engines_by_tag: dict[bytes, Engine] = {}
         self._dropped_senders: set[int] = set()
-        super().__init__(identity, simulation.member_classes.get(self._address, ShardedEngine))
+        super().__init__(identity, simulation.member_classes.get(self._address, Engine))
 
-    def find_engine(self, session_id: str) -> BaseEngine | None:
+    def find_engine(self, session_id: str) -> Engine | None:
         key = bytes.fromhex(session_id)
         return next((item for item in self.engines if item.lifecycle.registry.get_record(key)), None)
 
@@ -142,7 +141,7 @@ class SimulatedMember(EngineSet):
     def _create_host(self, roster: Roster) -> Host:
         return cast(Host, _VersionHost(self._host, roster, self._simulation.addresses))
 
-    def _run_engine(self, engine: BaseEngine, is_first_run: bool) -> None:
+    def _run_engine(self, engine: Engine, is_first_run: bool) -> None:
         self._engines_by_tag[get_roster_tag(engine.services.roster)] = engine
         engine.start()
         senders, self._dropped_senders = self._dropped_senders, set()
@@ -157,7 +156,7 @@ class AmendingSimulation(Simulation):
         self,
         member_count: int,
         seed: int,
-        member_classes: Mapping[int, type[BaseEngine]] | None = None,
+        member_classes: Mapping[int, type[Engine]] | None = None,
         organizer_count: int = 2,
     ) -> None:
         self.member_classes = dict(member_classes or {})
@@ -165,7 +164,7 @@ class AmendingSimulation(Simulation):
         self.roster_directories: list[list[Roster]] = []
         """Per member. Like the real directory, it survives the loss of the member's disk."""
         self.roster_violation_count = 0
-        self._member_class = cast(type[BaseEngine], partial(SimulatedMember, self))
+        self._member_class = cast(type[Engine], partial(SimulatedMember, self))
         super().__init__(member_count, seed, organizer_count=organizer_count, engine_class=self._member_class)
 
     def _start_nodes(self) -> None:

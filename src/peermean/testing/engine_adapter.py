@@ -13,10 +13,10 @@ from peermean.protocol.core.frames import BaseFrame, Direct, Frame, Gossip, Rela
 from peermean.protocol.core.quorum import get_leader
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_rotation_seed
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.engine.base import BaseEngine
 from peermean.protocol.instance.endpoint import MESSAGE_TYPES, decode_message
+from peermean.protocol.sharded.engine import Engine
 from peermean.protocol.sharded.result_run import ResultRun
-from peermean.protocol.sharded.slot import ShardedSlot
+from peermean.protocol.sharded.slot import Slot
 from peermean.testing.history import History
 
 LARGE_ALLIANCE_THRESHOLDS = {
@@ -54,7 +54,7 @@ def find_component_type(data: bytes) -> type[BaseFrame] | None:
         return None
 
 
-def list_frame_type_names(engine: BaseEngine) -> list[str]:
+def list_frame_type_names(engine: Engine) -> list[str]:
     types = {*get_args(Frame), *MESSAGE_TYPES, *engine._control_handlers} - {Direct, Gossip, Relayed}
     return sorted(kind.__name__ for kind in types)
 
@@ -74,11 +74,11 @@ def describe_frame(data: bytes) -> FrameDescription:
     return FrameDescription(type(content).__name__, subject_id)
 
 
-def list_consensus_ids(engine: BaseEngine) -> list[bytes]:
+def list_consensus_ids(engine: Engine) -> list[bytes]:
     return [slot.context.consensus_id for slot in engine.chain.slots.values()]
 
 
-def has_unverified_disk(engine: BaseEngine) -> bool:
+def has_unverified_disk(engine: Engine) -> bool:
     return engine.services.rollback_detector.loss_cause == "unverified-disk"
 
 
@@ -101,7 +101,7 @@ class DecisionRecorder:
         self._history = history
         self._recorded: set[object] = set()
 
-    def inspect_engine(self, engine: BaseEngine) -> None:
+    def inspect_engine(self, engine: Engine) -> None:
         for slot in engine.chain.slots.values():
             if slot.decided is not None and slot not in self._recorded:
                 self._recorded.add(slot)
@@ -111,7 +111,7 @@ class DecisionRecorder:
                     self._recorded.add(run)
                     self._record_results(run)
 
-    def _record_slot(self, slot: ShardedSlot) -> None:
+    def _record_slot(self, slot: Slot) -> None:
         name = f"slot {slot.number}"
         self._history.record_decision("", f"value of {name}", encode(slot.decided), name)
         for session_id in slot.session_ids:

@@ -5,7 +5,6 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import cache, lru_cache, partial
 
-from peermean.protocol.sharded.engine import ShardedEngine
 from peermean.storage.store_format import StorageError
 from peermean.testing.engine_adapter import (
     describe_frame,
@@ -39,7 +38,7 @@ def get_record_kind(key: str) -> str:
 @cache
 def list_record_kinds() -> tuple[str, ...]:
     """Return the kinds that one member writes during a session, each up to MAX_OCCURRENCE times."""
-    simulation = Simulation(member_count=9, seed=0, engine_class=ShardedEngine)
+    simulation = Simulation(member_count=9, seed=0)
     counts: Counter[tuple[int, str]] = Counter()
     simulation.write_listeners.append(lambda member, key: counts.update([(member, get_record_kind(key))]))
     session = FreightSession(simulation, 0, 1, dense=True, mode="protected")

@@ -21,7 +21,7 @@ from typing import Any
 
 from peermean.membership.roster import Roster
 from peermean.protocol.core.slots import MANIFEST_ROLE
-from peermean.protocol.engine.base import BaseEngine
+from peermean.protocol.sharded.engine import Engine
 from peermean.testing.cheaters import (
     ATTACK_COUNTER,
     COORDINATOR_STRATEGIES,
@@ -134,7 +134,7 @@ class FaultRun:
         self.injector = FaultInjector(self.simulation, self.history)
         self._trace = hashlib.sha256()
         self.simulation.frame_listeners.append(self._hash_frame)
-        self._unverified_engines: set[BaseEngine] = set()
+        self._unverified_engines: set[Engine] = set()
         if options.excess_disk_count:
             self.simulation.engine_listeners.append(self._record_unverified_disk)
         common_seconds = draw_log_uniform(generator, *CLOSE_RANGE_SECONDS)
@@ -247,7 +247,7 @@ class FaultRun:
                 return
             simulation.run_for(POLL_SECONDS)
 
-    def _record_unverified_disk(self, engine: BaseEngine) -> None:
+    def _record_unverified_disk(self, engine: Engine) -> None:
         """With more than F lost witnesses, a member cannot check its disk, and treats it as an old one."""
         if has_unverified_disk(engine) and engine not in self._unverified_engines:
             self._unverified_engines.add(engine)

@@ -18,10 +18,8 @@ from msgspec import inspect
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.protocol.core.frames import BaseFrame, Direct, Frame, Gossip, Relayed, decode_frame, encode
 from peermean.protocol.delivery.relay import MAX_HOPS
-from peermean.protocol.engine.base import BaseEngine
-from peermean.protocol.entry.channel import EncryptedChannel
 from peermean.protocol.instance.endpoint import MESSAGE_TYPES
-from peermean.protocol.sharded.engine import ShardedEngine
+from peermean.protocol.sharded.engine import Engine
 from peermean.statistics.spec import Constraint, Objective
 from peermean.testing.cheaters.corrupt_frames import EXTREME_INTEGERS, corrupt_value
 from peermean.testing.engine_adapter import find_component_type
@@ -67,8 +65,8 @@ class FrameFuzzer:
         self._corpus: defaultdict[tuple[Any, ...], list[_RecordedFrame]] = defaultdict(list)
         """By tags, and by whether one of the senders has sent the frame."""
         engine = self.simulation.nodes[0].engine
-        channel = _find_channel(engine)
-        self._secret_types = list(channel._handlers) if channel else []
+        channel = engine.chain.pipeline.entry.channel
+        self._secret_types = list(channel._handlers)
         self._types = list(
             dict.fromkeys(
                 [*typing.get_args(Frame), *engine._control_handlers, *self._secret_types, *MESSAGE_TYPES]
@@ -110,8 +108,7 @@ class FrameFuzzer:
         assert set(session.list_counted(result)).issuperset(honest_members), result.excluded
 
     def _record_secrets(self, member: int) -> None:
-        if (channel := _find_channel(self.simulation.nodes[member].engine)) is None:
-            return
+        channel = self.simulation.nodes[member].engine.chain.pipeline.entry.channel
         send_encrypted = channel.send_encrypted
 
         def send_recorded(peer: int, frame: BaseFrame) -> None:
@@ -161,8 +158,7 @@ class FrameFuzzer:
         self.phase_counts[self._get_phase(receiver)] += 1
         # A receiver would otherwise ignore the sender, or read its frame in another phase.
         node.engine.router.violation_counts.clear()
-        if isinstance(node.engine, ShardedEngine):
-            node.engine.chain.pipeline.entry.guard._violation_counts.clear()
+        node.engine.chain.pipeline.entry.guard._violation_counts.clear()
         receive = partial(node.engine.receive_frames, sender, [data])
         self._is_injecting = True  # Replies trigger no injections, so the run is finite.
         node.execute(node.host, partial(_receive_secret, node.engine, sender, data) if is_secret else receive)
@@ -219,15 +215,11 @@ class FrameFuzzer:
         return value
 
 
-def _find_channel(engine: BaseEngine) -> EncryptedChannel | None:
-    return engine.chain.pipeline.entry.channel if isinstance(engine, ShardedEngine) else None
-
-
-def _receive_secret(engine: BaseEngine, sender: int, plaintext: bytes) -> None:
-    if channel := _find_channel(engine):
-        with suppress(ProtocolViolationError):
-            frame = decode_peer_data(plaintext, channel._decoder, "encrypted frame")
-            channel._handlers[type(frame)](sender, frame)
+def _receive_secret(engine: Engine, sender: int, plaintext: bytes) -> None:
+    channel = engine.chain.pipeline.entry.channel
+    with suppress(ProtocolViolationError):
+        frame = decode_peer_data(plaintext, channel._decoder, "encrypted frame")
+        channel._handlers[type(frame)](sender, frame)
 
 
 def _is_original(data: bytes) -> bool:

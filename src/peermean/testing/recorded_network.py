@@ -1,4 +1,4 @@
-"""A sharded network with a `RequestRecord` per session. It also records every vote and decision."""
+"""A network with a `RequestRecord` per session. It also records every vote and decision."""
 
 import json
 from collections.abc import Callable, Collection

@@ -1,10 +1,10 @@
-"""A simulated alliance of sharded engines, whose owners' requests and answers the history checker records."""
+"""A simulated alliance whose owners' requests and answers the history checker records."""
 
 import json
 from collections.abc import Collection, Iterable, Mapping
-from typing import Any, cast
+from typing import Any
 
-from peermean.protocol.sharded.engine import ShardedEngine
+from peermean.protocol.sharded.engine import Engine
 from peermean.protocol.status import SessionStatus
 from peermean.statistics.spec import decode_spec
 from peermean.statistics.submission import Submission
@@ -27,7 +27,7 @@ class ShardedNetwork:
         self,
         member_count: int,
         seed: int,
-        engines: Mapping[int, type[ShardedEngine]] | None = None,
+        engines: Mapping[int, type[Engine]] | None = None,
         strategies: Mapping[int, str] | None = None,
         **options: Any,
     ) -> None:
@@ -36,14 +36,14 @@ class ShardedNetwork:
         classes = {member: get_engine_class(name) for member, name in strategies.items()} | dict(
             engines or {}
         )
-        simulation = Simulation(member_count, seed, cheaters=classes, engine_class=ShardedEngine, **options)
+        simulation = Simulation(member_count, seed, cheaters=classes, **options)
         self.simulation, self.roster = simulation, simulation.roster
         self.history = History(self.roster, strategies, simulation.identities)
         self.client = SimulatedClient(simulation, self.history)
         self.markets: dict[str, Market] = {}
 
-    def get_engine(self, member: int) -> ShardedEngine:
-        return cast(ShardedEngine, self.simulation.nodes[member].engine)
+    def get_engine(self, member: int) -> Engine:
+        return self.simulation.nodes[member].engine
 
     def get_status(self, member: int, session_id: str) -> SessionStatus:
         return self.get_engine(member).owner.get_status(session_id)

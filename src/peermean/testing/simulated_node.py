@@ -16,8 +16,8 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.node.runtime.batches import MAX_ENGINE_FRAME_SIZE
 from peermean.protocol.core.job_guard import AbortHistory, JobGuard
-from peermean.protocol.engine.base import BaseEngine
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
+from peermean.protocol.sharded.engine import Engine
 from peermean.storage.store_format import StorageError
 from peermean.testing.resources import Machine, Resources
 
@@ -39,7 +39,7 @@ class Environment(Protocol):
     now_seconds: float
     write_listeners: list[Callable[[int, str], None]]
     commit_listeners: list[Callable[[int, list[str]], None]]
-    engine_listeners: list[Callable[[BaseEngine], None]]
+    engine_listeners: list[Callable[[Engine], None]]
 
     def call_later(self, delay_seconds: float, callback: Callback) -> None: ...
 
@@ -173,7 +173,7 @@ class SimulatedNode:
     """One member. Tests may replace `disk` while it is crashed, to simulate an old or empty disk."""
 
     def __init__(
-        self, simulation: Environment, index: int, engine_class: type[BaseEngine], machine: Machine | None
+        self, simulation: Environment, index: int, engine_class: type[Engine], machine: Machine | None
     ) -> None:
         self.index = index
         self.engine_class = engine_class
@@ -198,7 +198,7 @@ class SimulatedNode:
         self.sent_bytes = 0
         self.is_paused = False
         self.host: SimulatedHost | None = None
-        self.engine: BaseEngine
+        self.engine: Engine
         self._simulation = simulation
         self._backlog: list[tuple[SimulatedHost, Callback]] = []
         self._is_busy = False

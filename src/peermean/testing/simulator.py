@@ -17,8 +17,8 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Policy, Roster, create_local_roster
 from peermean.network.limits import TransportLimits
 from peermean.node.runtime.engine_selection import load_engine_class
-from peermean.protocol.engine.base import BaseEngine
 from peermean.protocol.sessions.outcome import compute_result
+from peermean.protocol.sharded.engine import Engine
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
@@ -69,12 +69,12 @@ class Simulation:
         member_count: int,
         seed: int,
         degree: int = 8,
-        cheaters: Mapping[int, type[BaseEngine]] | None = None,
+        cheaters: Mapping[int, type[Engine]] | None = None,
         roster_seed: int = 0,
         max_delay_seconds: float = 0.005,
         organizer_count: int = 1,
         resources: Resources = UNLIMITED_RESOURCES,
-        engine_class: type[BaseEngine] | None = None,
+        engine_class: type[Engine] | None = None,
     ) -> None:
         self.engine_class = engine_class or load_engine_class()
         self.resources = resources
@@ -94,7 +94,7 @@ class Simulation:
         """Called with the member and the key of every write that is queued."""
         self.commit_listeners: list[Callable[[int, list[str]], None]] = []
         """Called with the member and the written keys of every commit, before the engine learns of it."""
-        self.engine_listeners: list[Callable[[BaseEngine], None]] = []
+        self.engine_listeners: list[Callable[[Engine], None]] = []
         """Called after every event and job that an engine has handled."""
         self._drop_filters: dict[FrameFilter, set[tuple[int, int]]] = {}
         """Each with the links on which it has dropped a frame."""

@@ -25,7 +25,6 @@ from peermean.protocol.entry.channel import EncryptedChannel
 from peermean.protocol.entry.distribution import Distribution
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.entry.prekey_store import SECRET_PREFIX
-from peermean.protocol.sharded.engine import ShardedEngine
 from peermean.protocol.summation.component import SummationComponent
 from peermean.protocol.summation.frames import SummationPayloads
 from peermean.testing.scenario import FreightSession
@@ -95,7 +94,7 @@ class Dealing:
 
 
 class Recording:
-    """A simulation of sharded engines. Install any patch of a positive control first."""
+    """A recorded simulation. Install any patch of a positive control first."""
 
     def __init__(self, monkeypatch, member_count, seed=1, **options):
         self.dealings, self.sessions = [], {}
@@ -114,7 +113,7 @@ class Recording:
         observe_calls(monkeypatch, EncryptedChannel, "send_encrypted", self._record_encrypted_frame)
         observe_calls(monkeypatch, Tunnel, "send_frame", self._record_tunneled_frame)
         observe_calls(monkeypatch, SummationComponent, "_set_summands", self._record_summands)
-        self.simulation = Simulation(member_count, seed, engine_class=ShardedEngine, **options)
+        self.simulation = Simulation(member_count, seed, **options)
         self.simulation.frame_listeners.append(lambda *item: self.frames[item[:2]].append(item[2]))
         self.roster, self.members = self.simulation.roster, range(member_count)
         self.assignment = self.roster.shard_assignment

@@ -1,4 +1,4 @@
-"""Frame filters and queries for the tests of the sharded engine."""
+"""Frame filters and queries for the tests of the engine."""
 
 from peermean.protocol.core.frames import Direct, Gossip, Relayed
 from peermean.protocol.instance.endpoint import decode_message

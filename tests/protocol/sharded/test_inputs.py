@@ -1,4 +1,4 @@
-"""The owner's requests in the sharded engine: their answers, `input_state`, the locks and the exposure."""
+"""The owner's requests: their answers, `input_state`, the locks and the exposure."""
 
 import itertools
 
@@ -6,13 +6,13 @@ import pytest
 
 from peermean.errors import ConflictError, LimitExceededError, UnavailableError
 from peermean.protocol.core.slots import compute_consensus_id
+from peermean.protocol.engine.status import UNKNOWN_INPUT_REASON
 from peermean.protocol.entry.submitter import Submitter
 from peermean.protocol.register.attempts import WriteResult
 from peermean.protocol.sessions.exposure import StandingRequest
-from peermean.protocol.sharded.chain import ShardedChain
+from peermean.protocol.sharded.chain import Chain
 from peermean.protocol.sharded.inputs import AUTOMATIC_RETRY_SECONDS
-from peermean.protocol.sharded.owner_api import UNKNOWN_INPUT_REASON
-from peermean.protocol.sharded.slot import ShardedSlot
+from peermean.protocol.sharded.slot import Slot
 from peermean.statistics.repeats.differencing import summarize_submission
 from peermean.testing.sharded_network import ShardedNetwork
 from tests.protocol.sharded.support import (
@@ -310,14 +310,14 @@ def test_period_lock_follows_the_register_after_a_lost_disk(network, is_empty, i
 @pytest.mark.parametrize("has_later_decision", [False, True])
 def test_empty_disk_shows_pending_while_it_lacks_the_admission(network, has_later_decision, monkeypatch):
     session_id = network.open_session()
-    monkeypatch.setattr(ShardedSlot, "add_totals", lambda *_: None)
+    monkeypatch.setattr(Slot, "add_totals", lambda *_: None)
     network.close_session(session_id)
     network.simulation.run_for(1)
     network.open_session([0])
-    read_decision, head_number = ShardedChain.read_decision, network.get_engine(0).chain.head.number
+    read_decision, head_number = Chain.read_decision, network.get_engine(0).chain.head.number
     latest_id = compute_consensus_id(network.roster, head_number - 1)
     monkeypatch.setattr(
-        ShardedChain,
+        Chain,
         "read_decision",
         lambda chain, _: read_decision(chain, latest_id) if has_later_decision else None,
     )

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.announcement import sign_announcement
-from peermean.protocol.sharded.owner_api import ShardedOwnerApi
 from peermean.protocol.sharded.slot import REPEAT_REASON
 from peermean.statistics.spec import encode_spec
 from peermean.testing.sharded_network import ShardedNetwork
@@ -23,7 +23,7 @@ FIRST_MEMBERS, SECOND_MEMBERS = list(range(6)), list(range(5, 12))
 @pytest.fixture(autouse=True)
 def ignore_own_registers(monkeypatch):
     """A member that reads its registers refuses the second input itself."""
-    monkeypatch.setattr(ShardedOwnerApi, "_check_lost_inputs", lambda *_: None)
+    monkeypatch.setattr(OwnerApi, "_restore_period_locks", lambda *_: None)
 
 
 def open_overlapping_sessions(mode="protected", allow_repeat=False, first_members=FIRST_MEMBERS):

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
+from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.register.session_registers import SessionRegisters
 from peermean.protocol.register.versions import NO_VERSION
 from peermean.protocol.sharded.counted_members import CountedMembers
-from peermean.protocol.sharded.owner_api import ShardedOwnerApi
 from peermean.protocol.summation.lane_stages import LaneStages
 from peermean.testing.recorded_network import RecordedNetwork
 
@@ -65,7 +65,7 @@ def test_omitted_request_is_reported(network, monkeypatch, request_kind, is_plan
 
 @pytest.mark.parametrize("is_planted", [False, True])
 def test_member_that_counts_twice_is_reported(network, monkeypatch, is_planted):
-    monkeypatch.setattr(ShardedOwnerApi, "_check_lost_inputs", lambda *_: None)
+    monkeypatch.setattr(OwnerApi, "_restore_period_locks", lambda *_: None)
     open_session(network, MEMBERS[: MEMBER + 1])
     for member in (MEMBER - 1, MEMBER):
         network.replace_disk(member, {})

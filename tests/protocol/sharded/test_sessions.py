@@ -1,4 +1,4 @@
-"""Sessions of the sharded engine without faults, from the announcement to the deletion of the shares."""
+"""Sessions without faults, from the announcement to the deletion of the shares."""
 
 import pytest
 

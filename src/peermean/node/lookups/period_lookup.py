@@ -113,7 +113,7 @@ class PeriodLookup:
                 self._check_withdrawal_known(item)
         for other_version in () if counting_ids or is_correction else self._engines.versions:
             if other_version is not version:
-                other_version.engine.owner.check_lost_guest_entries(record.compute_period_digest())
+                other_version.engine.owner.restore_period_locks(record.compute_period_digest())
 
     def _is_checked_by_chain(self, version: RosterEngine) -> bool:
         """Whether the manifest drops a counted member anyway. The lookup then only spares it a vain input."""

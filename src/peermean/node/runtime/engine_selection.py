@@ -3,13 +3,13 @@
 import os
 import pkgutil
 
-from peermean.protocol.engine.base import BaseEngine
+from peermean.protocol.sharded.engine import Engine
 
 ENGINE_VARIABLE = "PEERMEAN_TEST_ENGINE"
 """Names another class, so that tests and benchmarks can compare designs."""
-DEFAULT_ENGINE = "peermean.protocol.sharded.engine:ShardedEngine"
+DEFAULT_ENGINE = "peermean.protocol.sharded.engine:Engine"
 
 
-def load_engine_class() -> type[BaseEngine]:
-    engine_class: type[BaseEngine] = pkgutil.resolve_name(os.environ.get(ENGINE_VARIABLE, DEFAULT_ENGINE))
+def load_engine_class() -> type[Engine]:
+    engine_class: type[Engine] = pkgutil.resolve_name(os.environ.get(ENGINE_VARIABLE, DEFAULT_ENGINE))
     return engine_class

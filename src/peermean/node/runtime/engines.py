@@ -28,10 +28,10 @@ from peermean.node.runtime.scheduler import Scheduler
 from peermean.node.runtime.session_log import SessionLog
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
-from peermean.protocol.engine.base import BaseEngine
 from peermean.protocol.lineage.roster_exchange import ROSTER_EXCHANGE_TAG
 from peermean.protocol.liveness.rollback_detector import RESTORED_KEY
 from peermean.protocol.sessions.outcome import StatisticsListener
+from peermean.protocol.sharded.engine import Engine
 from peermean.protocol.sharded.engine_set import STARTED_KEY as STARTED_KEY
 from peermean.protocol.sharded.engine_set import EngineSet
 from peermean.protocol.status import LossCause, SessionStatus
@@ -54,7 +54,7 @@ class RosterEngine:
     """A running engine and its roster."""
 
     roster: Roster
-    engine: BaseEngine
+    engine: Engine
     transition: RosterTransition | None = None
     """Set once a later version is installed."""
     is_first_run: bool = False
@@ -109,7 +109,7 @@ class EngineGroup(EngineSet):
         identity: Identity,
         listen_address: str | None,
         store: Store,
-        engine_class: type[BaseEngine],
+        engine_class: type[Engine],
     ) -> None:
         super().__init__(identity, engine_class)
         self.own_name = identity.name
@@ -237,7 +237,7 @@ class EngineGroup(EngineSet):
             return False
         return self.store.read(get_key_prefix(previous) + RESTORED_KEY) is None
 
-    def _run_engine(self, engine: BaseEngine, is_first_run: bool) -> None:
+    def _run_engine(self, engine: Engine, is_first_run: bool) -> None:
         roster = engine.services.roster
         engine.owner.add_status_listener(
             lambda key: self.session_log.log_change(engine.owner.get_status(key))

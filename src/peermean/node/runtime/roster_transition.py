@@ -21,8 +21,8 @@ from collections.abc import Iterator
 from peermean.errors import ConflictError, InvalidInputError
 from peermean.membership.policy import Policy
 from peermean.membership.roster import Roster
-from peermean.protocol.engine.base import BaseEngine
 from peermean.protocol.sessions.registry import SessionRecord
+from peermean.protocol.sharded.engine import Engine
 from peermean.statistics.policy import check_policy
 
 TRANSITION_SECONDS = 7 * 86_400
@@ -62,7 +62,7 @@ class RosterTransition:
 
     def __init__(
         self,
-        engine: BaseEngine,
+        engine: Engine,
         latest_roster: Roster,
         successor_installed_at: float,
         has_run_successor: bool = True,

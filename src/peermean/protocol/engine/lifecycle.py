@@ -1,14 +1,11 @@
 """Moves each session from its announcement through its close to its stored outcome."""
 
-from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from functools import partial
 from itertools import filterfalse
-from typing import Any
 
 from peermean.crypto.hashing import compute_digest
-from peermean.protocol.chain.base import BaseChain
 from peermean.protocol.chain.refusals import HALF_OPENED_REASON
 from peermean.protocol.core.frames import (
     AnnouncementReply,
@@ -51,14 +48,15 @@ from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.replication import Replication
 from peermean.protocol.sessions.submissions import SubmissionStore
+from peermean.protocol.sharded.chain import Chain
 from peermean.statistics.spec import SessionSpec
 
 HISTORY_PRIORITY = 2**63
 """After the jobs of every slot."""
 
 
-class SessionLifecycle(ABC):
-    """A subclass supplies the chain."""
+class SessionLifecycle:
+    chain_class = Chain
 
     def __init__(self, services: Services) -> None:
         roster, host, neighbors = services.roster, services.host, services.neighbors
@@ -85,7 +83,16 @@ class SessionLifecycle(ABC):
         self.outcomes = OutcomeStore(roster, host, registry, self.histories)
         self.repair = StoreRepair(services, registry, self.submissions)
         self.router = FrameRouter(services, self._offer_decision)
-        self.chain: BaseChain[Any] = self._create_chain()
+        self.chain: Chain = self.chain_class(
+            services,
+            registry,
+            self.submissions,
+            self.histories,
+            self.outcomes,
+            self._deadlines,
+            self.router,
+            self._finish_part,
+        )
         self.catch_up = CatchUp(
             services,
             registry,
@@ -102,14 +109,6 @@ class SessionLifecycle(ABC):
             services, registry, self.histories, downloader, self.chain, self.chain.queue_update
         )
         self.outcome_poll = OutcomePoll(services, registry, self._cancel_half_opened_session)
-
-    @abstractmethod
-    def _create_chain(self) -> BaseChain[Any]:
-        """Return a chain that calls `_finish_part` for each certified session."""
-
-    @abstractmethod
-    def _settle_input(self, record: SessionRecord) -> None:
-        """Conclude this member's requests to the finished session, before its outcome settles the locks."""
 
     def handle_removed_organizer(self, record: SessionRecord) -> None:
         """React to a later roster version without the session's organizer. It is called repeatedly."""
@@ -380,7 +379,7 @@ class SessionLifecycle(ABC):
             self.submissions.restore_lock(record)
         self.registry.finish_session(record, verified.refusal)
         self.outcomes.add_outcome(record, verified)
-        self._settle_input(record)
+        self.chain.inputs.finish_session(record)  # Before the outcome settles the locks.
         self._settle_outcome(record, verified, part)
         self._deadlines.remove_session(record.session_id)
         self.chain.handle_session_finished(record.session_id)

@@ -1,6 +1,5 @@
 """The requests of a member's owner. Methods raise the classes of `peermean.errors`."""
 
-from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from functools import partial
 
@@ -12,17 +11,19 @@ from peermean.errors import (
     InvalidInputError,
     LimitExceededError,
     NotFoundError,
-    PeermeanError,
     UnavailableError,
 )
 from peermean.protocol.engine.lifecycle import SessionLifecycle
-from peermean.protocol.engine.status import MAX_AWAITED_MEMBER_COUNT
+from peermean.protocol.engine.status import StatusBuilder
+from peermean.protocol.register.attempts import WriteResult
+from peermean.protocol.register.versions import NO_VERSION, Rank
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.announcement import prepare_spec, sign_announcement
 from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.protocol.sessions.outcome import StatisticsListener
 from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, MAX_UNFINISHED_SUMS, SessionRecord
+from peermean.protocol.sharded.inputs import ConfirmationCallback, create_error
 from peermean.protocol.status import LossCause, SessionStatus
 from peermean.statistics.contribution import Limit
 from peermean.statistics.contribution_report import ContributionReport
@@ -33,21 +34,12 @@ from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, validate_structure
 from peermean.statistics.validation import count_sums
 
-_CANNOT_VOTE_REASON = "since its start, this node has reached too few members within two hops to vote"
-_FORK_LIMIT_REASON = (
-    "its organizer has signed too many announcements with equal sequence numbers, so none of its sessions "
-    "runs under this roster version; amend the roster and announce it again"
-)
 _UNKNOWN_VERDICT_MESSAGE = "this node awaits an outcome that shows whether the session has run; retry"
+_UNRESOLVED_VERSION_MESSAGE = "this node is asking the holders which of its submissions was counted; retry"
 _NOT_READY_MESSAGE = "this node has not caught up with its neighbors since it started; retry"
 
 
-ConfirmationCallback = Callable[[PeermeanError | None], None]
-
-
-class OwnerApi(ABC):
-    """A subclass defines how a stored input comes to be counted."""
-
+class OwnerApi:
     def __init__(self, services: Services, lifecycle: SessionLifecycle) -> None:
         self.accepts_announcements = True
         self.input_listeners: list[Callable[[], None]] = []
@@ -60,58 +52,7 @@ class OwnerApi(ABC):
         self._chain = lifecycle.chain
         self._submissions = lifecycle.submissions
         self._is_caught_up = False
-
-    @abstractmethod
-    def needs_confirmation(self, session_id: str) -> bool:
-        """Return whether a manual submission would hold only after `call_when_input_confirmed`."""
-
-    @abstractmethod
-    def call_when_input_confirmed(self, session_id: str, callback: ConfirmationCallback) -> None:
-        """Call `callback` with None once the latest request holds on any disk, or with the reason if not."""
-
-    @abstractmethod
-    def _store_submission(
-        self,
-        record: SessionRecord,
-        save: Callable[[], Exposure | None],
-        is_automatic: bool,
-        allows_repeat: bool,
-    ) -> Exposure | None:
-        """Call `save`, which writes the submission or raises, and make the session count that input."""
-
-    @abstractmethod
-    def _store_withdrawal(self, record: SessionRecord) -> None: ...
-
-    @abstractmethod
-    def _describe_progress(self, record: SessionRecord, is_outcome_durable: bool) -> SessionStatus: ...
-
-    @abstractmethod
-    def _annotate_input(self, record: SessionRecord, status: SessionStatus) -> SessionStatus:
-        """Return `status` with the state of this member's input."""
-
-    def has_automatic_call(self, session_id: str) -> bool:
-        """Return whether a standing submission to the session is stored, and can still be undone."""
-        return False
-
-    def list_pending_inputs(self) -> list[str]:
-        """Return the unfinished sessions whose `input_state` is `pending`."""
-        return []
-
-    def holds_input(self, session_id: str, member: int) -> bool:
-        """Return whether this member, as a holder, has registered an input of `member`."""
-        return False
-
-    def _check_lost_inputs(self, record: SessionRecord) -> None:
-        """Lock the period if another session has an input that this disk lacks, or raise UnavailableError."""
-        return
-
-    def release_discarded_locks(self, period_digest: bytes, is_standing: bool) -> None:
-        """Release the locks of the period's discarded inputs that can no longer count."""
-        return
-
-    def check_lost_guest_entries(self, period_digest: bytes) -> None:
-        """Raise UnavailableError while an open session of the period may count a lost guest entry."""
-        return
+        self._statuses = StatusBuilder(services, lifecycle, lambda: self.is_ready)
 
     @property
     def is_ready(self) -> bool:
@@ -129,11 +70,6 @@ class OwnerApi(ABC):
         return self.is_ready or (self._is_caught_up and is_current) or self._is_exempt_from_checks
 
     @property
-    def _is_exempt_from_checks(self) -> bool:
-        """Whether the owner's own requests need neither the disk check nor the neighbors' inventories."""
-        return False
-
-    @property
     def is_storage_intact(self) -> bool:
         return self._services.rollback_detector.is_storage_intact
 
@@ -149,6 +85,11 @@ class OwnerApi(ABC):
     @property
     def lacks_own_sessions(self) -> bool:
         return any(item.organizer == self._own_index for item in self._registry.skipped.ranges)
+
+    @property
+    def _is_exempt_from_checks(self) -> bool:
+        """A version's first process has lost nothing. The registers order any request of a running copy."""
+        return self._services.vote_witnesses.is_first_process
 
     def add_status_listener(self, listener: Callable[[str], None]) -> None:
         """Call `listener` with a session's ID when it is announced, closed or finished."""
@@ -221,7 +162,7 @@ class OwnerApi(ABC):
             raise InvalidInputError("the input serves no lane; to take back an earlier one, withdraw it")
         allows_repeat = allow_repeat and spec.mode == "exact"
         if not (allows_repeat or record.has_input):
-            self._check_lost_inputs(record)
+            self._restore_period_locks(record.compute_period_digest(), record)
         save = partial(
             self._submissions.save_submission,
             record,
@@ -240,9 +181,15 @@ class OwnerApi(ABC):
         return self._submissions.exposure.build_report()
 
     def is_period_unchecked(self, session_id: str) -> bool:
-        """Return whether the open session may have the topic and period of one that is not fetched yet."""
+        """Return whether the open session may have the topic and period of one that is not fetched yet.
+
+        A request also waits until the one that an earlier release has stored is migrated.
+        """
         record = self._find_record(session_id)
-        return not self._registry.is_period_checked(record) and self._is_input_mutable(record)
+        is_migrating = record.session_id in self._chain.migration.unshared_ids
+        return (is_migrating or not self._registry.is_period_checked(record)) and self._is_input_mutable(
+            record
+        )
 
     def prepare_repeat_check(
         self, session_id: str, submission: Submission, standing: StandingRequest | None
@@ -276,7 +223,10 @@ class OwnerApi(ABC):
 
     def prepare_contribution_report(self, session_id: str) -> Callable[[], ContributionReport]:
         """Return a function that computes this member's contribution. It may run on another thread."""
-        record, outcome = self._find_record(session_id), self.get_outcome(session_id)
+        record = self._find_record(session_id)
+        if self._chain.inputs.counted_versions.is_resolving(record.session_id):
+            raise UnavailableError(_UNRESOLVED_VERSION_MESSAGE)
+        outcome = self.get_outcome(session_id)
         if self._lifecycle.repair.is_input_unchecked(record):
             raise UnavailableError(_NOT_READY_MESSAGE)
         submission = self._submissions.read_submission(record)
@@ -325,8 +275,13 @@ class OwnerApi(ABC):
         return self._registry.get_spec(self._find_record(session_id))
 
     def get_submission(self, session_id: str) -> Submission | None:
-        """Until the close, this includes an input that does not count only because the disk is unverified."""
+        """Until the close, this includes an input that does not count only because the disk is unverified.
+
+        Nobody awaits the answer to an automatic request, so it shows only once its call has ended.
+        """
         record = self._find_record(session_id)
+        if savepoint := self._chain.inputs.find_automatic_savepoint(record.session_id):
+            return savepoint.decode_submission()
         return self._submissions.read_submission(record, includes_discarded=record.is_open)
 
     def get_status(self, session_id: str) -> SessionStatus:
@@ -370,6 +325,46 @@ class OwnerApi(ABC):
             for peer, state in states.items()
         }
 
+    def call_when_input_confirmed(self, session_id: str, callback: ConfirmationCallback) -> None:
+        """Without a live call, as for a repeated request after the close, the stored state is the verdict."""
+        record = self._find_record(session_id)
+        if not self._chain.inputs.add_callback(record.session_id, callback):
+            input_state = self._statuses.get_input_status(record)
+            is_counted = record.is_counted if record.finished_at is not None else input_state == "committed"
+            if input_state == "pending":
+                callback(create_error(record.session_id, WriteResult.UNDECIDED))
+            elif is_counted is not None and is_counted != record.has_input:
+                callback(create_error(record.session_id, WriteResult.CLOSED))
+            else:
+                callback(None)
+
+    def has_automatic_call(self, session_id: str) -> bool:
+        """Return whether a standing submission to the session is stored, and can still be undone."""
+        return (
+            self._chain.inputs.find_automatic_savepoint(self._find_record(session_id).session_id) is not None
+        )
+
+    def list_pending_inputs(self) -> list[str]:
+        """Return the unfinished sessions whose `input_state` is `pending`."""
+        records = self._registry.unfinished.values()
+        return [
+            record.session_id.hex()
+            for record in records
+            if self._statuses.get_input_status(record) == "pending"
+        ]
+
+    def holds_input(self, session_id: str, member: int) -> bool:
+        """Return whether this member, as a holder, has registered an input of `member`."""
+        record = self._find_record(session_id)
+        home_shard_index = self._roster.shard_assignment.placements[member].home_shard_index
+        holder = self._chain.pipeline.entry.registers.holders.get(home_shard_index)
+        version = holder.find_registered(record.session_id, member) if holder else None
+        return version is not None and version != NO_VERSION and not version.is_withdrawal
+
+    def restore_period_locks(self, period_digest: bytes) -> None:
+        """Call it before a first input to that period under another roster version."""
+        self._restore_period_locks(period_digest, submitted_record=None)
+
     def _find_record(self, session_id: str) -> SessionRecord:
         try:
             record = self._registry.get_record(bytes.fromhex(session_id))
@@ -386,25 +381,13 @@ class OwnerApi(ABC):
             raise ForbiddenError(f"only the organizer {organizer_name} can {action} session {session_id}")
         return record
 
-    def _describe_record(self, record: SessionRecord) -> SessionStatus:
-        lifecycle = self._lifecycle
-        is_outcome_durable = record.session_id not in lifecycle.unreported_ids
-        status = self._describe_progress(record, is_outcome_durable)
-        if record.is_half_opened and record.organizer == self._own_index and not status.is_final:
-            members = lifecycle.outcome_poll.list_awaited_members(record)[:MAX_AWAITED_MEMBER_COUNT]
-            status = replace(status, awaited_members=[self._roster.members[item].name for item in members])
-        is_unproposed = status.phase == "queued" and not self._chain.eligibility.may_be_consumed(record)
-        if is_unproposed and not self._registry.is_below_fork_limit(record.organizer):
-            status = replace(status, status="delayed", reason=_FORK_LIMIT_REASON)
-        if status.status == "delayed" and not self._services.vote_witnesses.can_vote:
-            status = replace(status, reason=f"{status.reason}; {_CANNOT_VOTE_REASON}")
-        return self._annotate_input(record, status)
-
     def _is_input_mutable(self, record: SessionRecord) -> bool:
         """`closes_at` applies by this node's clock, also if no close has arrived."""
         return not self._chain.is_session_closed(record)
 
     def _create_closed_error(self, record: SessionRecord) -> ConflictError | UnavailableError:
+        if self._chain.inputs.counted_versions.is_resolving(record.session_id):
+            return UnavailableError(_UNRESOLVED_VERSION_MESSAGE)
         cause = ""
         if record.is_open and record.is_past_deadline(self._services.host.get_unix_seconds()):
             cause = " (closes_at has passed on this node's clock)"
@@ -467,3 +450,53 @@ class OwnerApi(ABC):
                 f"the session has {sum_count} separately opened sums, and this organizer's unfinished "
                 f"sessions leave {free_count} of {MAX_UNFINISHED_SUMS}; close or cancel some first"
             )
+
+    def _restore_period_locks(self, period_digest: bytes, submitted_record: SessionRecord | None) -> None:
+        """Make the locks of the period's other sessions follow their registers, where this disk lacks those.
+
+        Otherwise an input would be acknowledged, and then dropped from its manifest as a repeat.
+        """
+        for record in self._registry.unfinished.values():
+            if (
+                record is submitted_record
+                or record.has_input
+                or not self._chain.inputs.is_input_unknown(record)
+                or record.compute_period_digest() != period_digest
+            ):
+                continue
+            slot, input_state = (
+                self._chain.find_slot(record.session_id),
+                self._statuses.get_input_status(record),
+            )
+            if record.is_half_opened or (slot and slot.decided):
+                continue  # The chain has restored its lock, if the manifest counts this member.
+            if input_state == "committed":
+                self._submissions.restore_lock(record)
+            elif input_state == "none":
+                self._submissions.release_lock(record)
+            else:
+                raise UnavailableError(
+                    f"this node has yet to learn whether session {record.session_id.hex()}, which has the "
+                    "same topic and period, counts it; retry"
+                )
+
+    def _store_submission(
+        self,
+        record: SessionRecord,
+        save: Callable[[], Exposure | None],
+        is_automatic: bool,
+        allows_repeat: bool,
+    ) -> Exposure | None:
+        """Call `save`, which writes the submission or raises, and make the session count that input."""
+        rank = Rank.STANDING if is_automatic else Rank.MANUAL
+        exposure = self._chain.inputs.add_request(record, save, rank, allows_repeat)
+        self._record_input_change(record, has_input=True)
+        return exposure
+
+    def _store_withdrawal(self, record: SessionRecord) -> None:
+        withdraw = partial(self._submissions.withdraw_submission, record, keeps_lock=True)
+        self._chain.inputs.add_request(record, withdraw, Rank.MANUAL)
+        self._record_input_change(record, has_input=False)
+
+    def _describe_record(self, record: SessionRecord) -> SessionStatus:
+        return self._statuses.build_status(record)

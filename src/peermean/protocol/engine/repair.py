@@ -20,9 +20,8 @@ from peermean.protocol.services import Services
 from peermean.protocol.sessions.outcome_store import OUTCOME_PREFIX
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore, set_submission_aside
+from peermean.protocol.sharded.counted_versions import COUNTED_VERSIONS_PREFIX
 
-COUNTED_VERSIONS_PREFIX = "counted-versions/"
-"""A lost key only costs a contribution report."""
 _SCRATCH_PREFIX = "scratch/"
 _SUBMISSION_PREFIX = "submission/"
 _UNCHECKED_INPUT_PREFIX = "unchecked-input/"

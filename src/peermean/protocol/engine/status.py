@@ -1,18 +1,34 @@
-"""The parts of a session's status that are the same in every engine."""
+"""A session's status: its phase, the reason for a delay, and the state of this member's input."""
 
 from collections.abc import Callable, Iterable
-from typing import Any, NamedTuple
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from peermean.membership.roster import FAULT_BOUND
-from peermean.protocol.chain.base import BaseChain
 from peermean.protocol.core.quorum import format_member_names
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, OUTAGE_SECONDS
+from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import SessionRecord
-from peermean.protocol.status import SessionStatus, Status
+from peermean.protocol.sharded.transitions import SessionStage
+from peermean.protocol.status import InputStatus, SessionStatus, Status
 
 MAX_AWAITED_MEMBER_COUNT = 20
+_CANNOT_VOTE_REASON = "since its start, this node has reached too few members within two hops to vote"
+_FORK_LIMIT_REASON = (
+    "its organizer has signed too many announcements with equal sequence numbers, so none of its sessions "
+    "runs under this roster version; amend the roster and announce it again"
+)
+UNKNOWN_INPUT_REASON = (
+    "this node may lack its latest submission or withdrawal, which still holds; "
+    "submit or withdraw to replace it"
+)
+_DAMAGED_INPUT_REASON = (
+    "this node's copy of its submission was damaged on its disk; what was acknowledged still holds"
+)
+_MIGRATION_REASON = "it waits for members to share the inputs that they stored before the upgrade"
 _HALF_OPENED_REASON = (
     "an earlier release had begun to open or cancel it, so a second run could reveal costs or change its "
     "outcome. It ends when a member supplies that outcome, or all have told its organizer that they have none"
@@ -26,56 +42,154 @@ class RunningState(NamedTuple):
     delay_reason: str | None
     closed_seconds: float
     endpoints: Iterable[Endpoint]
-    """The slot and the instances for whose steps the session waits."""
+    """The slot and the result runs for whose steps the session waits."""
 
 
-def build_status(
-    services: Services,
-    record: SessionRecord,
-    chain: BaseChain[Any],
-    is_outcome_durable: bool,
-    get_running_state: Callable[[], RunningState],
-) -> SessionStatus:
-    status: Status
-    reason, age_seconds, awaited_names = None, None, []
-    slot = None if is_outcome_durable and not chain.is_active else chain.find_slot(record.session_id)
-    if is_outcome_durable:
-        status, reason, phase = "refused" if record.refusal else "done", record.refusal, "finished"
-    elif record.finished_at is not None:
-        status, phase = "running", "finished"
-    elif record.is_half_opened:
-        status, reason, phase = "delayed", _HALF_OPENED_REASON, "queued"
-    elif chain.is_session_closed(record):
-        phase, reason, closed_seconds, endpoints = get_running_state()
-        if reason and record.signed_cancellation is not None:
-            reason += "; the organizer's cancellation takes effect when a quorum agrees before any opening"
-        age_seconds, awaited_names = (
-            int(closed_seconds),
-            _list_awaited_names(services, endpoints, bool(reason)),
+class StatusBuilder:
+    def __init__(self, services: Services, lifecycle: SessionLifecycle, is_ready: Callable[[], bool]) -> None:
+        self._services = services
+        self._roster = services.roster
+        self._own_index = services.own_index
+        self._lifecycle = lifecycle
+        self._registry = lifecycle.registry
+        self._chain = lifecycle.chain
+        self._submissions = lifecycle.submissions
+        self._is_ready = is_ready
+
+    def build_status(self, record: SessionRecord) -> SessionStatus:
+        lifecycle = self._lifecycle
+        is_outcome_durable = record.session_id not in lifecycle.unreported_ids
+        status = self._describe_progress(record, is_outcome_durable)
+        if record.is_half_opened and record.organizer == self._own_index and not status.is_final:
+            members = lifecycle.outcome_poll.list_awaited_members(record)[:MAX_AWAITED_MEMBER_COUNT]
+            status = replace(status, awaited_members=[self._roster.members[item].name for item in members])
+        is_unproposed = status.phase == "queued" and not self._chain.eligibility.may_be_consumed(record)
+        if is_unproposed and not self._registry.is_below_fork_limit(record.organizer):
+            status = replace(status, status="delayed", reason=_FORK_LIMIT_REASON)
+        if status.status == "delayed" and not self._services.vote_witnesses.can_vote:
+            status = replace(status, reason=f"{status.reason}; {_CANNOT_VOTE_REASON}")
+        return self._annotate_input(record, status)
+
+    def get_input_status(self, record: SessionRecord) -> InputStatus:
+        """A disk that may be old shows `pending`, until it has read its register from the holders."""
+        inputs, reader = self._chain.inputs, self._chain.pipeline.entry.reader
+        if record.finished_at is not None:
+            is_counted = record.is_counted
+            if is_counted is None:  # Releases before 0.3.0 did not store it.
+                is_counted = record.has_input and record.refusal is None
+            return "committed" if is_counted else "none"
+        if (
+            not inputs.is_settled(record.session_id)
+            or record.session_id in self._chain.migration.unshared_ids
+            or (inputs.is_input_unknown(record) and not self._follows_register(record))
+            or self._lifecycle.repair.is_input_unchecked(record)
+            or not (self._is_ready() or inputs.has_certified_version(record.session_id))
+        ):
+            return "pending"
+        return reader.get_input_state(record.session_id).value
+
+    def _describe_progress(self, record: SessionRecord, is_outcome_durable: bool) -> SessionStatus:
+        services, chain = self._services, self._chain
+        status: Status
+        reason, age_seconds, awaited_names = None, None, []
+        slot = None if is_outcome_durable and not chain.is_active else chain.find_slot(record.session_id)
+        if is_outcome_durable:
+            status, reason, phase = "refused" if record.refusal else "done", record.refusal, "finished"
+        elif record.finished_at is not None:
+            status, phase = "running", "finished"
+        elif record.is_half_opened:
+            status, reason, phase = "delayed", _HALF_OPENED_REASON, "queued"
+        elif chain.is_session_closed(record):
+            phase, reason, closed_seconds, endpoints = self._get_running_state(record)
+            if reason and record.signed_cancellation is not None:
+                reason += (
+                    "; the organizer's cancellation takes effect when a quorum agrees before any opening"
+                )
+            age_seconds, awaited_names = (
+                int(closed_seconds),
+                _list_awaited_names(services, endpoints, bool(reason)),
+            )
+            status = "delayed" if reason else "running"
+        else:
+            status, phase = "open", "submission"
+        return SessionStatus(
+            record.session_id.hex(),
+            record.topic,
+            record.period,
+            status,
+            reason,
+            phase,
+            record.has_input,
+            record.finished_at if is_outcome_durable else None,
+            list(dict.fromkeys([*record.observations, *(slot.observations if slot else ())])),
+            is_cancellation_pending=record.signed_cancellation is not None and not is_outcome_durable,
+            is_counted=record.is_counted if is_outcome_durable else None,
+            exclusion_reason=record.exclusion_reason if is_outcome_durable else None,
+            age_seconds=age_seconds,
+            awaited_members=awaited_names,
+            early_submitter=record.early_submitter,
         )
-        status = "delayed" if reason else "running"
-    else:
-        status, phase = "open", "submission"
-    return SessionStatus(
-        record.session_id.hex(),
-        record.topic,
-        record.period,
-        status,
-        reason,
-        phase,
-        record.has_input,
-        record.finished_at if is_outcome_durable else None,
-        list(dict.fromkeys([*record.observations, *(slot.observations if slot else ())])),
-        is_cancellation_pending=record.signed_cancellation is not None and not is_outcome_durable,
-        is_counted=record.is_counted if is_outcome_durable else None,
-        exclusion_reason=record.exclusion_reason if is_outcome_durable else None,
-        age_seconds=age_seconds,
-        awaited_members=awaited_names,
-        early_submitter=record.early_submitter,
-    )
+
+    def _annotate_input(self, record: SessionRecord, status: SessionStatus) -> SessionStatus:
+        input_state = self.get_input_status(record)
+        if record.finished_at is None:
+            reasons = [status.reason]
+            if input_state != "none" and self._chain.inputs.is_input_unknown(record):
+                reasons.append(UNKNOWN_INPUT_REASON)
+            if not record.has_input and self._submissions.is_damaged(record):
+                reasons.append(_DAMAGED_INPUT_REASON)
+            status = replace(status, reason="; ".join(filter(None, reasons)) or None)
+        if savepoint := self._chain.inputs.find_automatic_savepoint(record.session_id):
+            status = replace(status, has_input=savepoint.has_input)
+        return replace(status, input_state=input_state)
+
+    def _follows_register(self, record: SessionRecord) -> bool:
+        """Return whether the holders have answered, and no stored request could be taken for theirs."""
+        return (
+            self._chain.pipeline.entry.reader.is_register_known(record.session_id)
+            and not self._submissions.is_withdrawn(record)
+            and self._submissions.read_submission(record) is None
+        )
+
+    def _get_running_state(self, record: SessionRecord) -> RunningState:
+        chain, services, session_id = self._chain, self._services, record.session_id
+        state, slot = chain.sessions.states.get(session_id), chain.find_slot(session_id)
+        if slot is None and record.is_open and record.closes_at:
+            closed_seconds = max(services.host.get_unix_seconds() - record.closes_at, 0.0)
+            reason = _describe_missing_clocks(services) if closed_seconds >= MAX_LAG_SECONDS else None
+            return RunningState("queued", reason, closed_seconds, ())
+        stage, closed_seconds = state.stage if state else None, chain.get_closed_seconds(session_id)
+        runs = [run for run in slot.runs if session_id in run.session_ids] if slot else []
+        endpoints: list[Endpoint] = [*runs] if slot else [chain.head]
+        reason = next(filter(None, (endpoint.describe_delay() for endpoint in endpoints)), None)
+        if stage is SessionStage.SUMMING:
+            phase, reason = "mixing", chain.pipeline.summation.describe_delay(session_id)
+        elif slot is not None and runs:
+            phase = "certification" if runs[0].results else "prices"
+        elif stage is SessionStage.FROZEN:
+            phase, reason = (
+                "agreement",
+                self._describe_missing_snapshots(session_id) or chain.others.describe_wait(record) or reason,
+            )
+        elif session_id in chain.barrier.distances:
+            phase, reason = "queued", _MIGRATION_REASON
+        else:
+            phase = "queued"
+        return RunningState(
+            phase, _describe_delay(services, reason, closed_seconds), closed_seconds, endpoints
+        )
+
+    def _describe_missing_snapshots(self, session_id: bytes) -> str | None:
+        if missing_count := len(self._chain.pool.list_missing_shards(session_id)):
+            shard_count = len(self._roster.shard_assignment.shards)
+            return (
+                f"no quorum: too few holders have reported in {missing_count} of {shard_count} shards; "
+                "if they have lost or restored their disks, the organizer must cancel the session"
+            )
+        return None
 
 
-def describe_delay(services: Services, step_reason: str | None, elapsed_seconds: float) -> str | None:
+def _describe_delay(services: Services, step_reason: str | None, elapsed_seconds: float) -> str | None:
     """Return `step_reason` with the unreachable neighbors, once a phase has taken `MAX_LAG_SECONDS`."""
     if elapsed_seconds < MAX_LAG_SECONDS:
         return None
@@ -100,7 +214,7 @@ def _list_awaited_names(services: Services, endpoints: Iterable[Endpoint], is_de
     return [services.roster.members[member].name for member in members[:MAX_AWAITED_MEMBER_COUNT]]
 
 
-def describe_missing_clocks(services: Services) -> str:
+def _describe_missing_clocks(services: Services) -> str:
     reason = "no quorum of clocks: closes_at has passed on this node, but on too few of its neighbors"
     if absent := services.failure_detector.list_down_neighbors():
         reason += f"; unreachable neighbors: {format_member_names(services.roster, absent)}"

@@ -27,7 +27,6 @@ from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS
 from peermean.protocol.delivery.fragments import Fragment, Reassembler
 from peermean.protocol.delivery.tunnel import Tunnel
-from peermean.protocol.engine.owner_api import ConfirmationCallback
 from peermean.protocol.instance.session_part import create_plan
 from peermean.protocol.light.proofs import AdmissionProof, verify_admission_proof
 from peermean.protocol.light.roles import (
@@ -46,7 +45,7 @@ from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.protocol.sharded.admission import AdmissionRequests
-from peermean.protocol.sharded.inputs import InputRequests
+from peermean.protocol.sharded.inputs import ConfirmationCallback, InputRequests
 from peermean.protocol.status import InputStatus
 from peermean.statistics.plan import Plan
 from peermean.statistics.repeats.exposure_report import Exposure

@@ -6,21 +6,21 @@ then need the agreement of more issuers than can cheat, as on a node.
 """
 
 from collections.abc import Sequence
-from typing import TYPE_CHECKING, cast
+from typing import TYPE_CHECKING
 
 import msgspec
 
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.membership.roster import Roster
-from peermean.protocol.chain.base import NumberedDecision
 from peermean.protocol.core.slots import MANIFEST_ROLE, compute_consensus_id
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.sessions.history import HistoryRank, HistoryRecord, compute_summary_digest
+from peermean.protocol.sharded.chain import NumberedDecision
 from peermean.protocol.sharded.values import Admission, decode_slot_value
 from peermean.statistics.versions import FORMAT_VERSION
 
 if TYPE_CHECKING:
-    from peermean.protocol.sharded.chain import ShardedChain
+    pass
 
 
 class AdmissionProof(msgspec.Struct, array_like=True, frozen=True):
@@ -46,7 +46,7 @@ def build_admission_proof(
     roster: Roster, lifecycle: SessionLifecycle, session_id: bytes
 ) -> AdmissionProof | None:
     """Return None unless the session is admitted and not consumed, and this member has its histories."""
-    chain, record = cast("ShardedChain", lifecycle.chain), lifecycle.registry.unfinished.get(session_id)
+    chain, record = lifecycle.chain, lifecycle.registry.unfinished.get(session_id)
     if record is None or chain.sessions.find_session(session_id) is None:
         return None
     admission = chain.head.agreement.rules.admissions.get(session_id)

@@ -1,7 +1,7 @@
 """Converts the sessions in a store of an earlier release, once per roster version (journal/upgrade.md).
 
-`migrate_to_shards` marks the unfinished sessions for `sharded.input_migration` and its barrier, and erases
-the dealings. `migrate_store` first carries those of protocol versions 1 and 2 over to the chain:
+`_migrate_to_shards` marks the unfinished sessions for `sharded.input_migration` and its barrier, and erases
+the dealings. `_migrate_to_chain` first carries those of protocol versions 1 and 2 over to the chain:
 
 A closed session stays closed, and its organizer signs the close again. A cancellation stays valid. A
 session on whose manifest or cancellation this member had locked may have an outcome, so it never opens it.
@@ -26,7 +26,7 @@ UNSHARED_REQUEST_PREFIX = "unshared-request/"
 BARRIER_PREFIX = "migration-barrier/"
 _MIGRATED_KEY = "chain-started"
 _SHARDED = b"2"
-"""The value of `_MIGRATED_KEY` after `migrate_to_shards`. Releases 0.3.0 and 0.4.0 wrote 1."""
+"""The value of `_MIGRATED_KEY` after `_migrate_to_shards`. Releases 0.3.0 and 0.4.0 wrote 1."""
 RELEASED_SESSIONS_KEY = "released-sessions"
 """The IDs of the sessions that were unfinished at the first start of release 0.4.0 or later."""
 _OBSOLETE_PREFIXES = (
@@ -64,7 +64,7 @@ class _Version2Manifest(msgspec.Struct, array_like=True):
 def migrate_store(
     roster: Roster, identity: Identity, host: Host, registry: Registry, submissions: SubmissionStore
 ) -> None:
-    """Bring the keys of `roster` to the state of release 0.4.0, unless `migrate_to_shards` has run."""
+    """Convert the keys of `roster`, unless that has been done."""
     if (stage := host.read(_MIGRATED_KEY)) == _SHARDED:
         return
     if not host.list_keys(RELEASED_SESSIONS_KEY) and not host.list_lost_keys(RELEASED_SESSIONS_KEY):
@@ -73,6 +73,7 @@ def migrate_store(
         _migrate_to_chain(roster, identity, host, registry)
     submissions.migrate_locks(registry)
     submissions.migrate_recent_submissions()
+    _migrate_to_shards(host, registry, submissions)
 
 
 def _migrate_to_chain(roster: Roster, identity: Identity, host: Host, registry: Registry) -> None:
@@ -96,9 +97,7 @@ def _migrate_to_chain(roster: Roster, identity: Identity, host: Host, registry: 
     host.write(_MIGRATED_KEY, b"1")
 
 
-def migrate_to_shards(host: Host, registry: Registry, submissions: SubmissionStore) -> None:
-    if host.read(_MIGRATED_KEY) == _SHARDED:
-        return
+def _migrate_to_shards(host: Host, registry: Registry, submissions: SubmissionStore) -> None:
     registry.index_finished_periods()
     for session_id, record in registry.unfinished.items():
         host.write(BARRIER_PREFIX + session_id.hex(), b"")

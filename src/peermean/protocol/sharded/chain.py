@@ -1,20 +1,38 @@
-"""The chain whose slots admit, cancel and open sessions."""
+"""A member's copy of the chain: the undecided head, and the decided slots whose sessions have not ended.
 
-from collections.abc import Callable
+It stores the latest decision, and the earlier ones that still have unfinished sessions. A member that is
+behind fetches a later decision and continues after it, because each decision has a whole checkpoint.
+"""
+
+from collections.abc import Callable, Collection
 from functools import partial
 
-from peermean.protocol.chain.base import BaseChain
+import msgspec
+
+from peermean.decoding import decode_peer_data
+from peermean.protocol.chain.checkpoint import Checkpoint
+from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.chain.parts import PartLoader
 from peermean.protocol.consensus.decision import Decision
+from peermean.protocol.core.frames import Finished, encode
+from peermean.protocol.core.host import DeferrableFrame
 from peermean.protocol.core.quorum import decode_bitmap
+from peermean.protocol.core.slots import (
+    CONSENSUS_ID_SIZE,
+    MANIFEST_ROLE,
+    compute_consensus_id,
+    find_slot_number,
+)
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS
 from peermean.protocol.entry.prekey_store import ChainPosition
+from peermean.protocol.instance.context import SCRATCH_PREFIX
 from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.lineage.succession import Succession
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
-from peermean.protocol.sessions.migration import migrate_to_shards
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
@@ -31,14 +49,25 @@ from peermean.protocol.sharded.pool import CertificatePool
 from peermean.protocol.sharded.released_values import ReleasedValue, decode_any_slot_value
 from peermean.protocol.sharded.result_run import ResultCallback
 from peermean.protocol.sharded.rules import SlotRules
-from peermean.protocol.sharded.slot import ShardedSlot, SlotServices
+from peermean.protocol.sharded.slot import Slot, SlotServices
 from peermean.protocol.sharded.values import SlotValue
 from peermean.protocol.snapshot.certificates import SnapshotCertificate
 from peermean.statistics.plan import PassTotals
 
+UPDATE_PRIORITY = -1
+_DECISION_PREFIX = "decision/"
 
-class ShardedChain(BaseChain[ShardedSlot]):
-    slot_class = ShardedSlot
+
+class NumberedDecision(msgspec.Struct, array_like=True, frozen=True):
+    slot_number: int
+    decision: Decision
+
+
+_decision_decoder = msgspec.msgpack.Decoder(NumberedDecision)
+
+
+class Chain:
+    slot_class = Slot
     pipeline_class = Pipeline
 
     def __init__(
@@ -52,8 +81,16 @@ class ShardedChain(BaseChain[ShardedSlot]):
         router: FrameRouter,
         on_result: ResultCallback,
     ) -> None:
-        super().__init__(services, registry, histories, deadlines)
-        migrate_to_shards(services.host, registry, submissions)
+        self.slots: dict[int, Slot] = {}
+        self._services = services
+        self._registry = registry
+        self._create_eligibility = partial(
+            Eligibility, services.host, registry, histories, deadlines, lineage=services.lineage
+        )
+        self.eligibility = self._create_eligibility(0, Checkpoint())
+        self._finish_round_trips: dict[int, float] = {}
+        """Per lingering slot, the clock's count when its sessions had ended."""
+        self._is_update_queued = False
         self.pipeline = self.pipeline_class(services, self._publish_certificate, self._handle_totals)
         self.pipeline.entry.context.prekey_store.get_chain_position = self._get_position
         parts = PartLoader(services.roster, registry, histories)
@@ -102,6 +139,7 @@ class ShardedChain(BaseChain[ShardedSlot]):
 
     @property
     def is_head_active(self) -> bool:
+        """Whether the head has something to decide."""
         return self.head.agreement.has_work
 
     @property
@@ -111,6 +149,7 @@ class ShardedChain(BaseChain[ShardedSlot]):
 
     @property
     def has_head_proposal(self) -> bool:
+        """Whether this member takes part in the head's consensus, so that its decision arrives unasked."""
         return bool(self.head.agreement.proposed_views)
 
     @property
@@ -130,11 +169,23 @@ class ShardedChain(BaseChain[ShardedSlot]):
         """An undecided slot has no inputs, and without work it stays undecided. So it may be the lost one."""
         return self.head.number >= self._services.rollback_detector.lost_slot_number
 
+    @property
+    def head(self) -> Slot:
+        """The slot after the latest decision."""
+        return self.slots[self.eligibility.slot_number]
+
     def start(self) -> None:
-        super().start()
+        host = self._services.host
+        self._add_slot(0)
+        for key in host.list_keys(_DECISION_PREFIX):
+            stored = _decision_decoder.decode(host.read(key) or b"")
+            self._adopt_decision(stored.slot_number, stored.decision)
+        self._erase_obsolete_keys()
+        self.queue_update()
         self.sessions.start()
 
     def may_count_lost_input(self, record: SessionRecord) -> bool:
+        """Return whether the session may count an input that this member's disk has lost."""
         if state := self.sessions.states.get(record.session_id):
             return self._services.rollback_detector.is_state_lost(state.admission.slot_number)
         return self._services.rollback_detector.lost_slot_number >= 0 and self._lacks_decision(
@@ -142,6 +193,7 @@ class ShardedChain(BaseChain[ShardedSlot]):
         )
 
     def list_missing_sessions(self) -> list[bytes]:
+        """Return the sessions of decided slots, cancelled ones too, whose announcements this member lacks."""
         consumed_ids = (session_id for slot in self.slots.values() for session_id in slot.session_ids)
         reserved_ids = seal.reserved_ids if (seal := self.succession.seal) else ()
         session_ids = dict.fromkeys([*self.sessions.states, *consumed_ids, *reserved_ids])
@@ -152,10 +204,12 @@ class ShardedChain(BaseChain[ShardedSlot]):
         ]
 
     def get_closed_seconds(self, session_id: bytes) -> float:
+        """Return the time since this process learned of the session's close or cancellation, or 0."""
         now_seconds = self._services.host.get_monotonic_seconds()
         return now_seconds - self._close_times.get(session_id, now_seconds)
 
     def build_expected_part(self, record: SessionRecord) -> SessionPart:
+        """Return the unfinished session with the histories under which it is expected to be opened."""
         if self.sessions.find_session(record.session_id) is None:
             return self.sessions.parts.build_latest_part(record)
         return self.sessions.load_part(self.sessions.states[record.session_id].admission)
@@ -182,10 +236,76 @@ class ShardedChain(BaseChain[ShardedSlot]):
             ):
                 self.admission_requests.request_admission(session_id)
 
+    def find_slot(self, session_id: bytes) -> Slot | None:
+        """Return the slot that has consumed the session."""
+        slots = (slot for slot in self.slots.values() if session_id in slot.session_ids)
+        return min(slots, key=lambda slot: slot.number, default=None)
+
+    def is_session_closed(self, record: SessionRecord) -> bool:
+        return (
+            not record.is_open
+            or record.is_past_deadline(self._services.host.get_unix_seconds())
+            or (self.eligibility.may_be_consumed(record) and not self._has_decided_fork(record))
+        )
+
+    def list_consumed_sequences(self, organizer: int) -> list[range]:
+        ranges = self.eligibility.checkpoint.consumed_ranges
+        return [range(item.start, item.stop) for item in ranges if item.organizer == organizer]
+
+    def has_unexplained_sequences(self) -> bool:
+        """Return whether a consumed sequence number may belong to a session that this member lacks."""
+        unfinished = self._registry.unfinished
+        return bool(self.eligibility.checkpoint.consumed_forks) or any(map(self._lacks_decision, unfinished))
+
+    def list_slot_numbers(self) -> list[int]:
+        return list(self.slots)
+
+    def list_offered_decisions(self, slot_numbers: Collection[int], session_ids: set[bytes]) -> list[bytes]:
+        """Return the consensus IDs to offer to a peer with those slots and those unfinished sessions."""
+        peer_head_number = max([0, *slot_numbers])
+        offered_numbers = {peer_head_number} if peer_head_number < self.head.number else set()
+        for slot in self.slots.values():
+            if slot.decided and slot.number not in slot_numbers and session_ids & {*slot.session_ids}:
+                offered_numbers.add(slot.number)
+        return [compute_consensus_id(self._services.roster, number) for number in sorted(offered_numbers)]
+
+    def is_decided(self, consensus_id: bytes) -> bool:
+        number = find_slot_number(self._services.roster, consensus_id)
+        return number is not None and number < self.head.number
+
+    def needs_decision(self, consensus_id: bytes) -> bool:
+        """Return whether it is that of the head, or may be that of a consumed session without a slot."""
+        number = find_slot_number(self._services.roster, consensus_id)
+        if number is None or number >= self.head.number or number in self.slots:
+            return number == self.head.number
+        return any(map(self._lacks_decision, self._registry.unfinished))
+
+    def read_decision(self, consensus_id: bytes) -> bytes | None:
+        """Return the encoded decision of that slot, or else the latest one."""
+        host, number = self._services.host, find_slot_number(self._services.roster, consensus_id)
+        if number is None or number >= self.head.number:
+            return None
+        return host.read(_get_decision_key(number)) or host.read(_get_decision_key(self.head.number - 1))
+
+    def add_fetched_decision(self, data: bytes) -> None:
+        roster, fetched = self._services.roster, decode_peer_data(data, _decision_decoder, "decision")
+        number, decision = fetched.slot_number, fetched.decision
+        if number < 0 or not decision.verify(roster, compute_consensus_id(roster, number), MANIFEST_ROLE):
+            raise ProtocolViolationError(f"the decision of slot {number} has no valid quorum")
+        if number >= self.head.number or self.needs_decision(compute_consensus_id(roster, number)):
+            self._adopt_decision(number, decision)
+
+    def queue_update(self) -> None:
+        """React to changed sessions, histories or time, once for all changes that are already queued."""
+        if not self._is_update_queued:
+            self._is_update_queued = True
+            self._services.job_queue.add_job(UPDATE_PRIORITY, self._run_update)
+
     def _awaits_admission(self, session_id: bytes) -> bool:
         return session_id in self._registry.unfinished and session_id not in self.sessions.states
 
     def _update_slots(self) -> None:
+        """Take every step that has become possible."""
         host = self._services.host
         for session_id in self.sessions.open_sessions():
             self.sessions.parts.discard_part(session_id)
@@ -213,7 +333,7 @@ class ShardedChain(BaseChain[ShardedSlot]):
             else:
                 host.job_guard.run_job(slot.update_state, slot.context.scope)
 
-    def _list_released_slots(self) -> list[ShardedSlot]:
+    def _list_released_slots(self) -> list[Slot]:
         """Return the slots of an earlier release. They open nothing, and can wait for an absent member."""
         return [slot for slot in self.slots.values() if isinstance(slot.decided, ReleasedValue)]
 
@@ -233,7 +353,7 @@ class ShardedChain(BaseChain[ShardedSlot]):
             if is_counted[self._services.own_index]:
                 self._submissions.restore_lock(record)
 
-    def _add_slot(self, number: int) -> ShardedSlot:
+    def _add_slot(self, number: int) -> Slot:
         rules = SlotRules(
             self._services.roster,
             self._registry,
@@ -250,6 +370,7 @@ class ShardedChain(BaseChain[ShardedSlot]):
         return slot
 
     def _adopt_decision(self, number: int, decision: Decision) -> None:
+        """Apply the verified `decision` of slot `number`, unless that slot is decided already."""
         self._apply_decision(number, decision, decode_any_slot_value(decision.value))
 
     def _apply_decision(self, number: int, decision: Decision, value: SlotValue) -> None:
@@ -285,9 +406,6 @@ class ShardedChain(BaseChain[ShardedSlot]):
     def _may_have_voted(self, record: SessionRecord) -> bool:
         return record.session_id in self.sessions.states or self.may_count_lost_input(record)
 
-    def _list_observed_sessions(self, slot: ShardedSlot) -> list[bytes]:
-        return slot.decided.agenda.session_ids if slot.decided else []
-
     def _publish_certificate(self, certificate: SnapshotCertificate) -> None:
         self.pool.add_certificate(certificate)
 
@@ -301,3 +419,76 @@ class ShardedChain(BaseChain[ShardedSlot]):
         if session_id in self._registry.unfinished and (slot := self.find_slot(session_id)):
             self.sessions.mark_summed(session_id)
             slot.context.call_soon(partial(slot.add_totals, session_id, totals))
+
+    def _has_decided_fork(self, record: SessionRecord) -> bool:
+        """Return whether a decision shows that the consumed sequence number stands for another session."""
+        forks = self.eligibility.checkpoint.consumed_forks
+        if record.is_half_opened or record.session_id in forks:
+            return False
+        other_ids = (other.session_id for other in self._registry.list_other_forks(record))
+        slots = (self.find_slot(session_id) for session_id in other_ids if session_id not in forks)
+        return any(slot and slot.decided for slot in slots)
+
+    def _run_update(self) -> None:
+        self._is_update_queued = False
+        self._update_slots()
+        if self.is_active:
+            self._services.clock.set_active(True)
+
+    def _store_decision(self, number: int, decision: Decision) -> None:
+        self._services.host.write(_get_decision_key(number), encode(NumberedDecision(number, decision)))
+
+    def _announce_decision(self, number: int) -> None:
+        services = self._services
+        if services.lineage.is_retired(services.roster.version):
+            return
+        frame = DeferrableFrame(encode(Finished(compute_consensus_id(services.roster, number))))
+        for neighbor in services.neighbors:
+            services.host.send_frame(neighbor, frame)
+
+    def _is_slot_finished(self, slot: Slot) -> bool:
+        return slot.decided is not None and all(map(self._registry.is_finished, slot.session_ids))
+
+    def _end_slot_after_lingering(self, slot: Slot) -> None:
+        """A finished slot keeps serving for a while, so that slower neighbors need not fetch its outcomes."""
+        round_trip_count = self._services.clock.count_round_trips()
+        if slot.number not in self._finish_round_trips:
+            self._finish_round_trips[slot.number] = round_trip_count
+            self._services.clock.call_after_round_trips(ANSWER_ROUND_TRIPS + 0.5, self.queue_update)
+            slot.mark_finished()
+        elif round_trip_count - self._finish_round_trips[slot.number] > ANSWER_ROUND_TRIPS:
+            del self._finish_round_trips[slot.number]
+            self._save_observations(slot)
+            self.slots.pop(slot.number).stop()
+            self._erase_obsolete_keys()
+
+    def _save_observations(self, slot: Slot) -> None:
+        for session_id in slot.decided.agenda.session_ids if slot.decided and slot.observations else ():
+            if record := self._registry.get_record(session_id):
+                record.add_observations(slot.observations)
+                self._registry.save_record(record)
+
+    def _lacks_decision(self, session_id: bytes) -> bool:
+        """Return whether a slot that this member has skipped may have consumed the unfinished session."""
+        record = self._registry.unfinished.get(session_id)
+        if record is None or not self.eligibility.checkpoint.has_sequence(record):
+            return False
+        return self.find_slot(session_id) in (None, self.head)
+
+    def _erase_obsolete_keys(self) -> None:
+        """Erase the decisions and the scratch keys of past slots."""
+        host, roster = self._services.host, self._services.roster
+        kept_keys = set(map(_get_decision_key, [*self.slots, self.head.number - 1]))
+        for key in set(host.list_keys(_DECISION_PREFIX)) - kept_keys:
+            host.delete_prefix(key)
+        stored_ids = {
+            bytes.fromhex(key.split("/")[1])[:CONSENSUS_ID_SIZE] for key in host.list_keys(SCRATCH_PREFIX)
+        }
+        for consensus_id in sorted(filter(self.is_decided, stored_ids)):
+            is_running = find_slot_number(roster, consensus_id) in self.slots
+            if not is_running:
+                host.delete_prefix(SCRATCH_PREFIX + consensus_id.hex())
+
+
+def _get_decision_key(slot_number: int) -> str:
+    return f"{_DECISION_PREFIX}{slot_number:020d}"

@@ -23,7 +23,7 @@ from peermean.protocol.entry.prekey_store import SECRET_PREFIX
 from peermean.protocol.lineage.lineage import ClosedSession
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sharded.amendment_rules import OVERTAKEN_REASON
-from peermean.protocol.sharded.chain import ShardedChain
+from peermean.protocol.sharded.chain import Chain
 from peermean.protocol.sharded.summarizer import Summarizer
 from peermean.protocol.sharded.values import SlotValue
 from peermean.statistics.spec import SessionSpec
@@ -36,7 +36,7 @@ _RETIRED_KEY = "retired"
 class ChainLink(Component):
     """Implements `LinkedChain`."""
 
-    def __init__(self, chain: ShardedChain, lifecycle: SessionLifecycle, owner: OwnerApi) -> None:
+    def __init__(self, chain: Chain, lifecycle: SessionLifecycle, owner: OwnerApi) -> None:
         super().__init__(chain.others.services)
         self._chain = chain
         self._lifecycle = lifecycle

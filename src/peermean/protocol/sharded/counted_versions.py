@@ -18,7 +18,6 @@ from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.core.frames import BaseFrame, encode
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
-from peermean.protocol.engine.repair import COUNTED_VERSIONS_PREFIX
 from peermean.protocol.entry.header import SharingId, create_register_shard
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import Registry, SessionRecord
@@ -30,6 +29,8 @@ MAX_RETAINED_LIST_COUNT = 1024
 DIGEST_PREFIX_SIZE = 8
 QUERY_ATTEMPT_COUNT = 10
 """Per process. The interval starts at `IDLE_ROUND_SECONDS`, and doubles."""
+COUNTED_VERSIONS_PREFIX = "counted-versions/"
+"""A lost key only costs a contribution report."""
 _LIST_PREFIX = f"{COUNTED_VERSIONS_PREFIX}list/"
 _QUERY_PREFIX = f"{COUNTED_VERSIONS_PREFIX}query/"
 

@@ -5,11 +5,11 @@ from abc import ABC, abstractmethod
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.host import Host
-from peermean.protocol.engine.base import BaseEngine
 from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.lineage.roster_exchange import RosterExchange
 from peermean.protocol.lineage.succession import starts_chain
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
+from peermean.protocol.sharded.engine import Engine
 from peermean.protocol.sharded.writer_engine import WriterEngine
 
 STARTED_KEY = "node/started"
@@ -19,10 +19,10 @@ STARTED_KEY = "node/started"
 class EngineSet(ABC):
     """A node and the simulator each subclass it. They call `lineage.set_rosters`, then `start_engines`."""
 
-    def __init__(self, identity: Identity, engine_class: type[BaseEngine]) -> None:
+    def __init__(self, identity: Identity, engine_class: type[Engine]) -> None:
         self.lineage = Lineage(identity, self._store_roster)
         self.roster_exchange = RosterExchange(identity.name, self.lineage, self._send_roster_frame)
-        self.engines: list[BaseEngine] = []
+        self.engines: list[Engine] = []
         """Oldest first."""
         self.latest_roster: Roster | None = None
         """The newest version that `start_engines` has seen."""
@@ -40,11 +40,11 @@ class EngineSet(ABC):
     def _create_host(self, roster: Roster) -> Host: ...
 
     @abstractmethod
-    def _run_engine(self, engine: BaseEngine, is_first_run: bool) -> None:
+    def _run_engine(self, engine: Engine, is_first_run: bool) -> None:
         """Route frames and jobs to `engine`, and start it. A first run has begun with genesis records."""
 
     @property
-    def current_engine(self) -> BaseEngine | None:
+    def current_engine(self) -> Engine | None:
         """The engine of the newest chain, unless that omits this member."""
         if not self.engines or self.latest_roster is None:
             return None
@@ -89,7 +89,7 @@ class EngineSet(ABC):
             if (identity := self._find_identity(roster)) is not None:
                 self._start_engine(roster, identity, is_new_member)
 
-    def _follow_newest_version(self, engine: BaseEngine) -> None:
+    def _follow_newest_version(self, engine: Engine) -> None:
         if self.lineage.find_next_chain_version(engine.services.roster.version) is not None:
             engine.owner.accepts_announcements = False
             engine.proposals.stop()

@@ -24,7 +24,6 @@ from peermean.protocol.core.frames import encode
 from peermean.protocol.core.input_secrets import derive_input_secrets
 from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
-from peermean.protocol.engine.owner_api import ConfirmationCallback
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.register.attempts import WriteResult
@@ -46,6 +45,7 @@ AUTOMATIC_RETRY_SECONDS = 3 * INPUT_CALL_SECONDS
 """After an automatic call has failed, further ones get its error for this long."""
 _REQUEST_PREFIX = "input-request/"
 _Result = TypeVar("_Result")
+ConfirmationCallback = Callable[[PeermeanError | None], None]
 
 
 class _Request(msgspec.Struct, array_like=True):

@@ -14,7 +14,7 @@ from peermean.protocol.delivery.fragments import Fragment, Reassembler
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.prekey_directory import PrekeyQuery
 from peermean.protocol.sharded.admission import AdmissionRequest
-from peermean.protocol.sharded.chain import ShardedChain
+from peermean.protocol.sharded.chain import Chain
 from peermean.protocol.sharded.counted_versions import CountedVersionQuery
 
 MAX_FRAMES_PER_SECOND = 64
@@ -41,7 +41,7 @@ _decoder: msgspec.msgpack.Decoder[BaseFrame] = msgspec.msgpack.Decoder(
 class LightService(Component):
     """It has its own reassembler, so light members cannot evict the fragments of full ones."""
 
-    def __init__(self, chain: ShardedChain) -> None:
+    def __init__(self, chain: Chain) -> None:
         entry = self._entry = chain.pipeline.entry
         super().__init__(entry.services)
         entry_handlers = entry.get_frame_handlers()

@@ -48,7 +48,7 @@ class SlotServices:
     on_result: ResultCallback
 
 
-class ShardedSlot(Endpoint):
+class Slot(Endpoint):
     agreement_class = AgendaAgreement
 
     def __init__(self, shared: SlotServices, number: int, rules: SlotRules) -> None:

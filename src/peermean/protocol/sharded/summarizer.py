@@ -11,7 +11,7 @@ from peermean.protocol.lineage.summaries import ChainSummary, SessionSummary
 from peermean.protocol.sessions.outcome import is_frozen_outcome, read_contributors
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
-from peermean.protocol.sharded.chain import ShardedChain
+from peermean.protocol.sharded.chain import Chain
 
 OUTCOMES_PER_STEP = 16
 
@@ -21,7 +21,7 @@ class Summarizer:
 
     def __init__(
         self,
-        chain: ShardedChain,
+        chain: Chain,
         registry: Registry,
         outcomes: OutcomeStore,
         is_caught_up: Callable[[], bool],

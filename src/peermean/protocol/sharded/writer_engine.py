@@ -14,6 +14,7 @@ from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core import frames
 from peermean.protocol.core.host import Host
+from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.context import RefusalError
 from peermean.protocol.entry.frames import Cause, Certify, MaskRequest, Share
@@ -23,10 +24,10 @@ from peermean.protocol.entry.lane_masks import LaneMasks
 from peermean.protocol.entry.verifier import Verifier
 from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.repair.component import RepairComponent
-from peermean.protocol.sharded.chain import ShardedChain
-from peermean.protocol.sharded.engine import ShardedEngine, ShardedLifecycle
+from peermean.protocol.sharded.chain import Chain
+from peermean.protocol.sharded.engine import Engine
 from peermean.protocol.sharded.pipeline import Pipeline, SessionManifest
-from peermean.protocol.sharded.slot import ShardedSlot
+from peermean.protocol.sharded.slot import Slot
 from peermean.protocol.sharded.values import SlotValue
 from peermean.protocol.snapshot.component import SnapshotComponent
 
@@ -93,7 +94,7 @@ class _WriterPipeline(Pipeline):
         return
 
 
-class _ObservedSlot(ShardedSlot):
+class _ObservedSlot(Slot):
     def apply_decision(self, decision: Decision, value: SlotValue) -> None:
         self.decided = value
 
@@ -104,16 +105,16 @@ class _ObservedSlot(ShardedSlot):
         return
 
 
-class _WriterChain(ShardedChain):
+class _WriterChain(Chain):
     slot_class = _ObservedSlot
     pipeline_class = _WriterPipeline
 
 
-class _WriterLifecycle(ShardedLifecycle):
+class _WriterLifecycle(SessionLifecycle):
     chain_class = _WriterChain
 
 
-class WriterEngine(ShardedEngine):
+class WriterEngine(Engine):
     lifecycle_class = _WriterLifecycle
 
     def __init__(

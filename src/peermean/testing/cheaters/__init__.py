@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 from peermean.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from peermean.protocol.sharded.engine import ShardedEngine
+    from peermean.protocol.sharded.engine import Engine
 
 ATTACK_COUNTER = "cheater_attacks"
 INVALID_INPUT_STRATEGIES = (
@@ -77,10 +77,10 @@ CLUSTER_STRATEGIES = (*STRATEGIES, "flood", *ORGANIZER_STRATEGIES, *STRATEGY_ALI
 """With those that attack the transport, which the simulator replaces, or that need to be an organizer."""
 
 
-def get_engine_class(strategy: str) -> type["ShardedEngine"]:
+def get_engine_class(strategy: str) -> type["Engine"]:
     if strategy not in CLUSTER_STRATEGIES:
         choices = ", ".join(CLUSTER_STRATEGIES)
         raise InvalidInputError(f"unknown cheater strategy {strategy!r}; choose from {choices}")
     module_name = STRATEGY_ALIASES.get(strategy, strategy).replace("-", "_")
-    engine_class: type[ShardedEngine] = import_module(f"{__name__}.{module_name}").CheatingEngine
+    engine_class: type[Engine] = import_module(f"{__name__}.{module_name}").CheatingEngine
     return engine_class

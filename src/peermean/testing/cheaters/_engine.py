@@ -12,16 +12,17 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import BaseFrame, encode
 from peermean.protocol.core.host import Host
-from peermean.protocol.engine.owner_api import ConfirmationCallback
+from peermean.protocol.engine.lifecycle import SessionLifecycle
+from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.frames import Encrypted
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import SessionRecord
-from peermean.protocol.sharded.chain import ShardedChain
-from peermean.protocol.sharded.engine import ShardedEngine, ShardedLifecycle
-from peermean.protocol.sharded.owner_api import ShardedOwnerApi
+from peermean.protocol.sharded.chain import Chain
+from peermean.protocol.sharded.engine import Engine
+from peermean.protocol.sharded.inputs import ConfirmationCallback
 from peermean.protocol.sharded.pipeline import Pipeline
-from peermean.protocol.sharded.slot import ShardedSlot
+from peermean.protocol.sharded.slot import Slot
 from peermean.protocol.status import SessionStatus
 from peermean.testing.cheaters import ATTACK_COUNTER
 
@@ -34,24 +35,25 @@ def create_subclass(base: type, **attributes: object) -> Any:
     return type(f"Cheating{base.__name__}", (base,), attributes)
 
 
-class OptimisticOwnerApi(ShardedOwnerApi):
+class OptimisticOwnerApi(OwnerApi):
     """Acknowledges at once, so that a cluster's driver does not wait for an input that never commits."""
 
     def call_when_input_confirmed(self, session_id: str, callback: ConfirmationCallback) -> None:
         callback(None)
 
-    def _annotate_input(self, record: SessionRecord, status: SessionStatus) -> SessionStatus:
+    def _describe_record(self, record: SessionRecord) -> SessionStatus:
+        status = super()._describe_record(record)
         return replace(status, input_state="committed" if record.has_input else "none")
 
 
-class BaseCheater(ShardedEngine):
+class BaseCheater(Engine):
     entry_class: type[EntryComponent] = EntryComponent
-    slot_class: type[ShardedSlot] = ShardedSlot
+    slot_class: type[Slot] = Slot
 
     def __init__(self, roster: Roster, identity: Identity, host: Host, *arguments: Any) -> None:
         pipeline_class = create_subclass(Pipeline, entry_class=self.entry_class)
-        chain_class = create_subclass(ShardedChain, pipeline_class=pipeline_class, slot_class=self.slot_class)
-        self.lifecycle_class: type[ShardedLifecycle] = create_subclass(
+        chain_class = create_subclass(Chain, pipeline_class=pipeline_class, slot_class=self.slot_class)
+        self.lifecycle_class: type[SessionLifecycle] = create_subclass(
             self.lifecycle_class, chain_class=chain_class
         )
         self.random = Random(host.generate_random_bytes(16))

@@ -6,7 +6,7 @@ from peermean.protocol.consensus.proposer import Proposer
 from peermean.protocol.core.step import Callback, Context
 from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.sharded.agreement import AgendaAgreement
-from peermean.protocol.sharded.slot import ShardedSlot
+from peermean.protocol.sharded.slot import Slot
 from peermean.protocol.sharded.values import SlotValue
 from peermean.testing.cheaters._engine import create_subclass, record_attack
 
@@ -43,6 +43,6 @@ class CheatingAgreement(AgendaAgreement):
         on_valid()
 
 
-def create_slot_class(agreement_class: type[AgendaAgreement]) -> type[ShardedSlot]:
-    slot_class: type[ShardedSlot] = create_subclass(ShardedSlot, agreement_class=agreement_class)
+def create_slot_class(agreement_class: type[AgendaAgreement]) -> type[Slot]:
+    slot_class: type[Slot] = create_subclass(Slot, agreement_class=agreement_class)
     return slot_class

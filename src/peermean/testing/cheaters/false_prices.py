@@ -10,7 +10,7 @@ import numpy as np
 
 from peermean.protocol.core.step import Callback
 from peermean.protocol.sharded.result_run import PricedResultRun, ResultRun, SessionPriceAgreement
-from peermean.protocol.sharded.slot import ShardedSlot
+from peermean.protocol.sharded.slot import Slot
 from peermean.testing.cheaters._engine import BaseCheater
 from peermean.testing.cheaters._leadership import record_slot_attack
 
@@ -29,7 +29,7 @@ class ForgingPriceAgreement(SessionPriceAgreement):
         on_valid()
 
 
-class _Slot(ShardedSlot):
+class _Slot(Slot):
     def _add_run(self, run: ResultRun) -> ResultRun:
         if isinstance(run, PricedResultRun):
             run.price_agreement.__class__ = ForgingPriceAgreement

@@ -13,17 +13,17 @@ from functools import partial
 from msgspec.structs import replace
 
 from peermean.protocol.core.frames import AnnouncementReply, encode
+from peermean.protocol.engine.lifecycle import SessionLifecycle
+from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.announcement import sign_announcement
 from peermean.protocol.sessions.registry import SessionRecord
-from peermean.protocol.sharded.engine import ShardedLifecycle
-from peermean.protocol.sharded.owner_api import ShardedOwnerApi
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.testing.cheaters._engine import BaseCheater, record_attack
 
 DELAYS_SECONDS = (0.0, 0.02, 0.25, 0.3, 0.5, 2.0)
 
 
-class _Owner(ShardedOwnerApi):
+class _Owner(OwnerApi):
     def announce_checked_session(
         self, encoded_spec: bytes, spec: SessionSpec, on_done: Callable[[str], None]
     ) -> None:
@@ -39,7 +39,7 @@ class _Owner(ShardedOwnerApi):
             self._lifecycle.add_announcement(fork, fork_spec)
 
 
-class _Lifecycle(ShardedLifecycle):
+class _Lifecycle(SessionLifecycle):
     def close_session(self, record: SessionRecord, is_cancellation: bool = False) -> None:
         super().close_session(record, is_cancellation)
         host = self._services.host
