@@ -20,7 +20,9 @@ from peermean.node.archive.archiver import Archiver
 from peermean.node.node import SOFTWARE_VERSION
 from peermean.node.owner.result_figures import STORED_PERIOD_COUNT, FigureCache
 from peermean.node.runtime.host import NodeHost
+from peermean.protocol.chain.chain import NumberedDecision
 from peermean.protocol.chain.checkpoint import Checkpoint, SequenceRange
+from peermean.protocol.chain.values import Agenda, SlotValue
 from peermean.protocol.consensus.decision import Decision, compute_value_digest, compute_vote_statement
 from peermean.protocol.consensus.messages import Phase
 from peermean.protocol.core.frames import Close, encode
@@ -34,8 +36,6 @@ from peermean.protocol.sessions.outcome import Outcome, describe_outcome
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry
 from peermean.protocol.sessions.submissions import SubmissionStore
-from peermean.protocol.sharded.chain import NumberedDecision
-from peermean.protocol.sharded.values import Agenda, SlotValue
 from peermean.statistics.repeats.differencing import summarize_submission
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec, decode_spec, encode_spec
 from peermean.statistics.submission import Submission

@@ -3,10 +3,10 @@
 import pytest
 
 from peermean.crypto.sharing.holder import repair_share
+from peermean.protocol.chain.agreement import AgendaAgreement
 from peermean.protocol.entry.verifier import Verifier
 from peermean.protocol.register import snapshots
 from peermean.protocol.repair.fraud import FraudRecovery
-from peermean.protocol.sharded.agreement import AgendaAgreement
 from peermean.protocol.snapshot import signer
 from peermean.protocol.snapshot.reporter import list_proposers
 from peermean.protocol.summation.neighbor_filter import NeighborFilter

@@ -9,9 +9,9 @@ from msgspec import Raw
 from peermean.crypto.hashing import compute_digest
 from peermean.protocol.core.frames import Direct, encode
 from peermean.protocol.core.slots import MANIFEST_ROLE, compute_consensus_id
+from peermean.protocol.engine.engine import Engine
 from peermean.protocol.phases.certification.messages import ResultAnnouncement
 from peermean.protocol.phases.prices.phase import PRICES_ROLE, WITHHELD_PRICES, PriceAgreement
-from peermean.protocol.sharded.engine import Engine
 from peermean.statistics.layout import Layout
 from peermean.testing.cheater_trial import Trial
 from peermean.testing.cheaters import ATTACK_COUNTER, trials
@@ -19,7 +19,7 @@ from peermean.testing.cheaters.false_prices import ForgingPriceAgreement
 from peermean.testing.engine_adapter import get_slot_leader
 from peermean.testing.recorded_network import RecordedNetwork
 from tests.cheaters.evidence import OBSERVATIONS, list_observed_members, run_checked_sessions
-from tests.protocol.sharded import support
+from tests.protocol.engine import support
 
 MEMBER_COUNT = 9
 MEMBERS = list(range(MEMBER_COUNT))

@@ -5,8 +5,8 @@ import pkgutil
 import pytest
 
 from peermean.errors import InvalidInputError
+from peermean.protocol.engine.engine import Engine
 from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
-from peermean.protocol.sharded.engine import Engine
 from peermean.testing import cheaters
 from peermean.testing.cheater_trial import Trial
 from peermean.testing.cheaters import (

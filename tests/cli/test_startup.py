@@ -34,6 +34,6 @@ def test_cluster_commands_load_no_simulator_fuzzer_or_checker():
 
 
 def test_node_loads_neither_cheaters_nor_test_data():
-    modules = list_loaded_modules("node", "peermean.node.process", "peermean.protocol.sharded.engine")
+    modules = list_loaded_modules("node", "peermean.node.process", "peermean.protocol.engine.engine")
     assert "peermean.cli.node" in modules
     assert not {"peermean.testing", "peermean.cluster"} & modules

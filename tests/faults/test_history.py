@@ -6,7 +6,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from peermean.protocol.sharded.slot import REPEAT_REASON
+from peermean.protocol.chain.slot import REPEAT_REASON
 from peermean.testing.freight import MAX_VOLUME, generate_market
 from peermean.testing.history import History
 from peermean.testing.history_checks import find_violations

@@ -1,6 +1,6 @@
 """Fault runs detect bugs that are planted in the production code, and one seed gives one trace.
 
-`tests/protocol/sharded/test_request_record.py` plants omitted requests, a double count and a shifted sum.
+`tests/protocol/engine/test_request_record.py` plants omitted requests, a double count and a shifted sum.
 """
 
 import os

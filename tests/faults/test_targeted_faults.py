@@ -4,7 +4,7 @@ from collections import defaultdict
 
 import pytest
 
-from peermean.protocol.sharded.engine import Engine
+from peermean.protocol.engine.engine import Engine
 from peermean.testing.engine_adapter import describe_frame
 from peermean.testing.fault_injector import FaultInjector, list_record_kinds
 from peermean.testing.fault_schedule import Fault, Incident

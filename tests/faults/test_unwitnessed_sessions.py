@@ -4,13 +4,13 @@ import pytest
 
 from peermean.errors import ConflictError
 from peermean.protocol.liveness.rollback_detector import RESTORED_KEY
-from peermean.testing.sharded_network import ShardedNetwork
-from tests.protocol.sharded.support import MEMBER, MEMBER_COUNT, MEMBERS, get_frame_name, get_input_state
+from peermean.testing.checked_network import CheckedNetwork
+from tests.protocol.engine.support import MEMBER, MEMBER_COUNT, MEMBERS, get_frame_name, get_input_state
 
 
 @pytest.mark.parametrize("is_empty", [True, False])
 def test_replaced_disk_shows_an_input_that_its_neighbors_never_witnessed(is_empty):
-    network = ShardedNetwork(24, seed=1)
+    network = CheckedNetwork(24, seed=1)
     simulation, neighbors = network.simulation, network.roster.neighbors[MEMBER]
     simulation.run_for(5)
     disk = {} if is_empty else dict(simulation.nodes[MEMBER].disk)
@@ -34,7 +34,7 @@ def test_replaced_disk_shows_an_input_that_its_neighbors_never_witnessed(is_empt
 @pytest.mark.parametrize("is_survivor_off", [False, True])
 def test_jointly_restored_holders_omit_no_input_of_a_later_session(is_survivor_off, restarts_again):
     """The backups are older than the admission, which the only member that is not restored brings back."""
-    network = ShardedNetwork(MEMBER_COUNT, seed=1)
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
     simulation, (*restored_members, survivor) = network.simulation, MEMBERS
     simulation.run_for(5)
     backups = [node.disk | {RESTORED_KEY: b"1"} for node in simulation.nodes]

@@ -12,6 +12,7 @@ from peermean.membership.roster import create_local_roster
 from peermean.protocol.core.frames import Finished, Probe, encode
 from peermean.protocol.delivery.fragments import MAX_ASSEMBLED_BYTES
 from peermean.protocol.delivery.tunnel import QUEUE_TIMEOUT_SECONDS, Tunneled
+from peermean.protocol.engine.light_service import MAX_FRAMES_PER_SECOND
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.prekey_directory import PrekeyNotice
 from peermean.protocol.light.proofs import build_admission_proof, verify_admission_proof
@@ -21,7 +22,6 @@ from peermean.protocol.sessions.announcement import (
     OFFSET_HEADER_BYTES,
     _check_offset_size,
 )
-from peermean.protocol.sharded.light_service import MAX_FRAMES_PER_SECOND
 from peermean.statistics.plan import Plan
 from peermean.statistics.validation import MAX_MEMBER_COUNT
 from peermean.testing.cheaters.false_offsets import FalseOffsetEntry

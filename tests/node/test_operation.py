@@ -11,7 +11,7 @@ from peermean.alliance.approvals import assemble_roster
 from peermean.alliance.drafts import RosterChanges, create_next_draft
 from peermean.alliance.member_directory import MemberDirectory
 from peermean.errors import ForbiddenError
-from peermean.protocol.sharded.slot import EXPELLED_REASON
+from peermean.protocol.chain.slot import EXPELLED_REASON
 from tests.node.support import TIMEOUT_SECONDS, finish_session, open_session, run_cluster, wait_until
 
 AUTOMATION = """

@@ -1,7 +1,7 @@
 """A proposal is not witnessed, so a coordinator that loses its disk can propose twice, and is then named."""
 
+from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.engine_adapter import describe_frame
-from peermean.testing.sharded_network import ShardedNetwork
 from tests.open_bugs.support import parametrize_trigger, require_condition
 
 
@@ -9,7 +9,7 @@ from tests.open_bugs.support import parametrize_trigger, require_condition
     "is_disk_lost", False, True, "A coordinator that has lost its disk is named for two proposals"
 )
 def test_restarted_coordinator_is_not_named_in_observations(is_disk_lost):
-    network = ShardedNetwork(12, seed=1)
+    network = CheckedNetwork(12, seed=1)
     simulation, session_ids = network.simulation, [network.open_session(), network.open_session()]
     agreement = network.get_engine(0).chain.head.agreement
     leader = agreement.consensus.clock.leader

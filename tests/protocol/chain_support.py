@@ -3,11 +3,11 @@
 from collections import defaultdict
 from unittest.mock import patch
 
+from peermean.protocol.chain.agreement import AgendaAgreement
+from peermean.protocol.chain.pipeline import Pipeline
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.quorum import get_leader
 from peermean.protocol.core.slots import MANIFEST_ROLE, compute_rotation_seed
-from peermean.protocol.sharded.agreement import AgendaAgreement
-from peermean.protocol.sharded.pipeline import Pipeline
 from peermean.testing.engine_adapter import describe_frame
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation

@@ -5,12 +5,12 @@ import numpy as np
 
 from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.protocol.chain.checkpoint import Checkpoint
+from peermean.protocol.chain.values import Agenda, SlotValue
 from peermean.protocol.consensus.decision import Decision, compute_value_digest, compute_vote_statement
 from peermean.protocol.consensus.messages import Phase
 from peermean.protocol.core.frames import Direct, encode
 from peermean.protocol.core.quorum import QuorumCertificate, encode_bitmap, get_leader
 from peermean.protocol.core.slots import compute_consensus_id, compute_rotation_seed
-from peermean.protocol.sharded.values import Agenda, SlotValue
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, create_members
 

@@ -2,8 +2,8 @@
 
 import pytest
 
+from peermean.protocol.chain.agreement import AgendaAgreement
 from peermean.protocol.core.frames import Relayed
-from peermean.protocol.sharded.agreement import AgendaAgreement
 from peermean.testing.engine_adapter import describe_frame
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation

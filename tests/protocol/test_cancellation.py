@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from peermean.errors import ConflictError, ForbiddenError
 from peermean.protocol.chain.refusals import CANCELLATION_REASON
+from peermean.protocol.chain.values import Agenda
 from peermean.protocol.core.frames import Close
 from peermean.protocol.sessions.announcement import sign_close
 from peermean.protocol.sessions.outcome import verify_outcome
-from peermean.protocol.sharded.values import Agenda
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.protocol.chain_support import deliver_frames, get_coordinator, record_openings

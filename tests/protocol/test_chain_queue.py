@@ -3,7 +3,7 @@
 import pytest
 
 from peermean.errors import ConflictError
-from peermean.protocol.sharded import rules
+from peermean.protocol.chain import rules
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
 from tests.protocol.chain_support import (

@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.errors import InvalidInputError
+from peermean.protocol.chain.grace_period import PendingRequestReport
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
-from peermean.protocol.sharded.grace_period import PendingRequestReport
 from peermean.statistics.spec import UNENCODED_GRACE_SECONDS, decode_encoded_spec, encode_spec
 from peermean.testing.input_call import start_input_call
 from peermean.testing.scenario import FreightSession

@@ -3,6 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from peermean.protocol.chain.chain import NumberedDecision
+from peermean.protocol.chain.values import Agenda
 from peermean.protocol.consensus.messages import Phase
 from peermean.protocol.core.frames import Finished, OutcomeReply, encode
 from peermean.protocol.phases.certification.messages import (
@@ -10,8 +12,6 @@ from peermean.protocol.phases.certification.messages import (
     ResultCertificate,
     compute_result_statement,
 )
-from peermean.protocol.sharded.chain import NumberedDecision
-from peermean.protocol.sharded.values import Agenda
 from tests.protocol.injection_harness import (
     CONSENSUS_ID,
     MEMBER_COUNT,

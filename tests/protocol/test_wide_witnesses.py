@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from peermean.protocol.liveness.witness import compute_thresholds, list_witness_groups
-from peermean.testing.sharded_network import ShardedNetwork
+from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.simulator import Simulation, create_members
 
 MEMBER_COUNT, MEMBER = 16, 3
@@ -78,7 +78,7 @@ def test_disk_that_lacks_a_vote_of_the_wide_group_abstains(simulation, disk_name
 )
 def test_session_finishes_without_a_quarter_of_a_small_alliance(member_count, departed_members):
     """Of the 16, members 4 and 10 keep only 4 neighbors each, and the quorum needs one of their votes."""
-    network = ShardedNetwork(member_count, seed=1, roster_seed=2, organizer_count=2)
+    network = CheckedNetwork(member_count, seed=1, roster_seed=2, organizer_count=2)
     session_id = network.open_session()
     for member in departed_members:
         network.simulation.crash(member)

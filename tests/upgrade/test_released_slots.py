@@ -6,9 +6,9 @@ import msgspec
 import pytest
 
 from peermean.errors import ConflictError
+from peermean.protocol.chain.migration_barrier import MIN_ABSENCE_SECONDS
 from peermean.protocol.chain.refusals import HALF_OPENED_REASON
 from peermean.protocol.sessions.outcome import verify_outcome
-from peermean.protocol.sharded.migration_barrier import MIN_ABSENCE_SECONDS
 from peermean.statistics.versions import FORMAT_VERSION
 from peermean.testing.scenario import FreightSession
 from tests.upgrade.support import read_disks, restart_from_disks

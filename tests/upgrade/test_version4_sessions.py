@@ -8,11 +8,11 @@ import pytest
 
 from peermean.errors import ConflictError, UnavailableError
 from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.chain import migration_barrier
+from peermean.protocol.chain.migration_barrier import MIN_ABSENCE_SECONDS, MigrationReport
 from peermean.protocol.core.frames import encode
 from peermean.protocol.liveness.rollback_detector import RESTORED_KEY
 from peermean.protocol.sessions.outcome import render_result
-from peermean.protocol.sharded import migration_barrier
-from peermean.protocol.sharded.migration_barrier import MIN_ABSENCE_SECONDS, MigrationReport
 from peermean.protocol.snapshot.frames import SnapshotReport
 from peermean.testing.input_call import start_input_call
 from peermean.testing.scenario import FreightSession

@@ -15,8 +15,8 @@ import numpy as np
 from benchmarks.alternatives.histogram_means.layout import VARIANTS, HistogramPlan
 from benchmarks.burst import checks
 from peermean.node.runtime.engine_selection import ENGINE_VARIABLE
+from peermean.protocol.engine.engine import Engine as Engine
 from peermean.protocol.instance import session_part
-from peermean.protocol.sharded.engine import Engine as Engine
 from peermean.statistics.plan import Plan
 
 ENCODING = os.environ["ENCODING"]

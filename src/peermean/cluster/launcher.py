@@ -26,7 +26,7 @@ from peermean.kernel_cache import import_kernels
 from peermean.node.runtime.roster_watcher import RosterWatcher
 
 if TYPE_CHECKING:
-    from peermean.protocol.sharded.engine import Engine
+    from peermean.protocol.engine.engine import Engine
 
 PRELOADED_MODULES = (
     "peermean.statistics.validation",

@@ -22,13 +22,13 @@ from peermean.light.listing import merge_pages
 from peermean.light.process import LightProcess
 from peermean.light.store import COMPLETE_KEY
 from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.protocol.chain.inputs import ConfirmationCallback
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS, PROPAGATION_SECONDS
 from peermean.protocol.light.engine import LightEngine
 from peermean.protocol.light.proofs import AdmissionProof, decode_admission_proof
 from peermean.protocol.sessions.announcement import decode_announcement
 from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.registry import SessionRecord
-from peermean.protocol.sharded.inputs import ConfirmationCallback
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, remove_limits, validate_submission

@@ -34,7 +34,7 @@ from peermean.node.runtime.roster_copies import RosterCopyStore
 from peermean.node.runtime.roster_watcher import RosterWatcher
 from peermean.node.runtime.state_loss import list_loss_warnings
 from peermean.node.runtime.store_warnings import list_store_warnings
-from peermean.protocol.sharded.engine import Engine
+from peermean.protocol.engine.engine import Engine
 from peermean.storage.database import Database
 from peermean.storage.store import Store
 from peermean.storage.store_format import CorruptionError

@@ -35,7 +35,7 @@ from peermean.node.runtime.memory import configure_allocator, configure_garbage_
 from peermean.node.runtime.roster_watcher import RosterWatcher
 from peermean.node.runtime.scheduler import configure_thread_switching
 from peermean.protocol.core.job_guard import AbortHistory
-from peermean.protocol.sharded.engine import Engine
+from peermean.protocol.engine.engine import Engine
 from peermean.storage.database import quarantine_database
 from peermean.storage.migrations import open_database
 from peermean.storage.store import Store

@@ -16,10 +16,10 @@ from peermean.node.runtime.batches import ROSTER_TAG_SIZE, get_roster_tag
 from peermean.node.runtime.host import get_key_prefix
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.engine.engine_set import EngineSet
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.lineage.roster_exchange import ROSTER_EXCHANGE_TAG
-from peermean.protocol.sharded.engine import Engine
-from peermean.protocol.sharded.engine_set import EngineSet
 from peermean.storage.store import NEW_MEMBER_KEY
 from peermean.testing.simulated_node import SimulatedHost, SimulatedNode
 from peermean.testing.simulator import Simulation

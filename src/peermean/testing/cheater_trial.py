@@ -12,9 +12,9 @@ from peermean.testing.cheaters.trials import (
     SETTLING_SECONDS,
     generate_price_market_seeds,
 )
+from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.freight import generate_market
 from peermean.testing.history import Violation
-from peermean.testing.sharded_network import ShardedNetwork
 from peermean.testing.simulator import CHEATER_CALL_SECONDS, SimulationTimeoutError
 
 TIMEOUT_SECONDS = 300.0
@@ -31,7 +31,7 @@ class TrialReport:
     """From the close until every live honest member has every outcome."""
 
 
-class Trial(ShardedNetwork):
+class Trial(CheckedNetwork):
     """Every member has an input on every lane. One honest member corrects it, and another withdraws."""
 
     def __init__(self, member_count: int, strategies: Mapping[int, str], seed: int, **options: Any) -> None:

@@ -9,14 +9,14 @@ from unittest.mock import patch
 import msgspec
 
 from peermean.membership.roster import Roster
+from peermean.protocol.chain.result_run import ResultRun
+from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core.frames import BaseFrame, Direct, Frame, Gossip, Relayed, decode_frame, encode
 from peermean.protocol.core.quorum import get_leader
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_rotation_seed
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.endpoint import MESSAGE_TYPES, decode_message
-from peermean.protocol.sharded.engine import Engine
-from peermean.protocol.sharded.result_run import ResultRun
-from peermean.protocol.sharded.slot import Slot
 from peermean.testing.history import History
 
 LARGE_ALLIANCE_THRESHOLDS = {

@@ -21,7 +21,7 @@ from typing import Any
 
 from peermean.membership.roster import Roster
 from peermean.protocol.core.slots import MANIFEST_ROLE
-from peermean.protocol.sharded.engine import Engine
+from peermean.protocol.engine.engine import Engine
 from peermean.testing.cheaters import (
     ATTACK_COUNTER,
     COORDINATOR_STRATEGIES,

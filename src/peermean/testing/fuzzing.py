@@ -18,8 +18,8 @@ from msgspec import inspect
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.protocol.core.frames import BaseFrame, Direct, Frame, Gossip, Relayed, decode_frame, encode
 from peermean.protocol.delivery.relay import MAX_HOPS
+from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.endpoint import MESSAGE_TYPES
-from peermean.protocol.sharded.engine import Engine
 from peermean.statistics.spec import Constraint, Objective
 from peermean.testing.cheaters.corrupt_frames import EXTREME_INTEGERS, corrupt_value
 from peermean.testing.engine_adapter import find_component_type

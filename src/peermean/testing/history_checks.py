@@ -37,9 +37,9 @@ from typing import Any
 import numpy as np
 
 from peermean.protocol.chain.refusals import CANCELLATION_REASON
+from peermean.protocol.chain.slot import REPEAT_REASON
 from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.protocol.sessions.registry import compute_period_digest
-from peermean.protocol.sharded.slot import REPEAT_REASON
 from peermean.statistics.contribution import Contribution
 from peermean.statistics.submission import Submission, create_extreme_submission
 from peermean.testing.cheaters import STRATEGY_ALIASES

@@ -6,6 +6,7 @@ from functools import partial
 from typing import Any
 
 from peermean.statistics.spec import decode_spec
+from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.engine_adapter import DecisionRecorder
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.history import Violation
@@ -13,10 +14,9 @@ from peermean.testing.history_checks import find_violations
 from peermean.testing.input_call import InputCall, start_input_call
 from peermean.testing.lane_checks import Failure
 from peermean.testing.request_record import NO_INPUT, Request, RequestRecord
-from peermean.testing.sharded_network import ShardedNetwork
 
 
-class RecordedNetwork(ShardedNetwork):
+class RecordedNetwork(CheckedNetwork):
     def __init__(self, member_count: int, seed: int, **options: Any) -> None:
         super().__init__(member_count, seed, **options)
         self.records: dict[str, RequestRecord] = {}

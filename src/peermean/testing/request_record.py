@@ -19,7 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermean.membership.roster import Roster
-from peermean.protocol.sharded.slot import REPEAT_REASON
+from peermean.protocol.chain.slot import REPEAT_REASON
 from peermean.statistics.submission import Submission
 from peermean.testing.history import Response
 from peermean.testing.lane_checks import Failure

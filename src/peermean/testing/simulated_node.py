@@ -16,8 +16,8 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.node.runtime.batches import MAX_ENGINE_FRAME_SIZE
 from peermean.protocol.core.job_guard import AbortHistory, JobGuard
+from peermean.protocol.engine.engine import Engine
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
-from peermean.protocol.sharded.engine import Engine
 from peermean.storage.store_format import StorageError
 from peermean.testing.resources import Machine, Resources
 

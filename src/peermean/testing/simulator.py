@@ -17,8 +17,8 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Policy, Roster, create_local_roster
 from peermean.network.limits import TransportLimits
 from peermean.node.runtime.engine_selection import load_engine_class
+from peermean.protocol.engine.engine import Engine
 from peermean.protocol.sessions.outcome import compute_result
-from peermean.protocol.sharded.engine import Engine
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission

@@ -9,15 +9,15 @@ from peermean.decoding import ProtocolViolationError
 from peermean.membership.amendments import apply_amendment
 from peermean.membership.changes import RosterChanges
 from peermean.membership.proposals import create_proposal
+from peermean.protocol.chain.agreement import AgendaAgreement
+from peermean.protocol.chain.summary_exchange import SummaryOffers, SummaryReply
+from peermean.protocol.chain.values import Agenda, RosterItems
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.quorum import encode_bitmap
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS
 from peermean.protocol.lineage.roster_exchange import RosterOffer, RosterProof
 from peermean.protocol.lineage.succession import Deferral
-from peermean.protocol.sharded.agreement import AgendaAgreement
-from peermean.protocol.sharded.summary_exchange import SummaryOffers, SummaryReply
-from peermean.protocol.sharded.values import Agenda, RosterItems
 from peermean.testing.amendments import approve_proposal
 from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
 

@@ -2,9 +2,9 @@
 
 import pytest
 
+from peermean.protocol.chain.slot import REPEAT_REASON
 from peermean.protocol.core.timeouts import LOST_SUMMARY_SECONDS
 from peermean.protocol.lineage.summaries import SUMMARY_PREFIX
-from peermean.protocol.sharded.slot import REPEAT_REASON
 from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
 
 

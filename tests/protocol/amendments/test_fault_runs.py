@@ -15,7 +15,7 @@ import pytest
 from peermean.errors import PeermeanError
 from peermean.membership.identity import Identity
 from peermean.membership.proposals import has_changes
-from peermean.protocol.sharded.amendment_rules import OVERTAKEN_REASON
+from peermean.protocol.chain.amendment_rules import OVERTAKEN_REASON
 from peermean.testing.cheaters import COORDINATOR_STRATEGIES, get_engine_class
 from tests.protocol.amendments.support import Network
 

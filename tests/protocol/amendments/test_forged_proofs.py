@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from peermean.decoding import ProtocolViolationError
 from peermean.membership.decisions import RosterDecision
+from peermean.protocol.chain.agreement import AgendaAgreement
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.slots import MANIFEST_ROLE, compute_consensus_id
 from peermean.protocol.lineage.roster_exchange import RosterOffer, RosterProof
-from peermean.protocol.sharded.agreement import AgendaAgreement
 from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
 
 

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 from peermean.membership.amendments import RENEWAL, apply_amendment
 from peermean.membership.identity import Identity
 from peermean.membership.roster import verify_document, verify_succession
+from peermean.protocol.chain.values import Agenda, RosterItems
 from peermean.protocol.core.quorum import encode_bitmap
-from peermean.protocol.sharded.values import Agenda, RosterItems
 from tests.protocol.amendments.support import MEMBERS, Network
 
 

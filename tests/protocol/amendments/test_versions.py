@@ -5,10 +5,10 @@ import pytest
 from peermean.membership.identity import Identity
 from peermean.node.runtime.batches import get_roster_tag
 from peermean.node.runtime.host import get_key_prefix
+from peermean.protocol.chain.amendment_rules import ABANDONED_REASON, OVERTAKEN_REASON
+from peermean.protocol.chain.slot import EXPELLED_REASON
 from peermean.protocol.core.timeouts import ABANDONED_SESSION_SECONDS, MAX_LAG_SECONDS, SEAL_TIMEOUT_SECONDS
 from peermean.protocol.entry.prekey_store import SECRET_PREFIX
-from peermean.protocol.sharded.amendment_rules import ABANDONED_REASON, OVERTAKEN_REASON
-from peermean.protocol.sharded.slot import EXPELLED_REASON
 from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
 
 

@@ -33,9 +33,9 @@ from peermean.node.runtime.host import get_key_prefix
 from peermean.node.runtime.peer_requests import PeriodSessionsRequest
 from peermean.node.runtime.state_loss import has_lost_state
 from peermean.protocol.core.frames import ForkRequest, encode
+from peermean.protocol.engine.engine_set import STARTED_KEY
 from peermean.protocol.sessions.outcome import read_contributors
 from peermean.protocol.sessions.registry import SessionRecord
-from peermean.protocol.sharded.engine_set import STARTED_KEY
 from peermean.statistics.names import normalize_session_name
 from peermean.statistics.spec import SessionSpec
 from peermean.storage.session_table import SessionFilter, SessionRow

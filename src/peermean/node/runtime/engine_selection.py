@@ -3,11 +3,11 @@
 import os
 import pkgutil
 
-from peermean.protocol.sharded.engine import Engine
+from peermean.protocol.engine.engine import Engine
 
 ENGINE_VARIABLE = "PEERMEAN_TEST_ENGINE"
 """Names another class, so that tests and benchmarks can compare designs."""
-DEFAULT_ENGINE = "peermean.protocol.sharded.engine:Engine"
+DEFAULT_ENGINE = "peermean.protocol.engine.engine:Engine"
 
 
 def load_engine_class() -> type[Engine]:

@@ -28,12 +28,12 @@ from peermean.node.runtime.scheduler import Scheduler
 from peermean.node.runtime.session_log import SessionLog
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.engine.engine_set import STARTED_KEY as STARTED_KEY
+from peermean.protocol.engine.engine_set import EngineSet
 from peermean.protocol.lineage.roster_exchange import ROSTER_EXCHANGE_TAG
 from peermean.protocol.liveness.rollback_detector import RESTORED_KEY
 from peermean.protocol.sessions.outcome import StatisticsListener
-from peermean.protocol.sharded.engine import Engine
-from peermean.protocol.sharded.engine_set import STARTED_KEY as STARTED_KEY
-from peermean.protocol.sharded.engine_set import EngineSet
 from peermean.protocol.status import LossCause, SessionStatus
 from peermean.statistics.submission import Submission
 from peermean.storage.store import NEW_MEMBER_KEY, Store

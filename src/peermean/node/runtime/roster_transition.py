@@ -21,8 +21,8 @@ from collections.abc import Iterator
 from peermean.errors import ConflictError, InvalidInputError
 from peermean.membership.policy import Policy
 from peermean.membership.roster import Roster
+from peermean.protocol.engine.engine import Engine
 from peermean.protocol.sessions.registry import SessionRecord
-from peermean.protocol.sharded.engine import Engine
 from peermean.statistics.policy import check_policy
 
 TRANSITION_SECONDS = 7 * 86_400

@@ -6,6 +6,7 @@ from functools import partial
 from itertools import filterfalse
 
 from peermean.crypto.hashing import compute_digest
+from peermean.protocol.chain.chain import Chain
 from peermean.protocol.chain.refusals import HALF_OPENED_REASON
 from peermean.protocol.core.frames import (
     AnnouncementReply,
@@ -48,7 +49,6 @@ from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.replication import Replication
 from peermean.protocol.sessions.submissions import SubmissionStore
-from peermean.protocol.sharded.chain import Chain
 from peermean.statistics.spec import SessionSpec
 
 HISTORY_PRIORITY = 2**63

@@ -13,6 +13,7 @@ from peermean.errors import (
     NotFoundError,
     UnavailableError,
 )
+from peermean.protocol.chain.inputs import ConfirmationCallback, create_error
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.status import StatusBuilder
 from peermean.protocol.register.attempts import WriteResult
@@ -23,7 +24,6 @@ from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.protocol.sessions.outcome import StatisticsListener
 from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, MAX_UNFINISHED_SUMS, SessionRecord
-from peermean.protocol.sharded.inputs import ConfirmationCallback, create_error
 from peermean.protocol.status import LossCause, SessionStatus
 from peermean.statistics.contribution import Limit
 from peermean.statistics.contribution_report import ContributionReport

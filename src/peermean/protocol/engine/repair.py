@@ -15,12 +15,12 @@ them. A timeout discards nothing.
 | any other     | The roster version starts as on an empty disk, but with the locks and submissions   |
 """
 
+from peermean.protocol.chain.counted_versions import COUNTED_VERSIONS_PREFIX
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.outcome_store import OUTCOME_PREFIX
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore, set_submission_aside
-from peermean.protocol.sharded.counted_versions import COUNTED_VERSIONS_PREFIX
 
 _SCRATCH_PREFIX = "scratch/"
 _SUBMISSION_PREFIX = "submission/"

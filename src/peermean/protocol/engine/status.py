@@ -6,13 +6,13 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.chain.transitions import SessionStage
 from peermean.protocol.core.quorum import format_member_names
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, OUTAGE_SECONDS
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import SessionRecord
-from peermean.protocol.sharded.transitions import SessionStage
 from peermean.protocol.status import InputStatus, SessionStatus, Status
 
 MAX_AWAITED_MEMBER_COUNT = 20

@@ -18,6 +18,8 @@ from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.errors import InvalidInputError
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
+from peermean.protocol.chain.admission import AdmissionRequests
+from peermean.protocol.chain.inputs import ConfirmationCallback, InputRequests
 from peermean.protocol.chain.refusals import HALF_OPENED_REASON
 from peermean.protocol.components.component import FrameHandler
 from peermean.protocol.components.session import AdmittedSession
@@ -44,8 +46,6 @@ from peermean.protocol.sessions.history import HistoryRecord, merge_records
 from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
-from peermean.protocol.sharded.admission import AdmissionRequests
-from peermean.protocol.sharded.inputs import ConfirmationCallback, InputRequests
 from peermean.protocol.status import InputStatus
 from peermean.statistics.plan import Plan
 from peermean.statistics.repeats.exposure_report import Exposure

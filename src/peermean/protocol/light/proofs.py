@@ -12,11 +12,11 @@ import msgspec
 
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.membership.roster import Roster
+from peermean.protocol.chain.chain import NumberedDecision
+from peermean.protocol.chain.values import Admission, decode_slot_value
 from peermean.protocol.core.slots import MANIFEST_ROLE, compute_consensus_id
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.sessions.history import HistoryRank, HistoryRecord, compute_summary_digest
-from peermean.protocol.sharded.chain import NumberedDecision
-from peermean.protocol.sharded.values import Admission, decode_slot_value
 from peermean.statistics.versions import FORMAT_VERSION
 
 if TYPE_CHECKING:

@@ -1,6 +1,6 @@
 """Converts the sessions in a store of an earlier release, once per roster version (journal/upgrade.md).
 
-`_migrate_to_shards` marks the unfinished sessions for `sharded.input_migration` and its barrier, and erases
+`_migrate_to_shards` marks the unfinished sessions for `chain.input_migration` and its barrier, and erases
 the dealings. `_migrate_to_chain` first carries those of protocol versions 1 and 2 over to the chain:
 
 A closed session stays closed, and its organizer signs the close again. A cancellation stays valid. A

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 from peermean.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from peermean.protocol.sharded.engine import Engine
+    from peermean.protocol.engine.engine import Engine
 
 ATTACK_COUNTER = "cheater_attacks"
 INVALID_INPUT_STRATEGIES = (

@@ -10,19 +10,19 @@ from msgspec.structs import replace
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
+from peermean.protocol.chain.chain import Chain
+from peermean.protocol.chain.inputs import ConfirmationCallback
+from peermean.protocol.chain.pipeline import Pipeline
+from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core.frames import BaseFrame, encode
 from peermean.protocol.core.host import Host
+from peermean.protocol.engine.engine import Engine
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.frames import Encrypted
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import SessionRecord
-from peermean.protocol.sharded.chain import Chain
-from peermean.protocol.sharded.engine import Engine
-from peermean.protocol.sharded.inputs import ConfirmationCallback
-from peermean.protocol.sharded.pipeline import Pipeline
-from peermean.protocol.sharded.slot import Slot
 from peermean.protocol.status import SessionStatus
 from peermean.testing.cheaters import ATTACK_COUNTER
 

@@ -2,12 +2,12 @@
 
 from random import Random
 
+from peermean.protocol.chain.agreement import AgendaAgreement
+from peermean.protocol.chain.slot import Slot
+from peermean.protocol.chain.values import SlotValue
 from peermean.protocol.consensus.proposer import Proposer
 from peermean.protocol.core.step import Callback, Context
 from peermean.protocol.instance.context import InstanceContext
-from peermean.protocol.sharded.agreement import AgendaAgreement
-from peermean.protocol.sharded.slot import Slot
-from peermean.protocol.sharded.values import SlotValue
 from peermean.testing.cheaters._engine import create_subclass, record_attack
 
 

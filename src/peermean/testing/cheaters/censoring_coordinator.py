@@ -3,7 +3,7 @@
 Defense: the omitted sessions keep waiting, and the next view or slot has another coordinator.
 """
 
-from peermean.protocol.sharded.values import SlotValue
+from peermean.protocol.chain.values import SlotValue
 from peermean.testing.cheaters._engine import BaseCheater
 from peermean.testing.cheaters._leadership import CheatingAgreement, create_slot_class
 

@@ -11,10 +11,10 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from peermean.decoding import ProtocolViolationError
+from peermean.protocol.chain.values import SlotValue
 from peermean.protocol.consensus.messages import Proposal
 from peermean.protocol.consensus.proposer import Proposer
 from peermean.protocol.core.frames import encode
-from peermean.protocol.sharded.values import SlotValue
 from peermean.testing.cheaters._engine import BaseCheater
 from peermean.testing.cheaters._leadership import (
     CheatingAgreement,

@@ -9,13 +9,13 @@ from msgspec.msgpack import encode
 
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.fraud import FraudProof
+from peermean.protocol.chain.agreement import AgendaAgreement
 from peermean.protocol.consensus.views import MAX_VIEW, VIEW_WINDOW, ViewNotice
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.entry.frames import Cause, Certify, Rejection, Signature
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.register.versions import Entry
 from peermean.protocol.repair.exchange import FetchKey, FetchRequest, Kind
-from peermean.protocol.sharded.agreement import AgendaAgreement
 from peermean.testing.cheaters._engine import InterceptingCheater, record_attack
 from peermean.testing.cheaters._leadership import create_slot_class
 

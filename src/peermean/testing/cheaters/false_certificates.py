@@ -13,11 +13,11 @@ from msgspec.structs import replace
 
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.parameters import GROUP_THRESHOLD
+from peermean.protocol.chain.pool import CertificateNotice
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.entry.frames import Register, Share, Signature
 from peermean.protocol.entry.header import Header, compute_certificate_statement
 from peermean.protocol.register.versions import Entry
-from peermean.protocol.sharded.pool import CertificateNotice
 from peermean.protocol.snapshot.certificates import SnapshotCertificate
 from peermean.protocol.snapshot.frames import SnapshotSignature
 from peermean.testing.cheaters._engine import InterceptingCheater, OptimisticOwnerApi

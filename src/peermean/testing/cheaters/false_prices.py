@@ -8,9 +8,9 @@ from collections.abc import Callable
 
 import numpy as np
 
+from peermean.protocol.chain.result_run import PricedResultRun, ResultRun, SessionPriceAgreement
+from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core.step import Callback
-from peermean.protocol.sharded.result_run import PricedResultRun, ResultRun, SessionPriceAgreement
-from peermean.protocol.sharded.slot import Slot
 from peermean.testing.cheaters._engine import BaseCheater
 from peermean.testing.cheaters._leadership import record_slot_attack
 

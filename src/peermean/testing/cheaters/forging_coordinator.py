@@ -7,8 +7,8 @@ a bounded time for an announcement or a history.
 from msgspec.structs import replace
 
 from peermean.protocol.chain.checkpoint import Checkpoint, SequenceRange
+from peermean.protocol.chain.values import SlotValue
 from peermean.protocol.core.participant import Participant
-from peermean.protocol.sharded.values import SlotValue
 from peermean.testing.cheaters._engine import BaseCheater
 from peermean.testing.cheaters._leadership import (
     CheatingAgreement,

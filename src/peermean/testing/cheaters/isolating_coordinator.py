@@ -5,8 +5,8 @@ Defense: every voter derives the counted and the dropped members itself, and ski
 
 from msgspec.structs import replace
 
+from peermean.protocol.chain.values import Opening, SlotValue
 from peermean.protocol.core.quorum import decode_bitmap, encode_bitmap
-from peermean.protocol.sharded.values import Opening, SlotValue
 from peermean.testing.cheaters._engine import BaseCheater
 from peermean.testing.cheaters._leadership import CheatingAgreement, create_slot_class
 

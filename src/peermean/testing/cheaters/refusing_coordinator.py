@@ -5,7 +5,7 @@ Defense: every voter derives the refusals from the certified snapshots, and skip
 
 from msgspec.structs import replace
 
-from peermean.protocol.sharded.values import SlotValue
+from peermean.protocol.chain.values import SlotValue
 from peermean.testing.cheaters._engine import BaseCheater
 from peermean.testing.cheaters._leadership import CheatingAgreement, create_slot_class
 

@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any
 
 from peermean.crypto.sharing.commitment import Role
+from peermean.protocol.chain.values import SlotValue
 from peermean.protocol.consensus.messages import Certificate, Proposal
 from peermean.protocol.consensus.proposer import Proposer
 from peermean.protocol.consensus.views import VOTING_TIMEOUT_SHARE
@@ -16,7 +17,6 @@ from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS, VIEW_ROUND_TRIPS
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.submitter import CERTIFICATE_ROUND_TRIPS, OFFER_ROUND_TRIPS
-from peermean.protocol.sharded.values import SlotValue
 from peermean.protocol.snapshot.frames import SnapshotOffer, SnapshotReport, SnapshotSignature
 from peermean.protocol.summation.frames import SummationPayloads, SummationUpdate
 from peermean.testing.cheaters._engine import InterceptingCheater, record_attack

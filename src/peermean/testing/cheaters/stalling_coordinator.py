@@ -5,10 +5,10 @@ Defense: the next view has another coordinator, and a member votes only in its c
 
 from functools import partial
 
+from peermean.protocol.chain.values import SlotValue
 from peermean.protocol.consensus.messages import Proposal
 from peermean.protocol.consensus.proposer import Proposer
 from peermean.protocol.core.timeouts import VIEW_ROUND_TRIPS
-from peermean.protocol.sharded.values import SlotValue
 from peermean.testing.cheaters._engine import BaseCheater
 from peermean.testing.cheaters._leadership import (
     CheatingAgreement,

@@ -6,11 +6,11 @@ Defense: the next coordinator proposes the locked value, and every other role ha
 """
 
 from peermean.crypto.sharing.commitment import Role
+from peermean.protocol.chain.values import SlotValue
 from peermean.protocol.consensus.messages import Certificate, Phase
 from peermean.protocol.consensus.proposer import Proposer
 from peermean.protocol.core.frames import BaseFrame, Relayed
 from peermean.protocol.entry.frames import Certify
-from peermean.protocol.sharded.values import SlotValue
 from peermean.protocol.snapshot.frames import SnapshotOffer
 from peermean.protocol.summation.frames import SummationPayloads
 from peermean.testing.cheaters._engine import InterceptingCheater

@@ -6,8 +6,8 @@ Defense: any 36 share indexes report and open, and any group mixes.
 
 from msgspec.structs import replace
 
+from peermean.protocol.chain.pool import CertificateNotice
 from peermean.protocol.core.frames import BaseFrame, Finished, OutcomeReply
-from peermean.protocol.sharded.pool import CertificateNotice
 from peermean.protocol.snapshot.frames import SnapshotOffer, SnapshotReport, SnapshotSignature
 from peermean.protocol.summation.frames import SummationPayloads, SummationUpdate
 from peermean.testing.cheaters._engine import InterceptingCheater

@@ -1,0 +1,259 @@
+"""Drives each admitted session through the components, in the stages of `transitions`.
+
+A session's admission stays stored until the components have deleted its shares, so a crash after its outcome
+leaves none behind.
+"""
+
+from collections.abc import Callable, Container, Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from peermean.protocol.chain.eligibility import Eligibility
+from peermean.protocol.chain.parts import PartLoader
+from peermean.protocol.chain.pipeline import Pipeline, SessionManifest
+from peermean.protocol.chain.refusals import compute_min_input_count
+from peermean.protocol.chain.transitions import (
+    SESSION_TRANSITIONS,
+    SessionEvent,
+    SessionStage,
+    get_next_stage,
+)
+from peermean.protocol.chain.values import Admission, SlotValue
+from peermean.protocol.components.session import AdmittedSession
+from peermean.protocol.core.frames import encode
+from peermean.protocol.core.participant import Participant
+from peermean.protocol.core.quorum import decode_bitmap
+from peermean.protocol.core.step import Callback
+from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, INPUT_CALL_SECONDS, PROPAGATION_SECONDS
+from peermean.protocol.instance.session_part import SessionPart
+from peermean.protocol.services import Services
+from peermean.protocol.sessions.migration import is_released_session
+from peermean.protocol.sessions.registry import Registry
+from peermean.statistics.protected.low_turnout import has_bands
+
+MAX_CACHED_ELEMENTS = 960_000
+"""The vector elements of the layouts that stay in memory. The others are built again when they are needed."""
+DELETION_PRIORITY = 2**63
+"""After the jobs of every slot."""
+_ADMISSION_PREFIX = "admission/"
+
+
+class SessionTerms(NamedTuple):
+    """What the rules need of a session's specification and layout."""
+
+    is_exact: bool
+    min_input_count: int
+    needs_price_agreement: bool
+    grace_seconds: float
+
+
+@dataclass
+class SessionState:
+    admission: Admission
+    stage_started_at_seconds: float
+    stage: SessionStage = SessionStage.ADMITTED
+    session: AdmittedSession | None = None
+    terms: SessionTerms | None = None
+    min_wait_seconds: float = 0.0
+    """From the close to the freeze, for the reports of pending requests to arrive."""
+
+
+class AdmittedSessions:
+    """Calls `on_timeout` when a grace period has ended."""
+
+    def __init__(
+        self,
+        services: Services,
+        registry: Registry,
+        parts: PartLoader,
+        pipeline: Pipeline,
+        on_timeout: Callback,
+    ) -> None:
+        self.parts = parts
+        self.states: dict[bytes, SessionState] = {}
+        self.stage_listeners: list[Callable[[SessionStage], None]] = []
+        self._services = services
+        self._host = services.host
+        self._registry = registry
+        self._pipeline = pipeline
+        self._on_timeout = on_timeout
+        self._cached_parts: dict[bytes, SessionPart] = {}
+        """The least recently used comes first."""
+        for key in self._host.list_keys(_ADMISSION_PREFIX):
+            self._add_state(msgspec.msgpack.decode(self._host.read(key) or b"", type=Admission))
+
+    def start(self) -> None:
+        for session_id in filter(self._registry.is_finished, list(self.states)):
+            self._delete_session(session_id)
+        self.open_sessions()
+
+    def find_session(self, session_id: bytes) -> AdmittedSession | None:
+        return state.session if (state := self.states.get(session_id)) else None
+
+    def find_terms(self, session_id: bytes) -> SessionTerms | None:
+        return state.terms if (state := self.states.get(session_id)) else None
+
+    def is_unfinished(self, session_id: bytes) -> bool:
+        return session_id in self._registry.unfinished
+
+    def list_sessions(self, *stages: SessionStage) -> list[bytes]:
+        """Return the unfinished sessions in one of `stages`."""
+        unfinished = self._registry.unfinished
+        return [key for key, state in self.states.items() if state.stage in stages and key in unfinished]
+
+    def list_exempt_sessions(self, participants: Sequence[Participant]) -> tuple[bytes, ...]:
+        """Return the protected `participants` that this member had before release 0.4.0."""
+        return tuple(
+            item.session_id
+            for item in participants
+            if is_released_session(self._host, item.session_id)
+            and self._registry.get_spec(self._registry.unfinished[item.session_id]).mode == "protected"
+        )
+
+    def load_part(self, admission: Admission) -> SessionPart:
+        parts = self._cached_parts
+        part = parts.pop(admission.session_id, None)
+        if part is None:
+            part = self.parts.create_part(admission.participant, admission.format_version)
+            while sum(item.layout.length for item in parts.values()) > MAX_CACHED_ELEMENTS:
+                del parts[next(iter(parts))]
+        parts[admission.session_id] = part
+        return part
+
+    def add_admissions(self, admissions: Sequence[Admission]) -> None:
+        for admission in admissions:
+            if admission.session_id not in self.states and not self._registry.is_finished(
+                admission.session_id
+            ):
+                self._host.write(_ADMISSION_PREFIX + admission.session_id.hex(), encode(admission))
+                self._add_state(admission)
+
+    def open_sessions(self) -> list[bytes]:
+        """Open the admitted sessions whose announcement and histories have arrived, and return them."""
+        session_ids = list(filter(self._has_sources, self.list_sessions(SessionStage.ADMITTED)))
+        for session_id in session_ids:
+            self._host.job_guard.run_job(partial(self._open_session, session_id), ("session", session_id))
+        return session_ids
+
+    def close_sessions(
+        self, eligibility: Eligibility, migrating_ids: Container[bytes], is_awaited: Callable[[bytes], bool]
+    ) -> None:
+        """Freeze the sessions with a valid close, except for `migrating_ids`.
+
+        Within its grace period, a session waits for the reports of pending requests, and while `is_awaited`.
+        """
+        report_seconds = ANSWER_ROUND_TRIPS * self._services.clock.round_trip_seconds
+        for session_id in self.list_sessions(SessionStage.OPEN):
+            if eligibility.is_closed(self._registry.unfinished[session_id]):
+                self._registry.mark_closed(session_id)  # A clock that is set back must not reopen it.
+                self._apply_event(session_id, SessionEvent.CLOSE_VERIFIED)
+                if grace_seconds := self._get_grace_seconds(session_id):
+                    self.states[session_id].min_wait_seconds = min(report_seconds, grace_seconds)
+                    for delay_seconds in (self.states[session_id].min_wait_seconds, grace_seconds):
+                        self._host.call_later(delay_seconds, self._on_timeout)
+        session_ids = []
+        for session_id in self.list_sessions(SessionStage.CLOSING):
+            wait_seconds = self.states[session_id].min_wait_seconds
+            if is_awaited(session_id):
+                wait_seconds = self._get_grace_seconds(session_id)
+            if self.get_stage_seconds(session_id) >= wait_seconds and session_id not in migrating_ids:
+                session_ids.append(session_id)
+        for session_id in session_ids:
+            self._apply_event(session_id, SessionEvent.GRACE_ENDED)
+        if session_ids:
+            self._pipeline.snapshots.close_sessions(session_ids)
+
+    def start_summation(self, slot_number: int, value: SlotValue) -> None:
+        """Sum the sessions that the decided `value` opens, as far as this member has their layouts."""
+        waiting_ids = set(self.list_sessions(SessionStage.OPEN, SessionStage.CLOSING, SessionStage.FROZEN))
+        manifests: list[SessionManifest | None] = [None] * len(value.openings)
+        for index, opening in enumerate(value.openings):
+            session_id = opening.admission.session_id
+            if session_id in waiting_ids and (session := self.find_session(session_id)):
+                self._apply_event(session_id, SessionEvent.MANIFEST_DECIDED)
+                dropped = np.flatnonzero(
+                    decode_bitmap(opening.dropped, self._services.roster.total_member_count)
+                )
+                manifests[index] = (
+                    session,
+                    value.agenda.select_certificates(session_id),
+                    frozenset(dropped.tolist()),
+                )
+        if any(manifests):
+            self._pipeline.start_summation(slot_number, manifests)
+
+    def mark_summed(self, session_id: bytes) -> None:
+        self._apply_event(session_id, SessionEvent.TOTALS_COMPLETED)
+
+    def schedule_deletion(self, session_id: bytes) -> None:
+        """A finished session is served for a while, so that slower members need not fetch its outcome."""
+        job = partial(
+            self._host.job_guard.run_job, partial(self._delete_session, session_id), ("session", session_id)
+        )
+        if session_id in self.states:
+            add_job = partial(self._services.job_queue.add_job, DELETION_PRIORITY, job)
+            self._services.clock.call_after_round_trips(ANSWER_ROUND_TRIPS, add_job)
+
+    def get_stage_seconds(self, session_id: bytes) -> float:
+        return self._host.get_monotonic_seconds() - self.states[session_id].stage_started_at_seconds
+
+    def _add_state(self, admission: Admission) -> None:
+        self.states[admission.session_id] = SessionState(admission, self._host.get_monotonic_seconds())
+        self._host.call_later(0.0, partial(self._request_histories, admission.session_id))
+
+    def _has_sources(self, session_id: bytes) -> bool:
+        return self.parts.has_sources([self.states[session_id].admission.participant])
+
+    def _request_histories(self, session_id: bytes) -> None:
+        if (state := self.states.get(session_id)) and state.stage is SessionStage.ADMITTED:
+            self.parts.request_histories([state.admission.participant])
+            self._host.call_later(PROPAGATION_SECONDS, partial(self._request_histories, session_id))
+
+    def _open_session(self, session_id: bytes) -> None:
+        state, spec = self.states[session_id], self._registry.get_spec(self._registry.unfinished[session_id])
+        admission = state.admission
+        session = AdmittedSession(
+            session_id,
+            admission.slot_number,
+            admission.compute_terms_digest(),
+            lambda: self.load_part(admission).layout,
+        )
+        min_input_count = compute_min_input_count(self._services.roster, spec)
+        if admission.is_exempt and not has_bands(self.load_part(admission).progress.history):
+            min_input_count = self._services.roster.policy.minimum_inputs
+        terms = SessionTerms(
+            spec.mode == "exact",
+            min_input_count,
+            spec.objective is not None and session.layout.needs_price_agreement,
+            min(spec.grace_seconds, INPUT_CALL_SECONDS),
+        )
+        if admission.requester is not None:
+            record = self._registry.unfinished[session_id]
+            record.early_submitter = self._services.roster.all_members[admission.requester].name
+            self._registry.save_record(record)
+        self._pipeline.open_session(session)
+        state.session, state.terms = session, terms
+        self._apply_event(session_id, SessionEvent.SOURCES_FETCHED)
+
+    def _get_grace_seconds(self, session_id: bytes) -> float:
+        return terms.grace_seconds if (terms := self.find_terms(session_id)) else 0.0
+
+    def _delete_session(self, session_id: bytes) -> None:
+        self._pipeline.finish_session(session_id)
+        self.states.pop(session_id, None)
+        self._cached_parts.pop(session_id, None)
+        self._host.delete_prefix(_ADMISSION_PREFIX + session_id.hex())
+
+    def _apply_event(self, session_id: bytes, event: SessionEvent) -> None:
+        state = self.states[session_id]
+        if state.stage not in (SessionStage.ADMITTED, SessionStage.OPEN):
+            counter_name = f"milliseconds_in_{state.stage.name.lower()}"
+            self._services.counters[counter_name] += round(1000 * self.get_stage_seconds(session_id))
+        state.stage = get_next_stage(SESSION_TRANSITIONS, state.stage, event)
+        state.stage_started_at_seconds = self._host.get_monotonic_seconds()
+        for listener in self.stage_listeners:
+            listener(state.stage)

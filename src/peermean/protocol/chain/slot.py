@@ -1,0 +1,188 @@
+"""One slot on one member: its consensus, and the result runs of the sessions that it has consumed.
+
+The refusals share one run, and so do the sessions without linked prices, so a batch costs one vote. If that
+run is late, each session with totals also gets its own: one that waits for a share then holds up no other.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+
+from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.chain.admitted_sessions import AdmittedSessions
+from peermean.protocol.chain.agreement import AgendaAgreement
+from peermean.protocol.chain.amendment_rules import decode_expelled
+from peermean.protocol.chain.refusals import HALF_OPENED_REASON
+from peermean.protocol.chain.result_run import PricedResultRun, ResultCallback, ResultRun
+from peermean.protocol.chain.rules import SlotRules
+from peermean.protocol.chain.values import Opening, SlotValue
+from peermean.protocol.consensus.decision import Decision
+from peermean.protocol.core.quorum import decode_bitmap, encode_bitmap
+from peermean.protocol.core.slots import compute_consensus_id
+from peermean.protocol.core.timeouts import JOINT_RESULT_ROUND_TRIPS
+from peermean.protocol.instance.context import InstanceContext
+from peermean.protocol.instance.endpoint import Endpoint
+from peermean.protocol.instance.results import SessionOpening, SessionProgress
+from peermean.protocol.instance.router import FrameRouter
+from peermean.protocol.instance.session_part import SessionPart
+from peermean.protocol.services import Services
+from peermean.protocol.status import Observation
+from peermean.statistics.plan import PassTotals
+from peermean.statistics.versions import FORMAT_VERSION
+
+NO_INPUT_REASON = "no input"
+EXPELLED_REASON = "a later roster version has expelled it"
+REPEAT_REASON = "an earlier session with this topic and period has counted it"
+
+
+@dataclass(frozen=True)
+class SlotServices:
+    """What all slots of one chain share."""
+
+    services: Services
+    sessions: AdmittedSessions
+    router: FrameRouter
+    on_decision: Callable[[int, Decision, SlotValue], None]
+    on_result: ResultCallback
+
+
+class Slot(Endpoint):
+    agreement_class = AgendaAgreement
+
+    def __init__(self, shared: SlotServices, number: int, rules: SlotRules) -> None:
+        """`rules` have the state before the slot, unless `apply_decision` follows at once."""
+        consensus_id = compute_consensus_id(shared.services.roster, number)
+        super().__init__(InstanceContext(shared.services, number, consensus_id, self.dispatch))
+        self.number = number
+        self.decided: SlotValue | None = None
+        self.agreement = self.agreement_class(
+            self.context, rules, shared.sessions.parts, partial(shared.on_decision, number)
+        )
+        self.runs: list[ResultRun] = []
+        self._shared = shared
+        self._sessions = shared.sessions
+        self._first_runs: dict[bytes, ResultRun] = {}
+        """Per session, the run that all members start at the decision."""
+        self._is_joint_run_late = False
+        self._add_steps(*self.agreement.consensus.steps)
+
+    @property
+    def session_ids(self) -> list[bytes]:
+        return self.decided.consumed_ids if self.decided else []
+
+    @property
+    def observations(self) -> list[Observation]:
+        return [item for endpoint in (self, *self.runs) for item in endpoint.context.observations]
+
+    def apply_decision(self, decision: Decision, value: SlotValue) -> None:
+        self.decided = value
+        self.agreement.consensus.adopt_decision(decision)
+        self._record_delays()
+        if joint_ids := [
+            item.admission.session_id for item in value.openings if not item.needs_price_agreement
+        ]:
+            self._start_run(value, joint_ids)
+        if value.refusals:
+            self._start_refusal_run(value, value.refusals)
+
+    def refuse_half_opened_session(self, session_id: bytes) -> None:
+        """Certify the refusal of a session that this slot's released value opens. It is idempotent."""
+        if self.decided is not None and session_id not in self._first_runs:
+            self._start_refusal_run(self.decided, [(session_id, HALF_OPENED_REASON)])
+
+    def update_state(self) -> None:
+        """Take every step that has become possible. It is idempotent."""
+        if (value := self.decided) is None:
+            self.agreement.update_state()
+            return
+        for admission in (opening.admission for opening in value.openings):
+            if admission.session_id not in self._first_runs and self._sessions.find_session(
+                admission.session_id
+            ):
+                part, shared = self._sessions.load_part(admission), self._shared
+                self._add_run(
+                    PricedResultRun(shared.services, self.number, value.coordinator, shared.on_result, part)
+                )
+        self._sessions.start_summation(self.number, value)
+
+    def add_totals(self, session_id: bytes, totals: PassTotals) -> None:
+        if self.decided is None or (opening := self.decided.find_opening(session_id)) is None:
+            raise ValueError(f"slot {self.number} does not open session {session_id.hex()}")
+        part, run = self._sessions.load_part(opening.admission), self._first_runs[session_id]
+        part.add_opening(self._build_opening(self.decided, opening, part, totals))
+        run.add_part(part)
+        if len(run.session_ids) == 1:
+            return
+        if self._is_joint_run_late:
+            self._start_run(self.decided, [session_id]).add_part(part)
+        elif len(run.results) == 1:
+            self.context.call_after_round_trips(
+                JOINT_RESULT_ROUND_TRIPS, partial(self._split_run, self.decided, run)
+            )
+
+    def mark_finished(self) -> None:
+        for run in self.runs:
+            run.certification.collector.cancel()
+
+    def stop(self) -> None:
+        """Cancel every callback. The stored votes remain, until the chain erases them."""
+        for endpoint in (*self.runs, self):
+            self._shared.router.remove_endpoint(endpoint)
+        self._shared.services.counters["ended_instances"] += bool(self.runs)
+
+    def _record_delays(self) -> None:
+        """Many slow views in one slot mean that a quorum was missing, which is no coordinator's fault."""
+        self.agreement.end_view()
+        if len(leaders := self.agreement.slow_leaders) <= FAULT_BOUND:
+            services = self._shared.services
+            services.delays.extend(
+                (leader, "coordinator") for leader in leaders if leader != services.own_index
+            )
+
+    def _split_run(self, value: SlotValue, joint_run: ResultRun) -> None:
+        self._is_joint_run_late = True
+        for session_id in filter(self._sessions.is_unfinished, joint_run.results):
+            self._shared.services.counters["separate_result_runs"] += 1
+            self._start_run(value, [session_id]).add_result(*joint_run.results[session_id])
+
+    def _start_refusal_run(self, value: SlotValue, refusals: Sequence[tuple[bytes, str]]) -> None:
+        run = self._start_run(value, [session_id for session_id, _ in refusals])
+        for session_id, reason in refusals:
+            run.add_result(
+                SessionProgress(session_id, b"", b"", 0, refusal=reason, format_version=FORMAT_VERSION), None
+            )
+
+    def _start_run(self, value: SlotValue, session_ids: Sequence[bytes]) -> ResultRun:
+        shared = self._shared
+        return self._add_run(
+            ResultRun(shared.services, self.number, value.coordinator, shared.on_result, session_ids)
+        )
+
+    def _add_run(self, run: ResultRun) -> ResultRun:
+        self.runs.append(run)
+        for session_id in run.session_ids:
+            self._first_runs.setdefault(session_id, run)
+        self._shared.router.add_endpoint(run)
+        return run
+
+    def _build_opening(
+        self, value: SlotValue, opening: Opening, part: SessionPart, totals: PassTotals
+    ) -> SessionOpening:
+        member_count = self.context.roster.total_member_count
+        is_dropped = decode_bitmap(opening.dropped, member_count)
+        is_expelled = is_dropped & decode_expelled(value.agenda.roster_items, member_count)
+        reasons = np.select(
+            [is_expelled, is_dropped], [EXPELLED_REASON, REPEAT_REASON], NO_INPUT_REASON
+        ).tolist()
+        excluded_members = np.flatnonzero(~decode_bitmap(opening.counted, member_count)).tolist()
+        return SessionOpening(
+            self.context.consensus_id,
+            opening.counted,
+            tuple((member, reasons[member]) for member in excluded_members),
+            totals.encode_total(part.layout.position_groups),
+            encode_bitmap(totals.opened_groups),
+            prices=b"",
+            session_index=0,
+        )

@@ -1,0 +1,200 @@
+"""Carries out what a chain's amendments imply, and answers the member's other chains.
+
+It installs each decided version, keeps the summary of a superseded chain current, has this member's
+overtaken sessions announced again, and retires the chain after its last session.
+"""
+
+from contextlib import suppress
+from itertools import compress
+
+import numpy as np
+
+from peermean.errors import ForbiddenError, InvalidInputError, PeermeanError
+from peermean.membership.amendments import apply_decision
+from peermean.membership.decisions import RosterDecision
+from peermean.protocol.chain.amendment_rules import OVERTAKEN_REASON
+from peermean.protocol.chain.chain import Chain
+from peermean.protocol.chain.values import SlotValue
+from peermean.protocol.components.component import Component
+from peermean.protocol.consensus.decision import Decision
+from peermean.protocol.core.quorum import decode_bitmap
+from peermean.protocol.core.slots import MANIFEST_ROLE, compute_consensus_id
+from peermean.protocol.core.timeouts import SEAL_TIMEOUT_SECONDS
+from peermean.protocol.engine.lifecycle import SessionLifecycle
+from peermean.protocol.engine.owner_api import OwnerApi
+from peermean.protocol.engine.summarizer import Summarizer
+from peermean.protocol.entry.prekey_store import SECRET_PREFIX
+from peermean.protocol.lineage.lineage import ClosedSession
+from peermean.protocol.sessions.registry import SessionRecord
+from peermean.statistics.spec import SessionSpec
+
+_OVERTAKEN_PREFIX = "overtaken/"
+"""The ID of an own session follows. The value is empty until the session is announced again."""
+_RETIRED_KEY = "retired"
+
+
+class ChainLink(Component):
+    """Implements `LinkedChain`."""
+
+    def __init__(self, chain: Chain, lifecycle: SessionLifecycle, owner: OwnerApi) -> None:
+        super().__init__(chain.others.services)
+        self._chain = chain
+        self._lifecycle = lifecycle
+        self._owner = owner
+        self._registry = lifecycle.registry
+        self._roster, self._lineage = self.services.roster, self.services.lineage
+        self._summarizer = Summarizer(chain, lifecycle.registry, lifecycle.outcomes, lifecycle.is_caught_up)
+        host = self.services.host
+        self._overtaken_ids = [
+            bytes.fromhex(key.removeprefix(_OVERTAKEN_PREFIX))
+            for key in host.list_keys(_OVERTAKEN_PREFIX)
+            if not host.read(key)
+        ]
+        self._has_final_summary = False
+        """Whether this member's own records show that the chain has ended."""
+        self._has_retired = host.read(_RETIRED_KEY) is not None and not host.list_lost_keys("")
+        self._lineage.summaries.load_summaries(host)
+        self._lineage.chains[self._roster.version] = self
+        chain.others.renewals.needs_renewal = lambda: chain.head.agreement.rules.amendments.needs_renewal()
+        chain.decision_listeners.append(self._handle_decision)
+        chain.update_listeners.append(self._update_summary)
+        chain.finish_listeners.append(self._handle_session_finished)
+
+    @property
+    def is_retired(self) -> bool:
+        """An overtaken announcement or a damaged outcome resumes the chain until that is settled."""
+        outcomes = self._lifecycle.outcomes
+        return self._has_retired and not (
+            self._registry.unfinished or self._overtaken_ids or outcomes.is_incomplete
+        )
+
+    @property
+    def is_about_to_seal(self) -> bool:
+        return self._chain.head.agreement.rules.amendments.is_seal_imminent()
+
+    def handle_round(self) -> None:
+        if self._chain.succession.seal is not None:
+            for record in filter(
+                self._chain.head.agreement.rules.amendments.is_overtaken, self._list_own_records()
+            ):
+                self._add_overtaken_session(record)
+            self._repeat_announcements()
+            self._retire_if_ended()
+
+    def request_renewal(self) -> None:
+        self._chain.others.renewals.request_renewal()
+
+    def queue_update(self) -> None:
+        self._chain.queue_update()
+
+    def list_closed_sessions(self) -> list[ClosedSession]:
+        chain, sessions = self._chain, []
+        for session_id in filter(chain.pool.is_complete, chain.head.agreement.rules.admissions):
+            record, terms = self._registry.unfinished.get(session_id), chain.sessions.find_terms(session_id)
+            if record is not None and terms is not None and record.signed_cancellation is None:
+                certificates = chain.pool.list_certificates([session_id]) if terms.is_exact else []
+                masks = [item.decode_members(self._roster, session_id)[1] for item in certificates]
+                repeater_ids = compress(self._roster.member_ids, np.logical_or.reduce(masks) if masks else ())
+                sessions.append(
+                    ClosedSession(session_id, record.compute_period_digest(), frozenset(repeater_ids))
+                )
+        return sessions
+
+    def has_period(self, period_digest: bytes) -> bool:
+        return bool(self._registry.list_period_sessions(period_digest))
+
+    def find_counted_ids(self, session_id: bytes) -> frozenset[bytes] | None:
+        record = self._registry.get_record(session_id)
+        if record is None or (bitmap := self._summarizer.find_counted_bitmap(record)) is None:
+            return None
+        mask = decode_bitmap(bitmap, self._roster.total_member_count) if bitmap else ()
+        return frozenset(compress(self._roster.member_ids, mask))
+
+    def repeat_announcement(self, spec: SessionSpec) -> bool:
+        self.request_renewal()
+        if self.is_about_to_seal:
+            return False
+        try:
+            with suppress(ForbiddenError, InvalidInputError):
+                self._owner.announce_session(spec, lambda _: None)
+                self.services.counters["repeated_announcements"] += 1
+        except PeermeanError:
+            return False
+        return True
+
+    def _handle_decision(self, number: int, decision: Decision, value: SlotValue) -> None:
+        lineage, state = self._lineage, value.succession
+        version = self._roster.version + state.continued_count + (state.seal is not None)
+        if value.amendment is not None and version == lineage.latest.version + 1:
+            consensus_id, quorum = compute_consensus_id(self._roster, number), decision.certificate
+            proof = RosterDecision(
+                consensus_id, MANIFEST_ROLE, decision.view, decision.value, quorum.signers, quorum.signature
+            )
+            with suppress(InvalidInputError):  # This member has installed a file that the chain rejected.
+                lineage.add_roster(apply_decision(lineage.latest, proof))
+        if state.seal is not None:
+            lineage.handle_seal(state.seal.roster_id)
+        lineage.update_chains()
+
+    def _handle_session_finished(self, session_id: bytes) -> None:
+        self._summarizer.handle_session_finished(session_id)
+        if self._lineage.find_next_chain_version(self._roster.version):
+            record = self._registry.read_required_record(session_id)
+            if record.refusal == OVERTAKEN_REASON and record.is_owner_announcement:
+                self._add_overtaken_session(record)
+        self._lineage.update_chains()
+
+    def _update_summary(self) -> None:
+        """A version that the chain has decided always has a seal, so its summary waits for that."""
+        lineage, others = self._lineage, self._chain.others
+        if (next_version := lineage.find_next_chain_version(self._roster.version)) is None:
+            return
+        if self.is_retired:
+            return
+        others.find_expelled_mask()  # It notes since when each expulsion is known.
+        stored = others.find_own_summary()
+        if self._chain.succession.seal is None and (
+            lineage.rosters[next_version].document.decision
+            or not (stored or others.has_known("superseded", SEAL_TIMEOUT_SECONDS))
+        ):
+            return
+        summary = self._summarizer.build_summary(next_version - 1)
+        self._has_final_summary = summary is not None and summary.is_final
+        if summary is not None and lineage.summaries.add_summary(self.services.host, summary):
+            lineage.update_chains()
+
+    def _retire_if_ended(self) -> None:
+        """The last inventory shows the neighbors that this member lacks nothing."""
+        chain, host = self._chain, self.services.host
+        if self._has_retired or not self._has_final_summary:
+            return
+        has_work = chain.is_active or chain.sessions.states or self._registry.unfinished
+        if not (has_work or self._lifecycle.outcomes.list_lost_ids()):
+            self._has_retired = True
+            host.write(_RETIRED_KEY, b"")
+            host.delete_prefix(SECRET_PREFIX)
+            self._lifecycle.catch_up.publish_inventory()
+
+    def _list_own_records(self) -> list[SessionRecord]:
+        return [record for record in self._registry.unfinished.values() if record.is_owner_announcement]
+
+    def _add_overtaken_session(self, record: SessionRecord) -> None:
+        key = _OVERTAKEN_PREFIX + record.session_id.hex()
+        if self.services.host.read(key) is None:
+            self.services.host.write(key, b"")
+            self._overtaken_ids.append(record.session_id)
+
+    def _repeat_announcements(self) -> None:
+        """A session that its organizer has closed or cancelled meanwhile is not announced again."""
+        host = self.services.host
+        later_chains = [chain for _, chain in self._lineage.iterate_later_chains(self._roster.version)]
+        for session_id in list(self._overtaken_ids) if later_chains else ():
+            record = self._registry.read_required_record(session_id)
+            has_ended = (
+                record.is_closed
+                or record.signed_cancellation
+                or record.is_past_deadline(host.get_unix_seconds())
+            )
+            if has_ended or later_chains[-1].repeat_announcement(self._registry.get_spec(record)):
+                host.write(_OVERTAKEN_PREFIX + session_id.hex(), b"1")
+                self._overtaken_ids.remove(session_id)

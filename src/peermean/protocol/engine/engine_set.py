@@ -1,0 +1,119 @@
+"""The engines of one member: one for each chain whose first roster version lists it."""
+
+from abc import ABC, abstractmethod
+
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Roster
+from peermean.protocol.core.host import Host
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.engine.writer_engine import WriterEngine
+from peermean.protocol.lineage.lineage import Lineage
+from peermean.protocol.lineage.roster_exchange import RosterExchange
+from peermean.protocol.lineage.succession import starts_chain
+from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
+
+STARTED_KEY = "node/started"
+"""Present in the namespace of each version that has run on this disk. Releases up to 0.3.0 left it empty."""
+
+
+class EngineSet(ABC):
+    """A node and the simulator each subclass it. They call `lineage.set_rosters`, then `start_engines`."""
+
+    def __init__(self, identity: Identity, engine_class: type[Engine]) -> None:
+        self.lineage = Lineage(identity, self._store_roster)
+        self.roster_exchange = RosterExchange(identity.name, self.lineage, self._send_roster_frame)
+        self.engines: list[Engine] = []
+        """Oldest first."""
+        self.latest_roster: Roster | None = None
+        """The newest version that `start_engines` has seen."""
+        self._identity = identity
+        self._engine_class = engine_class
+
+    @abstractmethod
+    def _store_roster(self, roster: Roster) -> None:
+        """Make the verified `roster` durable, and call `start_engines` in a later job."""
+
+    @abstractmethod
+    def _send_roster_frame(self, name: str, frame: bytes) -> None: ...
+
+    @abstractmethod
+    def _create_host(self, roster: Roster) -> Host: ...
+
+    @abstractmethod
+    def _run_engine(self, engine: Engine, is_first_run: bool) -> None:
+        """Route frames and jobs to `engine`, and start it. A first run has begun with genesis records."""
+
+    @property
+    def current_engine(self) -> Engine | None:
+        """The engine of the newest chain, unless that omits this member."""
+        if not self.engines or self.latest_roster is None:
+            return None
+        next_version = self.lineage.find_next_chain_version(self.engines[-1].services.roster.version)
+        return self.engines[-1] if next_version is None or next_version > self.latest_roster.version else None
+
+    @property
+    def holds_announcements(self) -> bool:
+        """Whether an organizer should wait for the next version, so that no seal overtakes its session."""
+        engine = self.current_engine
+        chain = self.lineage.chains.get(engine.services.roster.version) if engine else None
+        return chain is not None and chain.is_about_to_seal
+
+    @property
+    def has_skipped_version(self) -> bool:
+        """Whether an earlier version was missing when the engines started. Only a restart runs it."""
+        latest_version = self.latest_roster.version if self.latest_roster else 0
+        running_versions = {engine.services.roster.version for engine in self.engines}
+        return any(
+            version < latest_version and version not in running_versions and self._find_identity(roster)
+            for version, roster in self.lineage.rosters.items()
+        )
+
+    def _find_identity(self, roster: Roster) -> Identity | None:
+        """Return the current or retired keys with which this member runs the chain that `roster` starts."""
+        index = roster.find_index(self._identity.name)
+        if index is None or not starts_chain(roster):
+            return None
+        if identity := self._identity.find_identity(roster.members[index].signing_key):
+            return identity
+        has_later_key = self._identity.signing_key in self.lineage.list_later_keys(roster, index).values()
+        return self._identity if has_later_key else None
+
+    def start_engines(self, is_new_member: bool) -> None:
+        """Start the chains of the versions after `latest_roster`. A new member has used none of them."""
+        for roster in list(
+            self.lineage.iterate_later_rosters(self.latest_roster.version if self.latest_roster else 0)
+        ):
+            self.latest_roster = roster
+            for engine in self.engines[-1:]:
+                self._follow_newest_version(engine)
+            if (identity := self._find_identity(roster)) is not None:
+                self._start_engine(roster, identity, is_new_member)
+
+    def _follow_newest_version(self, engine: Engine) -> None:
+        if self.lineage.find_next_chain_version(engine.services.roster.version) is not None:
+            engine.owner.accepts_announcements = False
+            engine.proposals.stop()
+        elif engine.proposals.roster.version < self.lineage.latest.version:
+            engine.proposals.set_roster(self.lineage.latest)
+
+    def _start_engine(self, roster: Roster, identity: Identity, is_new_member: bool) -> None:
+        host, previous = self._create_host(roster), self.engines[-1] if self.engines else None
+        # A replaced disk may hide a use of `roster`, until it has taken part in the previous version.
+        is_current = previous is not None and not previous.services.rollback_detector.is_disk_replaced
+        is_writer = roster.members[roster.get_index(identity.name)].signing_key != identity.signing_key
+        is_first_run = (is_new_member or is_current) and not is_writer and host.read(STARTED_KEY) is None
+        host.write(STARTED_KEY, b"1")
+        if is_first_run:
+            for key, value in GENESIS_RECORDS.items():
+                host.write(key, value)
+            if previous is not None:  # Its check then exposes a disk from before this start.
+                previous.services.rollback_detector.record_action(None)
+        engine = (WriterEngine if is_writer else self._engine_class)(roster, identity, host, self.lineage)
+        if previous is not None:
+            engine.lifecycle.outcomes.previous_store = previous.lifecycle.outcomes
+            next_version = self.lineage.find_next_chain_version(previous.services.roster.version)
+            if is_first_run and next_version == roster.version:
+                previous.services.vote_witnesses.hand_over(engine.services.vote_witnesses)
+        self.engines.append(engine)
+        self._follow_newest_version(engine)
+        self._run_engine(engine, is_first_run)
