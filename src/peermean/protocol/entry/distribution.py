@@ -57,13 +57,13 @@ class Distribution:
         self._awaited_holders = set(filterfalse(context.is_absent, self.shard.share_indexes))
         self._share_loss_counts: dict[int, int] = {}
         self._verifiers: dict[int, _VerifierState] = {}
-        self._started_at_seconds = context.services.clock.get_seconds()
+        self.started_at_seconds = context.services.clock.get_seconds()
 
     def send_frames(self, verifiers: Iterable[int] = ()) -> None:
         """Send what is due, and a `Certify` to `verifiers`. They request whatever they still lack."""
         loss_counts, clock = self._context.channel.loss_counts, self._context.services.clock
         is_overdue = (
-            clock.get_seconds() - self._started_at_seconds > DOWN_ROUND_TRIPS * clock.round_trip_seconds
+            clock.get_seconds() - self.started_at_seconds > DOWN_ROUND_TRIPS * clock.round_trip_seconds
         )
         for holder, indexes in self.shard.share_indexes.items():
             if indexes[0] in self.receipts:
@@ -93,7 +93,7 @@ class Distribution:
             self._complete_receipts()
         elif not had_quorum:
             clock = self._context.services.clock
-            wait_seconds = clock.get_seconds() - self._started_at_seconds
+            wait_seconds = clock.get_seconds() - self.started_at_seconds
             upload_seconds = estimate_upload_seconds(SHARE_COUNT * self._offset_bytes)
             max_seconds = clock.round_trip_seconds + CONCURRENT_SHARING_COUNT * upload_seconds
             wait_seconds = min(max(wait_seconds, MIN_RECEIPT_WAIT_SECONDS), max_seconds)

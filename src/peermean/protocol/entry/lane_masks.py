@@ -6,6 +6,7 @@ first share index, and with the time that the first lane mask took. Lane masks h
 does not affect them.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
@@ -13,7 +14,12 @@ from dataclasses import dataclass, field
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.parameters import GROUP_SIZE, GROUP_THRESHOLD, ROW_COUNT
 from peermean.decoding import ProtocolViolationError
-from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, STALL_ROUND_TRIPS, VIEW_ROUND_TRIPS
+from peermean.protocol.core.timeouts import (
+    DOWN_ROUND_TRIPS,
+    INPUT_CALL_SECONDS,
+    STALL_ROUND_TRIPS,
+    VIEW_ROUND_TRIPS,
+)
 from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.entry.context import MAX_BATCH_LENGTH, EntryContext
 from peermean.protocol.entry.debouncer import MAX_HOLD_SECONDS, Debouncer
@@ -27,6 +33,7 @@ LANE_MASK_COUNT = GROUP_SIZE - GROUP_THRESHOLD + 1
 TURN_ROUND_TRIPS = STALL_ROUND_TRIPS
 """Between the starts of two further dealers."""
 QUERIED_HOLDER_COUNT = 2
+SLOW_INPUT_SECONDS = INPUT_CALL_SECONDS / 10
 
 
 @dataclass
@@ -60,6 +67,7 @@ class LaneMasks:
             for index in assignment.list_held_shard_indexes(services.own_index)
         }
         self._debouncer = Debouncer(services.clock, DOWN_ROUND_TRIPS)
+        self._slow_until_seconds = -math.inf
         self._answered_queries: set[tuple[int, int]] = set()
         """The peer and the shard of each query of this round."""
 
@@ -171,7 +179,11 @@ class LaneMasks:
 
     def _begin_dealings(self) -> None:
         own_index = self._services.own_index
-        if self._debouncer.is_holding or own_index in self._context.fraudulent_dealers:
+        if (
+            self._yields_to_entries()
+            or self._debouncer.is_holding
+            or own_index in self._context.fraudulent_dealers
+        ):
             return
         for shard_index, state in self._shards.items():
             if state.dealing or not state.incomplete_sessions or self._is_uploading():
@@ -209,6 +221,23 @@ class LaneMasks:
             for key, wait in waits.items()
             if wait >= turn * min(max_upload, 2 * state.first_mask_round_trips.get(key, max_upload))
         ]
+
+    def _yields_to_entries(self) -> bool:
+        """Return whether an entry needs the uplink, which a long own input has recently shown to be slow.
+
+        Further lane masks would make its calls time out, and then each retry. Only the close needs them.
+        """
+        now_seconds, has_entry = self._services.clock.get_seconds(), False
+        for (_, role), distribution in self._distributions.items():
+            has_entry |= role in (Role.INPUT, Role.MASK)
+            if (
+                role is Role.INPUT
+                and SLOW_INPUT_SECONDS < now_seconds - distribution.started_at_seconds < INPUT_CALL_SECONDS
+                and self._estimate_upload_round_trips(distribution.header.scope.session_ids)
+                > TURN_ROUND_TRIPS
+            ):
+                self._slow_until_seconds = now_seconds + INPUT_CALL_SECONDS
+        return has_entry and now_seconds < self._slow_until_seconds
 
     def _is_uploading(self) -> bool:
         """Return whether a long dealing may still fill the uplink. Its evidence would wait behind another."""

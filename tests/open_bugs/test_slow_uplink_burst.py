@@ -1,0 +1,26 @@
+"""In a small alliance on the slowest supported uplinks, a burst of submissions outlasts its calls."""
+
+from peermean.testing.freight import generate_market
+from peermean.testing.resources import Resources
+from peermean.testing.sharded_network import ShardedNetwork
+from tests.open_bugs.support import parametrize_trigger, require_condition
+
+FIELDS = {"mode": "protected", "objective": {"type": "quadratic"}, "max_volume": 500}
+
+
+@parametrize_trigger(
+    "session_count", 8, 40, "Concurrent submissions on 20 Mbit/s uplinks can answer 503 repeatedly"
+)
+def test_concurrent_submissions_are_acknowledged_after_one_retry(session_count):
+    """The submissions admit the sessions, so their lane masks compete for the same uplinks."""
+    network = ShardedNetwork(9, seed=1, resources=Resources(uplink_bits_per_second=20e6))
+    markets = [generate_market(9, 2000, seed, dense=False) for seed in range(session_count)]
+    session_ids = [network.announce_session(market=market, **FIELDS) for market in markets]
+    network.simulation.run_for(60)
+    requests = [(member, session_id) for member in network.members for session_id in session_ids]
+    for _ in range(2):
+        calls = {request: network.submit_input(*request) for request in requests}
+        network.simulation.run_until(lambda calls=calls: all(call.has_ended for call in calls.values()))
+        requests = [request for request, call in calls.items() if not call.is_acknowledged]
+    require_condition(not network.find_violations(), "a promise is broken")
+    assert requests == []
