@@ -1,8 +1,8 @@
 """In a small alliance on the slowest supported uplinks, a burst of submissions outlasts its calls."""
 
+from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.freight import generate_market
 from peermean.testing.resources import Resources
-from peermean.testing.sharded_network import ShardedNetwork
 from tests.open_bugs.support import parametrize_trigger, require_condition
 
 FIELDS = {"mode": "protected", "objective": {"type": "quadratic"}, "max_volume": 500}
@@ -13,7 +13,7 @@ FIELDS = {"mode": "protected", "objective": {"type": "quadratic"}, "max_volume":
 )
 def test_concurrent_submissions_are_acknowledged_after_one_retry(session_count):
     """The submissions admit the sessions, so their lane masks compete for the same uplinks."""
-    network = ShardedNetwork(9, seed=1, resources=Resources(uplink_bits_per_second=20e6))
+    network = CheckedNetwork(9, seed=1, resources=Resources(uplink_bits_per_second=20e6))
     markets = [generate_market(9, 2000, seed, dense=False) for seed in range(session_count)]
     session_ids = [network.announce_session(market=market, **FIELDS) for market in markets]
     network.simulation.run_for(60)

@@ -1,11 +1,13 @@
 """Voters reject each value that does not follow from certified snapshots, and replace its coordinator."""
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from peermean.decoding import ProtocolViolationError
 from peermean.protocol.chain.pool import CertificateNotice, CertificateQuery
-from peermean.protocol.chain.values import Agenda
+from peermean.protocol.chain.values import Agenda, decode_slot_value
 from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.quorum import encode_bitmap
@@ -100,6 +102,14 @@ def test_forged_value_is_rejected(network, name):
     assert network.wait_for_result(session_id) == MEMBERS
     observations = network.get_status(MEMBER, session_id).observations
     assert any(expected_observation in item.description for item in observations)
+
+
+def test_value_with_a_surplus_field_is_rejected(network):
+    close_without_decision(network, network.open_session())
+    value = get_first_agreement(network).build_value()
+    assert decode_slot_value(encode(value)) == value
+    with pytest.raises(ProtocolViolationError, match="surplus bytes"):
+        decode_slot_value(encode([*msgspec.msgpack.decode(encode(value)), "ignored field"]))
 
 
 def test_silent_coordinator_is_replaced(network):
