@@ -1,6 +1,6 @@
 """An organizer can still add sessions to a sealed chain, and block a period with one that it leaves open."""
 
-from peermean.protocol.sharded.amendment_rules import AmendmentRules
+from peermean.protocol.chain.amendment_rules import AmendmentRules
 from tests.open_bugs.support import parametrize_trigger, require_condition
 from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
 
