@@ -132,7 +132,6 @@ The tests failed for each of 13 checks and waits that were removed in turn.
 ## Not built
 
 - Key generations above 0, stable member IDs and removed share indexes, which all need amendments in the chain.
-- Light members. `Submitter` needs no holder's role, but takes its index from the roster's full members.
 - Holders do not forward a pending entry.
 - Standing links to the shards, without which a first entry pays for its handshakes.
 - Lane masks do not yield to other transfers. On slow uplinks they stall the chunks of 40 announcements, which are then fetched 1.8 times.

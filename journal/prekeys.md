@@ -59,4 +59,4 @@ A backup has no prekey secret, so its restore begins a generation. It keeps the 
   Giving it no share would need the verifiers to agree on who has a bundle.
 - A prekey serves several sessions. If its bundle was `d` slots old at an admission, it expires at most `8 * d` slots after the bundle. The first session after a rotation has a prekey of its own.
 - In sessions that are admitted up to 120 s after a holder returns without its secrets, or after a verifier's restart, a cheating dealer can still use a lost prekey. That holder is then absent from the session's opening.
-- A member without neighbors must ask 3 members of one group, and merge the answers. Light members do not deal yet.
+- A [light member](light-members.md) has no neighbors, and merges the answers of 3 of its issuers.

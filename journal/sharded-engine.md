@@ -91,6 +91,5 @@ In the simulator, with the history checker:
 
 ## Not built
 
-- **Light members.** `InputRequests` and the entry's submitter need no holder role.
 - **Fraud proofs in the chain.**
 - The cheater strategies of `testing/cheaters` and `benchmarks.fault_sweep` run only the old engine. `ShardedFaultRun` has no cheaters, forks, clock faults or damaged values.

@@ -39,5 +39,5 @@ On 9 node processes, a session of 24,000 lanes with medians and prices finished 
 ## Limits
 
 - More than 4 outbound-only cheaters that flood one destination through all its relays can use up its quota.
-- Light members make vectors longer without adding holders. With very few full members, the longest sessions would then exceed 30 MiB, so validation must bound that.
-- Tunnels were tested only in the simulator.
+- [Light members](light-members.md) use tunnels too, with limits of their own.
+- Tunnels between two outbound-only members were tested only in the simulator.

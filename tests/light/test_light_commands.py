@@ -162,6 +162,8 @@ def test_new_light_member_follows_the_roster_and_an_expelled_one_is_dropped(clus
     run_command("init", "small", "--light", "--directory", directory)
     assert "roster install" in run_command("session", "list", *config, expected_code=ExitCode.FORBIDDEN)
     assert "runs no node" in run_command("node", "run", *config, expected_code=ExitCode.INVALID_INPUT)
+    for command in (("doctor",), ("member", "rotate-key"), ("member", "request", "--outbound-only")):
+        assert "needs a node" in run_command(*command, *config, expected_code=ExitCode.FORBIDDEN)
     approve_changes(cluster, "--add", directory / "small.request.json")
     run_command(
         "roster", "export", "--output", tmp_path / "roster.json", "--config", cluster.nodes[0].config_file

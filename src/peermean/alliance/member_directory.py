@@ -96,8 +96,13 @@ class MemberDirectory:
     def load_latest_roster(self) -> Roster | None:
         return load_latest_roster(self.config.roster_directory)
 
+    def require_node(self) -> None:
+        if self.config.light:
+            raise ForbiddenError(f"{self.identity.name} is a light member, and this command needs a node")
+
     def load_own_record(self) -> Member:
         """Return this member's record in the newest roster, where it may be suspended."""
+        self.require_node()
         roster = self.load_latest_roster()
         for member in (roster.members + roster.draft.suspended) if roster else ():
             if member.name == self.identity.name:
@@ -108,6 +113,7 @@ class MemberDirectory:
 
     def create_request(self, address: str | None) -> Member:
         """Return a record with `address`, and with the new keys if a rotation is pending."""
+        self.require_node()
         if address is not None:
             validate_public_address(address)
         return (load_next_identity(self.config.key_file) or self.identity).describe_member(address)
