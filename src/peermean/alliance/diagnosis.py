@@ -74,6 +74,7 @@ def diagnose_member(
         member = MemberDirectory(config_file)
     except PeermeanError as error:
         return [Finding("error", "invalid-configuration", "configuration", str(error))]
+    member.require_node()
     findings, neighbor_health = [check_disk(member.config.state_directory)], {}
     try:
         with Client(
