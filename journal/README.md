@@ -132,4 +132,5 @@ A superseded entry names its replacement in its first line.
 | [protection-review](protection-review.md) | A model attacked the organizer's limits and protected sessions | In part |
 | [sharded-review](sharded-review.md) | A model attacked the sharing, the register and the entry: no wrong sum, and eight faults | |
 | [sharded-sweep](sharded-sweep.md) | A model-made fault sweep of the sharded engine | |
+| [operation-review](operation-review.md) | A model used locations, tokens, backups and alerts as a member would: five kinds of row matched a wrong lane | |
 | [sharded-cheaters](sharded-cheaters.md) | Each strategy against the sharded engine, its defense and its delay; what `observations` may name | |

@@ -16,6 +16,8 @@ Exports name ZIP codes and suburbs, and a catalog names markets, so members had 
 
 The age refers to the session's period. Nothing can prove that a member's numbers are from that period.
 
+[A review](operation-review.md) later narrowed the splits, and which numbers are ZIP codes.
+
 ## A mistake
 
 New fields with omitted defaults were expected to leave old encodings unchanged. But msgspec sizes a map's header for all fields of a Struct, and the 16th field made it three bytes long.

@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from msgspec.structs import replace
 
 from peermean.api.config import load_config, save_config
-from peermean.api.tokens import ROLES
+from peermean.api.tokens import ROLES, TokenDirectory
 from peermean.cli.common import ExitCode
 from peermean.client import Client
 from peermean.cluster.plan import create_plan
@@ -168,3 +168,11 @@ def test_api_uses_tls_and_the_client_trusts_only_its_certificate(tmp_path, reque
         ):
             with other, pytest.raises(UnavailableError):
                 other.get_node()
+
+
+def test_damaged_token_file_does_not_prevent_revoking_another_token(tmp_path):
+    tokens = TokenDirectory(tmp_path)
+    token = tokens.create_token("analyst", "viewer")
+    (tmp_path / "damaged.json").write_text("{")
+    tokens.revoke_token("analyst")
+    assert tokens.find_token(token) is None

@@ -51,7 +51,10 @@ class TokenDirectory:
         return token
 
     def revoke_token(self, name: str) -> None:
-        paths = [path for path, info in self._load_tokens().items() if info.name == name]
+        """A damaged file of another token does not prevent this."""
+        paths = [
+            path for path in self._path.glob("*.json") if (info := _read_token(path)) and info.name == name
+        ]
         if not paths:
             raise NotFoundError(f"no token has the name {name!r}")
         try:
@@ -62,17 +65,19 @@ class TokenDirectory:
             raise InvalidInputError(f"cannot change {self._path}: {error.strerror}") from error
 
     def list_tokens(self) -> list[TokenInfo]:
-        return sorted(self._load_tokens().values(), key=lambda info: info.name)
+        tokens = (load_document(path, TokenInfo, "token file") for path in self._path.glob("*.json"))
+        return sorted(tokens, key=lambda info: info.name)
 
     def find_token(self, token: str) -> TokenInfo | None:
-        """A file that is unreadable or damaged grants nothing."""
-        try:
-            return load_document(self._get_path(token), TokenInfo, "token file")
-        except InvalidInputError:
-            return None
-
-    def _load_tokens(self) -> dict[Path, TokenInfo]:
-        return {path: load_document(path, TokenInfo, "token file") for path in self._path.glob("*.json")}
+        return _read_token(self._get_path(token))
 
     def _get_path(self, token: str) -> Path:
         return self._path / f"{hashlib.sha256(token.encode(errors='replace')).hexdigest()}.json"
+
+
+def _read_token(path: Path) -> TokenInfo | None:
+    """A file that is unreadable or damaged grants nothing."""
+    try:
+        return load_document(path, TokenInfo, "token file")
+    except InvalidInputError:
+        return None

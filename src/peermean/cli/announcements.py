@@ -126,6 +126,6 @@ def _add_markets(
     else:
         names = None if query.attributes is None else split_names(query.attributes)
         options = ReadOptions(sheet=query.sheet, decimal_separator=query.decimal_separator)
-        document = {"lanes": read_catalog(data, names, options)}
+        document = {"lanes": read_catalog(data, names, options, query.currency)}
         query = msgspec.structs.replace(query, attributes=None, sheet=None, decimal_separator=None)
     return msgspec.json.encode(document | {"markets": markets}), query

@@ -37,7 +37,9 @@ def split_names(text: str) -> list[str]:
     return [name.strip() for name in text.split(",") if name.strip()]
 
 
-def read_catalog(data: bytes, attribute_names: Sequence[str] | None, options: ReadOptions) -> list[LaneSpec]:
+def read_catalog(
+    data: bytes, attribute_names: Sequence[str] | None, options: ReadOptions, currency: str | None = None
+) -> list[LaneSpec]:
     """Return the lanes of a CSV or xlsx file. None selects the `DEFAULT_ATTRIBUTES` that it has."""
     grids = open_grids(data, options)
     table = _find_catalog(grids, options)
@@ -52,7 +54,7 @@ def read_catalog(data: bytes, attribute_names: Sequence[str] | None, options: Re
 
     def create_parser() -> NumberParser:
         cells = (row[index] for row in rows.values() for index in number_indexes)
-        return NumberParser(cells, options.decimal_separator)
+        return NumberParser(cells, options.decimal_separator, currency)
 
     _check_hidden_cells(table, [*number_indexes, *name_indexes], rows)
     parser = create_parser()

@@ -35,6 +35,11 @@ _DEFAULT_LANE_COLUMNS = (
     (("origin",), ("destination",)),
     (("origin",), ("dest",)),
     (("from",), ("to",)),
+    # With its country, a foreign postal code is not read as a ZIP code.
+    (("origin country", "origin zip"), ("destination country", "destination zip")),
+    (("origin country", "origin zip"), ("dest country", "dest zip")),
+    (("origin zip",), ("destination zip",)),
+    (("origin zip",), ("dest zip",)),
 )
 
 

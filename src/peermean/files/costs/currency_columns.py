@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Sequence
 from itertools import islice
 
+from peermean.errors import InvalidInputError
 from peermean.files.readers.cells import Cell
 from peermean.files.readers.currencies import COMMON_CODES, SHARED_SIGNS, find_currency_code
 from peermean.files.readers.tables import Table
@@ -13,6 +14,7 @@ _CURRENCY_COLUMN = re.compile(
     r"(?:.*currency|(?:.* )?(?:curr?|ccy|währung|devise|moneda|waluta|valuta))(?: ?code| ?cd)?"
 )
 _NAME_PART = re.compile(r"[^\s()\[\]/,]+")
+_TITLE_CODE = re.compile(r"(?:\b(?i:in|currency:?) +|\()([A-Z]{3})\b")
 _MAX_SAMPLE_SIZE = 200
 
 
@@ -42,6 +44,17 @@ class CurrencyColumns:
             is_code = index < len(cells) and cells[index] in COMMON_CODES and index not in self._table.indexes
             mark = str(cells[index]) if is_code else ""
         return mark or self._header_codes.get(amount_index, "")
+
+
+def check_title_currency(table: Table, session_code: str | None) -> None:
+    """Raise InvalidInputError for a title such as `All amounts in CAD`, unless that is `session_code`."""
+    for row_number, cells in table.read_title_rows() if session_code else ():
+        codes = COMMON_CODES.intersection(_TITLE_CODE.findall(" ".join(map(str, cells))))
+        if other_codes := codes - {session_code}:
+            raise InvalidInputError(
+                f"row {row_number} states the currency {min(other_codes)}, but the session's currency is "
+                f"{session_code}; convert all costs to it, and correct that row"
+            )
 
 
 def _find_code_columns(table: Table) -> list[int]:

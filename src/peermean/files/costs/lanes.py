@@ -35,22 +35,24 @@ class LaneMatcher:
         self._separator = separator
 
     def join_name(self, texts: Sequence[str]) -> str:
-        if len(texts) == len(self._part_counts):
-            return self._separator.join(texts)
-        ends = texts[: self._part_counts[0]], texts[self._part_counts[0] :]
-        return self._separator.join(_PART_SEPARATOR.join(filter(None, parts)) for parts in ends)
+        return self._separator.join(self._join_ends(texts))
 
-    def find_lane(self, name: str) -> int | None:
-        """Return the catalog index of `name`, whose ends may also be locations in the session's markets."""
-        index = self._find_named_lane(name)
-        if index is None and self._spec.markets:
-            indexes = {
-                self._find_named_lane(origin + separator + destination)
-                for origin, destination in self._locations.find_market_pairs(name)
-                for separator in (self._separator, " to ")
-            } - {None}
+    def find_lane(self, texts: Sequence[str]) -> int | None:
+        """Return the catalog index of the lane in the cells `texts`, whose ends may also be locations."""
+        ends = self._join_ends(texts)
+        index = self._find_named_lane(self._separator.join(ends))
+        if index is None and self._spec.markets and (markets := self._locations.find_markets(ends)):
+            names = (separator.join(markets) for separator in (self._separator, " to "))
+            indexes = set(map(self._find_named_lane, names)) - {None}
             return indexes.pop() if len(indexes) == 1 else None
         return index
+
+    def _join_ends(self, texts: Sequence[str]) -> Sequence[str]:
+        """Return the origin and the destination, or one text with both."""
+        if len(texts) in (1, len(self._part_counts)):
+            return texts
+        ends = texts[: self._part_counts[0]], texts[self._part_counts[0] :]
+        return [_PART_SEPARATOR.join(filter(None, parts)) for parts in ends]
 
     def _find_named_lane(self, name: str) -> int | None:
         index = self._spec.lane_indexes.get(name)
@@ -76,10 +78,10 @@ class LaneMatcher:
             text for cell in cells[:100] for text in _ANY_DELIMITER.split(str(cell)[:500]) if text.strip()
         ]
         if len(texts) == 1 and is_number((words := texts[0].rpartition(" "))[2]):
-            return self.find_lane(words[0]) is not None
+            return self.find_lane(words[:1]) is not None
         count = sum(self._part_counts)
         windows = (texts[start : start + count] for start in range(len(texts) - count + 1))
-        return any(self.find_lane(self.join_name(window)) is not None for window in windows)
+        return any(self.find_lane(window) is not None for window in windows)
 
     def find_lanes(self, cells: Sequence[Cell]) -> set[int]:
         """Return the catalog indexes of all lanes whose names consist of any of `cells`, in any order."""

@@ -1,15 +1,17 @@
 """Finds the markets of the postal codes and towns that a member's export names."""
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from functools import lru_cache
 
+from peermean.files.costs.states import find_zip_digits
 from peermean.statistics.markets import Market
 from peermean.statistics.names import normalize_location
 
 _MAX_NAME_LENGTH = 200
 _ZIP_CODE = re.compile("[0-9]{5}")
 _TOWN_AND_ZIP_CODE = re.compile(r"([^0-9]*[^\W0-9])[\s,.]+([0-9]{4,5}(?:[ -]?[0-9]{4})?)")
+_ZIP_CODE_SUFFIX = re.compile(r"(?<=[0-9]{5})-[0-9]{4}(?![0-9])")
 
 
 class LocationIndex:
@@ -27,12 +29,23 @@ class LocationIndex:
         )
         self.find_market = lru_cache(maxsize=2**16)(self._find_market)
 
-    def find_market_pairs(self, name: str) -> Iterator[tuple[str, str]]:
-        """Yield the origin's and the destination's market for each way to split `name` into locations."""
-        for match in self._separators.finditer(name) if len(name) <= 2 * _MAX_NAME_LENGTH else ():
-            origin = self.find_market(name[: match.start()])
-            if origin and (destination := self.find_market(name[match.end() :])):
-                yield origin, destination
+    def find_markets(self, ends: Sequence[str]) -> tuple[str, str] | None:
+        """Return the origin's and the destination's market. All splits of a single name must agree."""
+        splits = [ends] if len(ends) == 2 else self._list_splits(ends[0])
+        pairs = {
+            (origin, destination)
+            for origin, destination in (map(self.find_market, split) for split in splits)
+            if origin and destination
+        }
+        return pairs.pop() if len(pairs) == 1 else None
+
+    def _list_splits(self, name: str) -> list[Sequence[str]]:
+        """`30303-1234` is one ZIP+4 code, and not the lane to 01234."""
+        return [
+            (name[: match.start()], name[match.end() :])
+            for match in (self._separators.finditer(name) if len(name) <= 2 * _MAX_NAME_LENGTH else ())
+            if not _ZIP_CODE_SUFFIX.match(name, match.start())
+        ]
 
     def _find_market(self, text: str) -> str | None:
         """A listed ZIP code precedes its prefix, and either precedes the town before it."""
@@ -43,6 +56,22 @@ class LocationIndex:
             return market
         if _ZIP_CODE.fullmatch(location):
             return self._markets.get(location[:3])
-        if match := _TOWN_AND_ZIP_CODE.fullmatch(text.strip()):
-            return self._find_market(match[2]) or self._find_market(match[1])
-        return None
+        match = _TOWN_AND_ZIP_CODE.fullmatch(text.strip())
+        if match is None or self._has_several_stops(town := match[1]):
+            return None
+        # Without its state, the number may be a store's or a Mexican postal code.
+        is_zip_code = normalize_location(match[2])[0] in find_zip_digits(town)
+        return (self._find_market(match[2]) if is_zip_code else None) or self._find_market(town)
+
+    def _has_several_stops(self, town: str) -> bool:
+        """`Winston-Salem, NC` is one town, and `Dallas, TX-Chicago, IL` is not."""
+        for match in self._separators.finditer(town):
+            first = town[: match.start()]
+            if (
+                match[0] not in "-/"
+                or first.endswith(" ")
+                or find_zip_digits(first)
+                or self.find_market(first)
+            ):
+                return True
+        return False

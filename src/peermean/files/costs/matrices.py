@@ -98,7 +98,7 @@ def unpivot_matrix(grid: Grid, lanes: LaneMatcher, catalog: Catalog) -> Grid | N
             for label in labels
             for name in columns
             for has_origin_rows, ends in ((True, [label, name]), (False, [name, label]))
-            if lanes.find_lane(lanes.join_name(ends)) is not None
+            if lanes.find_lane(ends) is not None
         }
         if not orientations:
             continue
@@ -189,7 +189,7 @@ def _find_distance_evidence(matrix: _Matrix, lanes: LaneMatcher, catalog: Catalo
         are_close = [
             math.isclose(value, distance, rel_tol=_DISTANCE_TOLERANCE)
             for ends, value in (values.items() if name.casefold() in DISTANCE_ATTRIBUTES else ())
-            if (index := lanes.find_lane(lanes.join_name(ends))) is not None
+            if (index := lanes.find_lane(ends)) is not None
             and isinstance(distance := distances[index], float)
         ]
         if 4 * sum(are_close) > 3 * len(are_close):

@@ -122,8 +122,8 @@ class RecordReader:
         cells: Sequence[Cell] = texts
         if self._table.delimiter is None:
             cells = [cell.strip() if type(cell) is str else cell for cell in (*row, *padding)]
-        name = self._lanes.join_name([texts[index] for index in self._lane_indexes])
-        lane_index = self._lanes.find_lane(name)
+        lane_texts = [texts[index] for index in self._lane_indexes]
+        name, lane_index = self._lanes.join_name(lane_texts), self._lanes.find_lane(lane_texts)
         cost_cell = cells[self._cost_indexes[0]]
         self._side_tables.check_row(row_number, cells, lane_index)
         load_id = texts[cast(int, self._charges.load_index)] if self._options.load_column else ""

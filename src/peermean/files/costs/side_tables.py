@@ -100,8 +100,7 @@ class SideTableChecker:
             for stop in range(width, len(indexes) + 1):
                 window = indexes[stop - width : stop]
                 texts = [str(cells[index]).strip() for index in window]
-                name = texts[0] if width == 1 else lanes.join_name(texts)
-                other_index = lanes.find_lane(name) if all(texts) else None
+                other_index = lanes.find_lane(texts) if all(texts) else None
                 if other_index is not None and other_index != lane_index:
                     yield window, other_index
 

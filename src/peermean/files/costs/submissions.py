@@ -15,6 +15,7 @@ from peermean.errors import InvalidInputError
 from peermean.files.costs.aggregation import LaneAggregator
 from peermean.files.costs.charges import combine_charges
 from peermean.files.costs.cost_tables import CostFile, open_cost_file
+from peermean.files.costs.currency_columns import check_title_currency
 from peermean.files.costs.findings import Findings
 from peermean.files.costs.labels import apply_labels
 from peermean.files.costs.plain import read_plain_submission
@@ -177,6 +178,7 @@ def _read_records(
     for source, reader in zip(file.tables, readers, strict=True):
         findings.sheet = source.table.grid.title if len(readers) > 1 else None
         check_rows_above_header(source, findings)
+        check_title_currency(source.table, spec.currency)
         reader.read_rows()
         findings.date_counts.update(reader.filter.date_counts)
     findings.sheet = None

@@ -9,8 +9,10 @@ import msgspec
 from peermean.api.documents import AnnouncementQuery
 from peermean.errors import InvalidInputError
 from peermean.files.catalogs import is_session_document, read_catalog, split_names
+from peermean.files.markets import check_markets_used
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import normalize_column_name
+from peermean.files.readers.currencies import find_currency_code
 from peermean.node.owner.sessions import SessionService
 from peermean.statistics.spec import Objective, SessionSpec, decode_spec
 
@@ -27,15 +29,21 @@ async def read_announcement(data: bytes, query: AnnouncementQuery, sessions: Ses
         defaults = _copy_fields(query.copy_from, sessions)
         async with sessions.announcement_lock:
             spec = await asyncio.to_thread(decode_spec, data, fields, defaults)
+    if spec.currency is not None and find_currency_code(spec.currency) != spec.currency:
+        raise InvalidInputError(f"currency is {spec.currency[:40]!r}, expected an ISO 4217 code such as USD")
     names = None if query.attributes is None else split_names(query.attributes)
     if not is_document and (data or query.copy_from is None):
         options = ReadOptions(sheet=query.sheet, decimal_separator=query.decimal_separator)
-        lanes = await sessions.uploads.run_in_worker(partial(read_catalog, data, names, options))
+        lanes = await sessions.uploads.run_in_worker(
+            partial(read_catalog, data, names, options, spec.currency)
+        )
         spec = msgspec.structs.replace(spec, lanes=tuple(lanes))
     elif query.sheet or query.decimal_separator:
         raise InvalidInputError("sheet and decimal_separator apply only to a spreadsheet of lanes")
     elif names is not None:
         spec = await asyncio.to_thread(_select_attributes, spec, names)
+    if spec.markets:
+        await asyncio.to_thread(check_markets_used, spec)
     return msgspec.structs.replace(spec, objective=_update_objective(spec.objective, query))
 
 
