@@ -4,7 +4,7 @@ A model that wrote none of them used them as a carrier and an organizer, on loca
 
 ## Faults
 
-Each is fixed, and has a test that failed before, in `tests/files/test_markets.py` or `tests/node/test_access_control.py`.
+Each is fixed, and has a test that failed before, in `tests/files/test_markets.py` or `tests/node/test_{access_control,complete_periods}.py`.
 
 | Input | What happened | Now |
 |---|---|---|
@@ -18,6 +18,7 @@ Each is fixed, and has a test that failed before, in `tests/files/test_markets.p
 | The locations `300-303` and `606xx`; markets named `Atlanta` for lanes with `ATL` | Accepted, but no row could match | Errors |
 | `--currency UDS`; a catalog in euros with `--currency USD` | Accepted | Errors |
 | The columns `origin zip` and `destination zip` | They needed two options | Recognized, with the country if both ends have one |
+| A standing submission before `min_data_age_days` had passed | The alert `submission_failed`, for weeks | Only a warning with the date |
 | A damaged file in `tokens/` | No token could be revoked | It is skipped |
 
 The checks of an announcement run only on the organizer's node, so they change the validity of no signed session.
@@ -51,4 +52,4 @@ The cost of the chosen rule is that `München 80331` needs its town in the table
 
 ## Not tried
 
-A schedule across a real change of period, a standing submission that waits for `min_data_age_days`, the dashboard, and Prometheus.
+A schedule or a waiting standing submission across a real change of date, the dashboard, and Prometheus.

@@ -2,10 +2,13 @@
 
 import json
 from datetime import UTC, datetime, timedelta
+from functools import partial
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from peermean.api.config import StandingSubmission, load_config, save_config
 from peermean.api.documents import Schedule
 from peermean.cli.common import ExitCode
 from peermean.errors import ConflictError, InvalidInputError
@@ -103,3 +106,19 @@ def test_scheduled_session_keeps_its_markets_and_cost_definition(tmp_path):
         with cluster.nodes[0].create_client() as organizer:
             spec = organizer.get_spec(copy_id)
         assert (spec.currency, spec.lane_names, spec.markets[0].locations) == ("USD", ["ATL-CHI"], ("301",))
+
+
+def test_standing_submission_that_awaits_the_data_age_raises_no_alert(tmp_path, monkeypatch):
+    def configure_member(cluster):
+        config_file = Path(cluster.nodes[0].config_file)
+        config_file.with_name("costs.csv").write_text("lane,cost\nA,1900\n")
+        rules = (StandingSubmission(topic="van", file=Path("costs.csv")),)
+        save_config(replace(load_config(config_file), standing_submissions=rules), config_file)
+
+    sessions = policy.SessionPolicy(min_data_age_days=30)
+    monkeypatch.setattr("peermean.cluster.plan.Policy", partial(policy.Policy, sessions=sessions))
+    with run_cluster(tmp_path, configure_member) as cluster, cluster.nodes[0].create_client() as client:
+        lanes = [{"lane": "A", "min": 400, "max": 6000}]
+        client.create_session({"topic": "van", "period": f"{datetime.now(UTC):%Y-%m}", "lanes": lanes})
+        wait_until(lambda: any("min_data_age_days" in text for text in client.get_node().warnings))
+        assert client.list_alerts() == []

@@ -4,6 +4,7 @@ Both are derived from the node's sessions on every run, so a restart neither rep
 """
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Callable, Coroutine, Iterable
@@ -25,6 +26,7 @@ from peermean.node.monitoring.clock_monitor import ClockMonitor
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import EngineGroup
 from peermean.node.runtime.guarded_tasks import run_guarded
+from peermean.statistics.data_age import compute_earliest_time
 from peermean.statistics.spec import LEGACY_ENCODING_VERSION, SessionSpec, decode_spec
 
 _FAST_CLOCK_MESSAGE = (
@@ -96,7 +98,7 @@ class Automation:
             self._alerts.record_failure(session.id, STANDING_FAILURE_REASON)
         for session_id, action in self._standing.schedule_actions(sessions):
             error = await self._run_action(get_action_name(session_id), action())
-            if error is None or isinstance(error, MissingExportError):
+            if error is None or self._is_expected_wait(session_id, error):
                 self._alerts.clear_failure(session_id, STANDING_FAILURE_REASON)
             else:
                 self._alerts.record_failure(session_id, STANDING_FAILURE_REASON)
@@ -105,6 +107,15 @@ class Automation:
     def stop(self) -> None:
         if self._announcement_task is not None:
             self._announcement_task.cancel()
+
+    def _is_expected_wait(self, session_id: str, error: Exception) -> bool:
+        """Return whether the submission only awaits its period's export, or `min_data_age_days`."""
+        age_days = self._sessions.get_session_policy().min_data_age_days
+        if age_days and isinstance(error, ConflictError):
+            with contextlib.suppress(PeermeanError):
+                period = self._sessions.get_session(session_id).period
+                return time.time() < compute_earliest_time(period, age_days).timestamp()
+        return isinstance(error, MissingExportError)
 
     def _list_skipped_sessions(self) -> list[SessionInfo]:
         """Return the sessions that would follow a file, but are closed only by this node's fast clock."""
