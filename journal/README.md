@@ -45,11 +45,13 @@ A superseded entry names its replacement in its first line.
 | [snapshots](snapshots.md) | Two parallel proposers certify a snapshot in 5 hops; one keyed fetch repairs shares | |
 | [summation](summation.md) | The shards open, mix and unmask a manifest's sums in 7 hops | |
 | [sharded-engine](sharded-engine.md) | Admission, the manifest and the owner's requests; first figures, and what is not built | |
+| [two-designs](two-designs.md) | Sharing at submission replaced the dealing after the close: both compared, and the last commit with the old one | |
 | [admission](admission.md) | A session is admitted once its topic has no unfinished one, or on request; the limit on open sessions | |
 | [prekeys](prekeys.md) | Forward secrecy from signed holder keys that expire with a slot, and need no agreement | |
 | [tunnels](tunnels.md) | Links between outbound-only members, and frames above 16 MiB | |
 | [roster-proposals](roster-proposals.md) | Approvals of change sets, the board, the seed, roster format 2 and invitations | |
 | [amendments](amendments.md) | Linked chains, summaries of the counted members, offline amendments, replaced keys and retirement | |
+| [light-members](light-members.md) | Members without a node: gateways, what they verify, and their limits | |
 
 ## Statistics and privacy
 
@@ -133,4 +135,5 @@ A superseded entry names its replacement in its first line.
 | [sharded-review](sharded-review.md) | A model attacked the sharing, the register and the entry: no wrong sum, and eight faults | |
 | [sharded-sweep](sharded-sweep.md) | A model-made fault sweep of the sharded engine | |
 | [operation-review](operation-review.md) | A model used locations, tokens, backups and alerts as a member would: five kinds of row matched a wrong lane | |
+| [roster-review](roster-review.md) | A model attacked proofs, seeds, the board and older chains: 13 fixed faults, and 3 open ones | |
 | [sharded-cheaters](sharded-cheaters.md) | Each strategy against the sharded engine, its defense and its delay; what `observations` may name | |
