@@ -38,7 +38,16 @@ PURE_STANDARD_MODULES = {
     *("heapq", "hmac", "itertools", "math", "operator", "re", "struct", "types", "typing", "unicodedata"),
 }
 PURE_LIBRARIES = {"blake3", "clarabel", "cryptography", "msgspec", "numba", "numpy", "scipy"}
-PURE_PACKAGES = {"crypto", "decoding", "errors", "frozen", "membership", "protocol", "statistics"}
+PURE_PACKAGES = {
+    "crypto",
+    "decoding",
+    "errors",
+    "frozen",
+    "membership",
+    "protocol",
+    "statistics",
+    "store_keys",
+}
 
 
 def parse_imports(module, source):
@@ -189,6 +198,10 @@ def test_reading_an_outcome_needs_nothing_of_interrupted_sessions(imports):
 
 def test_client_does_not_import_the_node(imports):
     assert "node" not in find_client_dependencies(imports)
+
+
+def test_storage_does_not_import_the_protocol(imports):
+    assert "protocol" not in build_import_graph(imports, "peermean")["storage"]
 
 
 def test_indirect_import_of_the_node_is_found(imports):

@@ -7,10 +7,10 @@ import pytest
 
 from peermean.protocol.core.frames import encode
 from peermean.protocol.liveness.progress_record import Progress
-from peermean.protocol.liveness.rollback_detector import OWN_KEY, RESTORED_KEY
 from peermean.storage.backup import back_up_database
 from peermean.storage.database import DATABASE_FILE_NAME, Database
 from peermean.storage.migrations import open_database
+from peermean.store_keys import OWN_KEY, RESTORED_KEY
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.faults.test_recovery import replace_disk

@@ -3,7 +3,7 @@
 import pytest
 
 from peermean.errors import ConflictError
-from peermean.protocol.liveness.rollback_detector import RESTORED_KEY
+from peermean.store_keys import RESTORED_KEY
 from peermean.testing.checked_network import CheckedNetwork
 from tests.protocol.engine.support import MEMBER, MEMBER_COUNT, MEMBERS, get_frame_name, get_input_state
 

@@ -3,7 +3,7 @@
 import pytest
 
 from peermean.protocol.core.frames import WitnessStore
-from peermean.protocol.liveness.rollback_detector import RESTORED_KEY
+from peermean.store_keys import RESTORED_KEY
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.faults.test_late_witnesses import LATE_SECONDS, hide_records, restart_with_late_witnesses

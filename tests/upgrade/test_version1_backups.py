@@ -9,8 +9,8 @@ from itertools import product
 
 import pytest
 
-from peermean.protocol.liveness.rollback_detector import RESTORED_KEY
 from peermean.storage.migrations import open_database
+from peermean.store_keys import RESTORED_KEY
 
 AMBIGUOUS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a backup of 0.1.0 can have the layout of a live store"

@@ -11,9 +11,9 @@ from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain import migration_barrier
 from peermean.protocol.chain.migration_barrier import MIN_ABSENCE_SECONDS, MigrationReport
 from peermean.protocol.core.frames import encode
-from peermean.protocol.liveness.rollback_detector import RESTORED_KEY
 from peermean.protocol.sessions.outcome import render_result
 from peermean.protocol.snapshot.frames import SnapshotReport
+from peermean.store_keys import RESTORED_KEY
 from peermean.testing.input_call import start_input_call
 from peermean.testing.scenario import FreightSession
 from tests.upgrade.generate_version4_sessions import (

@@ -9,7 +9,6 @@ from contextlib import closing
 from pathlib import Path
 
 from peermean.documents import sync_directory
-from peermean.protocol.core.host import EPHEMERAL_SEGMENT
 from peermean.storage.archive_file import ArchiveFile, has_write_ahead_log, remove_file
 from peermean.storage.archive_repair import ArchiveFiles
 from peermean.storage.database import DATABASE_FILE_NAME, Database, translate_os_errors
@@ -28,6 +27,7 @@ from peermean.storage.store_format import (
     read_log,
     read_value,
 )
+from peermean.store_keys import EPHEMERAL_SEGMENT
 
 MAX_BACKUP_ATTEMPTS = 20
 MAX_TRANSACTION_BYTES = 4_000_000

@@ -3,7 +3,6 @@
 from contextlib import closing
 from pathlib import Path
 
-from peermean.protocol.liveness.rollback_detector import OWN_KEY, RESTORED_KEY
 from peermean.storage.database import Database
 from peermean.storage.store_format import (
     COPY_COUNT,
@@ -15,6 +14,7 @@ from peermean.storage.store_format import (
     read_headers,
     read_log,
 )
+from peermean.store_keys import OWN_KEY, RESTORED_KEY
 
 _INITIAL_LOG = Extent(HEADER_EXTENT.size, COPY_COUNT * PAGE_SIZE)
 _INITIAL_VERSION1_LOG = Extent(PAGE_SIZE, PAGE_SIZE)

@@ -32,11 +32,11 @@ from peermean.protocol.engine.engine import Engine
 from peermean.protocol.engine.engine_set import STARTED_KEY as STARTED_KEY
 from peermean.protocol.engine.engine_set import EngineSet
 from peermean.protocol.lineage.roster_exchange import ROSTER_EXCHANGE_TAG
-from peermean.protocol.liveness.rollback_detector import RESTORED_KEY
 from peermean.protocol.sessions.outcome import StatisticsListener
 from peermean.protocol.status import LossCause, SessionStatus
 from peermean.statistics.submission import Submission
 from peermean.storage.store import NEW_MEMBER_KEY, Store
+from peermean.store_keys import RESTORED_KEY
 
 UNCHECKED_MEMBERSHIP_KEY = "node/unchecked-membership"
 """Present on a new member's store until it knows whether an earlier version lists it with another key."""

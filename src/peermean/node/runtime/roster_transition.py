@@ -135,9 +135,6 @@ class RosterTransition:
         for key in host.list_recent_keys(_ENDORSEMENT_PREFIX):
             if self._registry.is_finished(bytes.fromhex(key.removeprefix(_ENDORSEMENT_PREFIX))):
                 host.delete_prefix(key)
-        for record in self._registry.unfinished.values():
-            if record.organizer in self._removed_indexes:  # Nobody may ever end it, and holders can leave.
-                self._engine.lifecycle.handle_removed_organizer(record)
         has_sessions = any(map(self._needs_all_members, self._registry.unfinished.values()))
         is_marked_busy = host.read(_IDLE_SINCE_KEY) == b""
         if has_sessions != is_marked_busy:

@@ -67,21 +67,17 @@ class Eligibility:
             and self._registry.is_period_checked(record)
         )
 
-    def list_cancellations(self, composition_ids: Collection[bytes] = ()) -> list[Close]:
-        """Return those to propose, beginning with those of `composition_ids`, which every voter knows."""
+    def list_cancellations(self, admitted_ids: Collection[bytes] = ()) -> list[Close]:
+        """Return those to propose, beginning with those of `admitted_ids`, which every voter knows."""
         now_seconds = self._host.get_unix_seconds()
         cancellations = [
             record.signed_cancellation
             for session_id, record in self._registry.unfinished.items()
             if record.signed_cancellation is not None
             and self.may_propose(record, bool(record.signed_cancellation.denial))
-            and (
-                session_id in composition_ids or abs(now_seconds - record.announced_at) > PROPAGATION_SECONDS
-            )
+            and (session_id in admitted_ids or abs(now_seconds - record.announced_at) > PROPAGATION_SECONDS)
         ]
-        return sorted(cancellations, key=lambda item: item.session_id not in composition_ids)[
-            :MAX_SESSION_COUNT
-        ]
+        return sorted(cancellations, key=lambda item: item.session_id not in admitted_ids)[:MAX_SESSION_COUNT]
 
     def are_cancellations_allowed(self, roster: Roster, cancellations: Sequence[Close]) -> bool:
         if not len({item.session_id for item in cancellations}) == len(cancellations) <= MAX_SESSION_COUNT:

@@ -7,8 +7,6 @@ from peermean.protocol.core.job_guard import JobGuard
 
 LOCK_PREFIX = "lock/"
 """Keys with this prefix are shared by all roster versions of a member. Other keys belong to one version."""
-EPHEMERAL_SEGMENT = "/ephemeral/"
-"""Backups omit the keys that contain it, so that no copy outlives their deletion."""
 
 
 class DeferrableFrame(bytes):

@@ -25,10 +25,10 @@ class Message(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 class Context(Protocol):
-    """One member's view of one running session.
+    """One member's view of one running slot or result run.
 
     Delivery is at least once and in any order, so handlers are idempotent. Callbacks never run
-    synchronously, nor after the session ends. No timer counts this member's own pauses and long jobs.
+    synchronously, nor after the slot ends. No timer counts this member's own pauses and long jobs.
     """
 
     roster: "Roster"
@@ -46,9 +46,6 @@ class Context(Protocol):
 
     def multicast(self, peers: Iterable[int], message: Message) -> None:
         """Like `send` for each of `peers`, but `message` is encoded and retained only once."""
-
-    def withdraw(self, message_type: type[Message], peer: int | None = None) -> None:
-        """Stop resending messages of `message_type` to `peer`, or to anyone, and free them."""
 
     def send_to_collector(self, collector: int, message: Message) -> None:
         """Deliver a small `message` that most members send to one collector, authenticated end to end.
@@ -97,7 +94,7 @@ class Context(Protocol):
         """See `Host.call_when_solved`."""
 
     def store(self, key: str, value: bytes) -> None:
-        """Write `value`. It survives restarts and is erased when the session ends."""
+        """Write `value`. It survives restarts and is erased when the slot ends."""
 
     def load(self, key: str) -> bytes | None:
         """Return the value last stored under `key`, if any."""

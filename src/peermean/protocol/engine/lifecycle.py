@@ -110,10 +110,6 @@ class SessionLifecycle:
         )
         self.outcome_poll = OutcomePoll(services, registry, self._cancel_half_opened_session)
 
-    def handle_removed_organizer(self, record: SessionRecord) -> None:
-        """React to a later roster version without the session's organizer. It is called repeatedly."""
-        return
-
     def start(self) -> None:
         self.repair.start()
         self.histories.migrate_indexes(lambda session_id: self.registry.get_record(session_id) is not None)

@@ -10,9 +10,9 @@ import msgspec
 from peermean.crypto.sharing.key_exchange import KEY_SIZE, ExchangeKey
 from peermean.crypto.sharing.prekeys import MAX_NUMBER, PrekeyBundle, list_last_slots
 from peermean.protocol.core.frames import encode
-from peermean.protocol.core.host import EPHEMERAL_SEGMENT
 from peermean.protocol.entry.prekey_directory import PrekeyDirectory
 from peermean.protocol.services import Services
+from peermean.store_keys import EPHEMERAL_SEGMENT
 
 SECRET_PREFIX = f"prekeys{EPHEMERAL_SEGMENT}"
 ROTATION_SECONDS = 3600.0

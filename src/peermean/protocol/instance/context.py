@@ -59,10 +59,6 @@ class InstanceContext:
         self._solve_cancellers: list[Callable[[], object]] = []
         self._has_ended = False
 
-    @property
-    def is_state_lost(self) -> bool:
-        return self._services.rollback_detector.is_state_lost(self.slot_number)
-
     def end(self) -> None:
         """Cancel every callback and solve."""
         self._has_ended = True
@@ -84,9 +80,6 @@ class InstanceContext:
                 peers, type(message), DeferrableFrame(frame) if message.is_deferrable else frame
             )
             self._services.counters[f"bytes_{type(message).__name__}"] += size * len(peers)
-
-    def withdraw(self, message_type: type[Message], peer: int | None = None) -> None:
-        self.outbox.withdraw(message_type, peer)
 
     def send_to_collector(self, collector: int, message: Message) -> None:
         body = encode(message)

@@ -1,6 +1,6 @@
 """What a quorum certifies about a session.
 
-These structures are part of the outcome format. They name no manifest, dealing or audit, so those can change
+These structures are part of the outcome format. They name no manifest or sharing, so those can change
 without a new format version.
 """
 

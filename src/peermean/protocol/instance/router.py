@@ -52,7 +52,7 @@ class FrameRouter:
         context.end()
 
     def handle_frame(self, sender: int, frame: InstanceFrame | Relayed, size: int) -> None:
-        """A queued composition may start the frame's instance, so only its slot must be running."""
+        """A queued decision may start the frame's result run, so only its slot must be running."""
         slot = self.endpoints.get(frame.instance_id[:CONSENSUS_ID_SIZE])
         if slot is not None and self._queued_bytes[sender] < MAX_QUEUED_BYTES_PER_PEER:
             size += QUEUED_FRAME_OVERHEAD_BYTES

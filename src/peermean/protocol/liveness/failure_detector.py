@@ -32,8 +32,6 @@ class PeerState:
     """False from a link loss until the next frame from the peer."""
     is_suspected: bool = False
     is_down: bool = False
-    down_at_seconds: float = -math.inf
-    """The host's time at which it was last marked down. This process knows no earlier absence."""
     incarnation: bytes = b""
     heard_at_seconds: float = -math.inf
     watched_at_seconds: float = -math.inf
@@ -124,8 +122,6 @@ class FailureDetector:
         round_trip_seconds = self._clock.get_peer_round_trip_seconds(peer)
         round_trip_count = (silent_seconds + TOLERATED_LATENESS_SECONDS) / round_trip_seconds
         state.is_down = round_trip_count >= DOWN_ROUND_TRIPS
-        if state.is_down:
-            state.down_at_seconds = self._host.get_monotonic_seconds()
         if state.is_down or (round_trip_count >= 1 and not state.is_suspected):
             state.is_suspected = True
             self._on_peer_change(peer)

@@ -98,10 +98,8 @@ from peermean.protocol.liveness.witness import (
     list_witness_groups,
 )
 from peermean.protocol.status import LossCause
+from peermean.store_keys import OWN_KEY, RESTORED_KEY
 
-OWN_KEY = "witness/own"
-RESTORED_KEY = "witness/backup"
-"""Present in a backup, and after its restore until the first check has ended."""
 _REPLACED_KEY = "witness/replaced"
 """The last slot that the disk had joined when it was replaced."""
 _UNCONFIRMED_KEY = "witness/unconfirmed"
@@ -178,7 +176,6 @@ class RollbackDetector:
         self._store_frame: bytes | None = None
         self._unsent_progress: Progress | None = None
         self._acknowledged_counters = dict.fromkeys(self.witnesses, 0)
-        self._is_start_witnessed = False
         self._startup_actions: list[Callback | None] = []
         """They wait for the first check, because a higher counter would hide a rollback."""
         self._recorded_actions: deque[tuple[int, Callback]] = deque()
@@ -196,11 +193,6 @@ class RollbackDetector:
     def may_lack_requests(self) -> bool:
         """Whether the disk may lack a request of the owner. A first submission may have left no record."""
         return self.is_disk_replaced or self.loss_cause is not None or self.is_unconfirmed
-
-    @property
-    def is_replacement_unwitnessed(self) -> bool:
-        """Whether a disk that this one has replaced could still pass as current."""
-        return self.may_lack_requests and not self._is_start_witnessed
 
     @property
     def is_disk_replaced(self) -> bool:
@@ -322,7 +314,6 @@ class RollbackDetector:
         if peer in counters and frame.epoch == self._progress.epoch and not self.is_superseded:
             counters[peer] = max(counters[peer], frame.counter)
             witnessed_counter = sorted(counters.values())[-self.write_count]
-            self._is_start_witnessed |= witnessed_counter > 0
             while self._recorded_actions and self._recorded_actions[0][0] <= witnessed_counter:
                 self._recorded_actions.popleft()[1]()
 

@@ -69,7 +69,7 @@ _Key = TypeVar("_Key")
 
 
 class ChainView(Protocol):
-    """What catch-up needs of the chain; see `chain.replica`."""
+    """What catch-up needs of the chain; see `chain.chain`."""
 
     def list_slot_numbers(self) -> list[int]: ...
 

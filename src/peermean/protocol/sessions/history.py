@@ -1,6 +1,6 @@
 """Each topic's history: summaries of its results, from which later sessions derive their bands.
 
-A slot's composition names the history of each session with its digest, and voters check that it is their
+An admission names the history of each session with its digest, and voters check that it is their
 newest (`chain.eligibility`). It also names the concurrent histories, from which no later one derives yet. A
 member that lacks one, such as a new member, takes the record whose digest F + 1 neighbors offer.
 
@@ -337,7 +337,7 @@ def _select_latest_ranks(ranks: Iterable[HistoryRank]) -> list[HistoryRank]:
 
 
 def merge_records(records: Sequence[HistoryRecord], format_version: int) -> bytes:
-    """Return the history of a session of `format_version` whose composition names `records` in that order."""
+    """Return the history of a session of `format_version` whose admission names `records` in that order."""
     merge_summaries = merge_frozen_histories if format_version <= LAST_FROZEN_VERSION else merge_histories
     return merge_summaries([item.summary for item in records], [item.rank.generation for item in records])
 

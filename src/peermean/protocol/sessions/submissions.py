@@ -58,9 +58,9 @@ class _Lock(msgspec.Struct, array_like=True):
     allows_repeat: bool = False
     charge: Charge | None = None
     is_provisional: bool = False
-    """Whether it was restored for a skipped slot, whose decision or outcome will confirm or release it."""
+    """Whether 0.4.0 has restored it for a skipped slot, whose outcome will confirm or release it."""
     is_unsettled: bool = False
-    """Whether no decision shows that the session counts this member, so its outcome may release the lock."""
+    """Whether 0.4.0 has restored it without a decision, so the session's outcome may release it."""
     is_automatic: bool = False
     """Whether a standing rule made the submission. Releases up to 0.4.0 did not record that."""
 
@@ -243,14 +243,7 @@ class SubmissionStore:
         """Return a session whose lock was restored after `record` got its submission, unless overridden."""
         return next(iter(self._list_late_locks(record)), None)
 
-    def has_provisional_conflict(self, record: SessionRecord) -> bool:
-        """Return whether the answer of `find_late_conflict` awaits the decision of a skipped slot."""
-        locks = self._list_late_locks(record).values()
-        return bool(locks) and all(lock.is_provisional for lock in locks)
-
-    def restore_lock(
-        self, record: SessionRecord, is_provisional: bool = False, is_unsettled: bool = False
-    ) -> None:
+    def restore_lock(self, record: SessionRecord) -> None:
         """Lock the topic and period of a session that counts, or may count, a lost submission.
 
         A finished session is also charged to the exposure budget, so call this only once for it.
@@ -258,17 +251,12 @@ class SubmissionStore:
         if not record.has_input:
             self._reset_placeholder(record)
         lock = self._read_lock(_get_lock_key(record))
-        restored_lock = _Lock(is_provisional=is_provisional, is_unsettled=is_unsettled)
-        if lock is None or (lock.revision == 0 and lock != restored_lock):
-            self._host.write(_get_lock_key(record), encode(restored_lock))
+        if lock is None or (lock.revision == 0 and lock != _Lock()):
+            self._host.write(_get_lock_key(record), encode(_Lock()))
         # The session may count a later submission than a discarded one.
         if record.finished_at is not None and (not (lock and lock.revision) or self.is_discarded(record)):
             self.exposure.refund_charge(lock.charge if lock else None)
             self.exposure.record_lost_contribution(record.topic, record.closes_at)
-
-    def release_provisional_lock(self, record: SessionRecord) -> None:
-        if (lock := self._read_lock(_get_lock_key(record))) and lock.is_provisional:
-            self.release_lock(record)
 
     def release_lock(self, record: SessionRecord) -> None:
         lock_key = _get_lock_key(record)
