@@ -1,6 +1,6 @@
 # A cheaper dealing, more absence and more cheaters
 
-**Superseded:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [shards.md](shards.md).
+**Superseded:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [shards.md](shards.md).
 
 The last section has what was built and measured. The others are the design, which a model reviewed on paper before any of it ran. Their figures are
 **simulated** on graphs, **computed**, or **estimated** from two measured kernels. `python benchmarks/absence_design.py --trials 10`

@@ -55,7 +55,7 @@ rest is mostly typer, pydantic, numpy and httpx. A wrong guess was the BLAS thre
 `benchmarks/airfare.py`: 37 processes published the exact means of the 53 of 470 routes that have five carriers, and
 withheld the rest, identically on every node, in 1.3 s (6.2 s at the highest load).
 
-`benchmarks/phase_faults.py`: 100 processes and 200 lanes. Five members stop when the first of them reports the phase.
+`benchmarks/phase_faults.py` (in commit `a2646b78`): 100 processes and 200 lanes. Five members stop when the first of them reports the phase.
 In two runs all 24 sessions were exact and omitted no live member. The second run; the first took 3 to 12.5 s per session:
 
 | Phase | SIGSTOP: counted, seconds | SIGKILL: counted, seconds |
@@ -78,4 +78,4 @@ To test the fuzzer, three bounds checks were removed in turn: the gossip origin,
 value request. The first seed found each. The fuzzer does not sign mutated content, so checks behind a signature are
 reached only by the cheater strategies.
 
-Of 600 tampered outcomes, each was rejected or rendered the identical result (`tests/protocol/test_audit.py`).
+Of 600 tampered outcomes, each was rejected or rendered the identical result (`tests/protocol/test_audit.py` (in commit `a2646b78`)).

@@ -18,7 +18,7 @@ They were compared by argument. Only the last was built.
 
 ## Design
 
-`protocol/lineage/__init__.py` has the safety argument, and `sharded/amendment_rules.py` the agenda items.
+`protocol/lineage/__init__.py` has the safety argument, and `chain/amendment_rules.py` the agenda items.
 
 - **A version that keeps the voters continues the chain.** That covers light members and addresses. It has no engine, witnesses or timers, and sessions keep the chain's first `roster_version`.
 - **A renewal** is a version without changes, which seals the chain. The first announcement after changes of light members waits for one, because an engine's registers and layouts have the members of its first version. Sealing at every such change would cost an engine per join.

@@ -1,6 +1,6 @@
 # Security review of seed dealings, batches and guests
 
-**Superseded:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [sharded-review.md](sharded-review.md).
+**Superseded:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [sharded-review.md](sharded-review.md).
 
 A model review, by a model that wrote none of the code under review. It is not an independent audit. It follows [the first review](security-review.md).
 

@@ -1,6 +1,6 @@
 # One chain of slots
 
-**Superseded in part:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [sharded-engine.md](sharded-engine.md).
+**Superseded in part:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [sharded-engine.md](sharded-engine.md).
 
 Supersedes "Who fixes the batch" in [batches.md](batches.md), and the mechanism of [cancellation.md](cancellation.md).
 

@@ -1,6 +1,6 @@
 # Cheaters: what each attack achieves
 
-**Superseded:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [sharded-cheaters.md](sharded-cheaters.md).
+**Superseded:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [sharded-cheaters.md](sharded-cheaters.md).
 
 ## Problem
 

@@ -16,7 +16,7 @@ The cases asserted only that the result is exact, which an honest network also s
 | Mixed coalitions, `replay` | There was no earlier session to replay |
 | Mixed coalitions, one strategy | The cases advanced by 4 strategies, but one placement had only 3 members |
 
-Each mix now names its strategies, with the coordinator and the auditor among the cheaters. `tests/cheaters/attack_log.py` requires evidence per cheater: an honest member's
+Each mix now names its strategies, with the coordinator and the auditor among the cheaters. `tests/cheaters/attack_log.py` (in commit `a2646b78`) requires evidence per cheater: an honest member's
 observation, or a property of the cheater's frames, such as two payloads for one round. A control test checks that an honest session yields no such evidence.
 With the honest engine substituted in the simulator, all 33 attack cases of `test_coalitions.py` and `statistics/test_sessions.py` fail.
 

@@ -1,6 +1,6 @@
 # The end of a grace period
 
-**Superseded:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [entry.md](entry.md).
+**Superseded:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [entry.md](entry.md).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Guests in every attempt
 
-**Superseded:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [entry.md](entry.md).
+**Superseded:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [entry.md](entry.md).
 
 A first attempt excluded every member with four absent or cheating neighbors, so about one normal run in six counted under 99.8%. When a quarter of the machines stopped after the close, the retry counted 92%.
 The arguments here are model-made, and other models attacked the design and the code. Real runs have 1,000 processes on 32 machines, 5% paused and 2% cheating.

@@ -1,6 +1,6 @@
 # An outage after the dealing
 
-**Superseded:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [summation.md](summation.md).
+**Superseded:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [summation.md](summation.md).
 
 A counted member that is down is opened from its holders: 3 different roles, and one of the 5 copies of its difference. Five roles lie on 8 holders, so with a quarter down 1.6% of those members lack three.
 The batch then waits. Dropping the member and opening again would reveal its input to whoever also obtains the first sum.

@@ -1,6 +1,6 @@
 # Objections to omissions in every view
 
-**Superseded:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [snapshots.md](snapshots.md).
+**Superseded:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [snapshots.md](snapshots.md).
 
 The arguments are model-made. Shares are simulated on 10 graphs of 1,000 members at degree 8 by `python -m benchmarks.omitted_share`.
 

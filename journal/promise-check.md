@@ -1,6 +1,6 @@
 # Checking the promises under the burst load
 
-**Superseded in part:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [sharded-sweep.md](sharded-sweep.md).
+**Superseded in part:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [sharded-sweep.md](sharded-sweep.md).
 
 A model that wrote none of the product listed the documented promises and compared them with what the fault load checked.
 

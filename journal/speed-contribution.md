@@ -1,6 +1,6 @@
 # CPU and memory of dealing, opening and their cryptography
 
-**Superseded:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [entry.md](entry.md). Before that, [seed-dealing.md](seed-dealing.md) replaced the dealing that it measures.
+**Superseded:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [entry.md](entry.md). Before that, [seed-dealing.md](seed-dealing.md) replaced the dealing that it measures.
 
 ## Problem
 

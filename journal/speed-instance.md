@@ -1,6 +1,6 @@
 # The fixed cost of an instance
 
-**Superseded:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [sharded-engine.md](sharded-engine.md). Before that, its clock and its mixing were replaced; see [clock.md](clock.md) and [mixing.md](mixing.md).
+**Superseded:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [sharded-engine.md](sharded-engine.md). Before that, its clock and its mixing were replaced; see [clock.md](clock.md) and [mixing.md](mixing.md).
 
 On 1,000 nodes, one session of 2,000 lanes cost 205 to 280 ms of CPU per node, and a batch of 40 only 750 ms. The fixed
 part decides the cost of single sessions and of closes that are spread out.

@@ -1,6 +1,6 @@
 # CPU of a lone session
 
-**Superseded in part:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [sharded-engine.md](sharded-engine.md).
+**Superseded in part:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [sharded-engine.md](sharded-engine.md).
 
 On 1,000 nodes, a lone session cost 238 ms per node: 72 in the 7 s before the close, and 166 after it. The limit is 200, and the goal 120.
 The figures below are from a busy 32-core virtual machine. They have not been repeated on 1,000 processes.

@@ -1,6 +1,6 @@
 # The realistic burst
 
-**Superseded in part:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [sharded-engine.md](sharded-engine.md).
+**Superseded in part:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [sharded-engine.md](sharded-engine.md).
 
 ## Problem
 

@@ -63,7 +63,7 @@ A fixed cycle would add 15 s to a burst on members that have a machine each. Its
 
 ## Alternatives
 
-`benchmarks/alternatives/engines.py`; three clusters of 250 nodes on 32 machines each, at the same time, without cheaters. Three consecutive bursts, and the last three of four single sessions:
+`benchmarks/alternatives/engines.py` (in commit `a2646b78`); three clusters of 250 nodes on 32 machines each, at the same time, without cheaters. Three consecutive bursts, and the last three of four single sessions:
 
 | Design | Burst p99, s | CPU after close, ms | MB sent | Single session p99, s |
 |---|---|---|---|---|

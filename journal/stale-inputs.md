@@ -1,6 +1,6 @@
 # Inputs on an old disk
 
-**Superseded in part:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [register.md](register.md).
+**Superseded in part:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [register.md](register.md).
 
 ## Problem
 

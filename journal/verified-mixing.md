@@ -1,6 +1,6 @@
 # Mixing verified sums on a Hamming graph
 
-**Superseded:** it describes the engine that dealt after the close, which commit `36aaf29` has. See [summation.md](summation.md).
+**Superseded:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [summation.md](summation.md).
 
 ## Problem
 

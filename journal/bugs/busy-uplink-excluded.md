@@ -1,5 +1,7 @@
 # One batch's upload excluded members from the next
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 **Found by** a model that tested node processes on shaped links.
 
 **Symptom.** At 22 to 25 Mbit/s, a burst of 40 price sessions excluded one or two of 12 members from the last sessions.

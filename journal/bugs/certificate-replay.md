@@ -6,4 +6,4 @@
 - **Fix.** It keeps certificates by their digests, and ends only on those that the member has derived. Each needs a quorum, so a slot has at most two.
 - **Elsewhere.** Vote collectors, consensus certificates and the gossip filter already key on the digest of the content.
 - **Cost.** None.
-- **Test.** `tests/cheaters/test_certificate_replay.py`.
+- **Test.** `tests/cheaters/test_certificate_replay.py` (in commit `a2646b78`).

@@ -1,5 +1,7 @@
 # A cheating coordinator could omit live members
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 **Ended** by [snapshots](../snapshots.md): a manifest can no longer leave out an acknowledged input.
 
 **Found by** a model that simulated [omissions](../omissions.md). The argument here is model-made.

@@ -1,5 +1,7 @@
 # An attempt without one neighbor reveals the input to the other seven
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 - **Found by** a model that reviewed the dealing.
 - **Symptom.** A neighbor is absent in one attempt, and its mask is used in the deciding one. The keys of the other 7 neighbors recover the member's input from the first attempt's traffic.
   An eavesdropper without those keys learns nothing, and neither do 2 cheating neighbors. By the same argument, each further mask that an attempt lacks or discloses saves the attacker one key, down to 3.

@@ -1,5 +1,7 @@
 # A session was refused before its 60 s, or with enough inputs
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 - **Found by** models that tested restarts and checked a record of requests.
 - **Symptom.** After a restart of an uninvolved node, a session was refused while its last submitter still had time. So was one whose five attempts each lacked another submitter.
 - **Cause.** The chain counted attempts, but the delays between them lived in each proposer's memory.

@@ -1,5 +1,7 @@
 # Members were excluded within their grace period
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 - **Found by** a model that checked a record of requests, and one that read the first fix.
 
 | Symptom | Cause | Fix |

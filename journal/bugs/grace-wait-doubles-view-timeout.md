@@ -1,5 +1,7 @@
 # A wait for absent members lengthened the view timeout for other sessions
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 **Found by** a model that retested [pauses in turn](overlapping-pauses-excluded.md), on 12 processes. No release has the bug.
 
 **Symptom.** An attempt with `grace_seconds` 120 awaited a member. Another organizer's session closed, and took 20 s instead of 3.7 s, because the coordinator withheld its certificate.

@@ -1,5 +1,7 @@
 # The guest check omitted holders after an amendment added an address
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 - **Found by** a model that retested the parents of outbound-only members, by reading.
 - **Symptom.** In the simulator, an outbound-only member with a later address was counted as a guest with receipts from only 3 of the holders that the check queries.
   The check tolerates 2 silent holders. So after a restore, one cheater could have had a withdrawal of the counted input acknowledged, and its period freed. That last step was not run.

@@ -1,5 +1,7 @@
 # An honest proposer was blamed for two compositions
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 - **Found by** a model that checked the record of clients' requests.
 - **Symptom.** After one power loss, the `observations` of 14 of 16 nodes named an honest member. It was not excluded. 0.3.0 did the same.
 - **Cause.** A proposer sent its proposal before storing it, so after a crash it could sign another for the same view.

@@ -1,5 +1,7 @@
 # A live member with 4 absent neighbors was excluded
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 **Found by** a model that read the documented limits, and showed it on 50 processes.
 
 **Symptom.** The member was "online, but had no certified contribution".

@@ -1,5 +1,7 @@
 # The third batch of a burst excluded live members on supported uplinks
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 - **Found by** a model that checked a lead on overlapping backlogs, in the simulator.
 - **Symptom.** With 74 price sessions of 2,000 lanes and 20 Mbit/s, the third batch excluded two of 12 members.
 - **Cause.** [The estimate](busy-uplink-excluded.md) allowed 7 s per full batch, for claims and states. It omitted the lane opening's shares, which took the busiest member 16 s more. Queues reached 18 s.

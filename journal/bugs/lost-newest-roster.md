@@ -9,4 +9,4 @@
   If six neighbors had lost both too, the lookup ignored the other two reports as possible lies. A model that reviewed this noted that no cheater can forge the next roster. The node now awaits every live neighbor, and answers 409 if one reports such a session and sends that roster.
 - **Open.** If no reachable neighbor has the version, the node sees what it would see without an amendment. Waiting for all would let one absent neighbor block its inputs.
 - **Cost.** One round trip per submission on such a node, 5 s with a silent neighbor, and 15 s after a false report. A liar can make it install a version that exists.
-- **Test.** `test_member_that_lost_its_state_and_the_newest_roster_is_not_counted_twice` in `tests/alliance/test_periods_across_versions.py`; the open case is in `tests/open_bugs/test_nodes.py`.
+- **Test.** `test_member_that_lost_its_state_and_the_newest_roster_is_not_counted_twice` in `tests/alliance/test_periods_across_versions.py`; the open case is in `tests/open_bugs/test_nodes.py` (in commit `a2646b78`).

@@ -1,5 +1,7 @@
 # An outbound-only member with 4 absent neighbors was excluded
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 **Found by** a model that tested the core, on 28 processes of which 7 were outbound-only.
 
 **Symptom.** The member was "online, but had no certified contribution" in every session.

@@ -1,5 +1,7 @@
 # Pauses in turn excluded a member, although each was shorter than the grace period
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 **Found by** a model that tested the core, on 16 processes.
 
 **Symptom.** With `grace_seconds` 10, members paused in turn for 7 s, one every 3 s. One that had run until 32 s after the close was excluded.

@@ -1,5 +1,7 @@
 # A withdrawal was acknowledged while a second one kept its period locked
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 - **Found by** a model that tested the core, on node processes. No release has the bug.
 - **Symptom.** Two withdrawals of one input overlapped. After the first answered 200, a submission to another session of the period got 409 in 12 of 24 trials.
 - **Cause.** The second withdrawal replaced the pending release of the lock with one that was witnessed later.

@@ -1,5 +1,7 @@
 # Small sessions formed a batch that could not be dealt
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 - **Found by** a model that tested under stress.
 - **Symptom.** 64 exact curve sessions of 100 lanes closed together. Their dealing had 18 MiB, over the frame limit, and the batch retried forever.
 - **Cause.** A slot was limited by its elements. Sessions of different structures share no rows, so their proof grows with their number.

@@ -1,5 +1,7 @@
 # A guest discarded the input that it had just contributed
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 - **Found by** the fault sweep: seed 4300575, `--members 40 --absent 0.25`.
 - **Symptom.** Member 35 never restarted and was counted, but its finished session had `has_input: false`. The result was correct.
 - **Cause.** Three holders of one parent were paused from before a correction until after the result, so the guest check never confirmed the correction. Four neighbors were paused too, so the member dealt as a guest. The check recognized only entries at the member's own vertex, took this one for an earlier process's, and discarded the stored input.

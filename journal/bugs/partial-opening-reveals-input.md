@@ -1,5 +1,7 @@
 # Opening one session of a batch revealed an input to another
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 - **Found by** a model that built a prototype against [a related leak](earlier-attempt-reveals-input.md), in the simulator.
 - **Symptom.** A member pauses after it has sent its dealing. One session of its batch waits, for its grace period or for more inputs, and another is opened without the member. The first later counts it, with all 8 masks.
   With 64 members, the recording and the keys of 3 neighbors, ephemeral ones included, gave its input. Two keys did not.

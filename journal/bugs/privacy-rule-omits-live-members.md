@@ -1,5 +1,7 @@
 # The privacy rule omitted the same live members from every session
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 **Found by** a model that tested the core, on 28 processes with 7 down.
 
 **Symptom.** Two adjacent members with 5 or more live neighbors were "omitted for the privacy rule".

@@ -1,5 +1,7 @@
 # A period stayed locked after its organizer and two more holders were expelled
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 - **Found by** a model that tested the core, on 16 node processes.
 - **Symptom.** An amendment expels the organizer of an open session, and 2 more neighbors of one of the member's parents. The member then restarts on its intact disk.
   Its withdrawal answered 503 for good, and the session that replaced the first one answered 409. Release 0.3.0 freed the period.

@@ -1,5 +1,7 @@
 # Nodes did not start with a decision that 0.3.0 had stored
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 **Found by** a model that retested [the parents of outbound-only members](outbound-only-guest-excluded.md), on 20 processes. No release has the bug.
 
 **Symptom.** Under 0.3.0, an amendment gave an outbound-only member an address while a session was open. With 4 neighbors down, it was counted as a guest. After the upgrade, all 16 nodes with that decision exited at their start: "the parent of a guest is not its neighbor".

@@ -1,5 +1,7 @@
 # Retries never lengthened the timeouts
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 **Found by** a model that tested node processes with slow disks.
 
 **Symptom.** With commits of 4 s on 5 of 9 members, a session retried without end.

@@ -1,5 +1,7 @@
 # Short timeouts excluded a member with a slow disk or a long round trip
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 **Found by** models that tested node processes with slow disks and delayed links.
 
 **Symptom.** A member whose commits took 1.5 s, or whose round trip had risen to 600 ms, was excluded about 1 s after the close. The deadline was 4 s.

@@ -1,5 +1,7 @@
 # A cheater with three cheating neighbors shifts a sum
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 - **Found by** a model that reviewed the dealing. It is beyond the brief's limit of 2 cheating neighbors.
 - **Symptom.** A dealer gives the three roles of one block to its accomplices, and misstates that block's fingerprint. The certified sum is wrong, and nobody notices.
 - **Cause.** A block is checked only by those that hold it.

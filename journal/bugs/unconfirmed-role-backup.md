@@ -1,5 +1,7 @@
 # A batch waited for a counted member and its holders
 
+**Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
+
 - **Found by** a model that tested the record of clients' requests.
 - **Symptom.** A batch stayed `delayed` in its opening:
   1. for good, if a cheating dealer gave a block to two accomplices and one honest holder, and that one lost its disk before a backup of its role had arrived;
