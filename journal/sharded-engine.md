@@ -3,15 +3,7 @@
 ## Problem
 
 [Entries](entry.md), snapshots and the summation are long-lived components. They need an order of events that follows [the model's rules](model-check.md#rules-for-the-engine), and an owner's API whose success means that an input holds.
-The engine that deals after the close stays the default meanwhile, and the two must share their code.
-
-`ShardedEngine` is selected by class in the simulator, and by `PEERMEAN_TEST_ENGINE=peermean.protocol.sharded.engine:ShardedEngine` in a local cluster.
-
-| Shared | Deals after the close | Sharded |
-|---|---|---|
-| `components/runtime.py`, `engine/base.py` | `engine/engine.py` | `sharded/engine.py`, `pipeline.py` |
-| `engine/lifecycle.py`, `owner_api.py`, `status.py` | `engine/dealing_*.py`, `progress.py`, `guest_check.py` | `sharded/owner_api.py`, `inputs.py` |
-| `chain/base.py`, `eligibility.py`, `refusals.py` | `chain/replica.py`, `slot.py`, `rules.py`, `queue.py`, `grace.py` | `sharded/chain.py`, `slot.py`, `rules.py`, `agreement.py` |
+It was built beside the engine that dealt after the close, which has since been [deleted](two-designs.md). Its modules are in `protocol/chain` and `protocol/engine`.
 
 ## Decisions
 
@@ -92,4 +84,3 @@ In the simulator, with the history checker:
 ## Not built
 
 - **Fraud proofs in the chain.**
-- The cheater strategies of `testing/cheaters` and `benchmarks.fault_sweep` run only the old engine. `ShardedFaultRun` has no cheaters, forks, clock faults or damaged values.

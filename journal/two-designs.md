@@ -62,7 +62,7 @@ What a release has stored still opens: `frozen` verifies its outcomes and reads 
 |---|---|
 | Release 0.4.0 | 21,559 |
 | Both engines, `a2646b78` | 36,822 |
-| After the deletion | 26,700 |
+| After the deletion | 26,800 |
 | Goal | **16,000, missed** |
 
 The guess that the new design has fewer mechanisms was wrong. `entry`, `register`, `repair`, `snapshot` and `summation` have 8,900 lines, nearly as many as were deleted.
