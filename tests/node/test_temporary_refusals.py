@@ -43,7 +43,9 @@ def test_announcement_that_is_resent_during_an_adoption_returns_the_first_sessio
     version, next_version = (
         RosterEngine(item.roster, item.nodes[0].engine) for item in (simulation, next_simulation)
     )
-    service = create_service(engines := MagicMock(current=version, versions=[version]))
+    service = create_service(
+        engines := MagicMock(current=version, versions=[version], holds_announcements=False)
+    )
 
     async def adopt_version(_spec):
         engines.current, engines.versions = next_version, [version, next_version]

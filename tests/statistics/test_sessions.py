@@ -96,7 +96,12 @@ def test_cheaters_do_not_change_the_statistics_of_the_counted_inputs(name, strat
     statuses = (simulation.nodes[member].engine.owner.get_status(session_id) for member in honest_members)
     observed_names = {item.member for status in statuses for item in status.observations}
     for member, strategy in zip(cheaters, strategies, strict=True):
-        assert (simulation.roster.members[member].name in observed_names) == (strategy != "withhold")
+        if strategy == "out-of-range":  # A failed proof names its owner only if that was its own issuer.
+            assert any(
+                simulation.nodes[peer].engine.counters["entry_invalid_proofs"] for peer in honest_members
+            )
+        else:
+            assert (simulation.roster.members[member].name in observed_names) == (strategy != "withhold")
     result = simulation.get_result(0, session_id)
     assert all(simulation.get_result(member, session_id) == result for member in honest_members)
     counted = {simulation.roster.get_index(name) for name in result.counted}

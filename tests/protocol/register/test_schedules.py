@@ -189,7 +189,7 @@ def test_latest_committed_write_counts_and_the_outcome_deletes_every_record():
             for writer in schedule.writers:
                 writer.apply_effects(writer.core.finish_session(session_id))
         assert not any(node.disk for node in schedule.holders + schedule.writers), f"seed {seed}"
-    expected = set(WriteResult) - {WriteResult.OVER_BUDGET, WriteResult.UNAVAILABLE}
+    expected = set(WriteResult) - {WriteResult.OVER_BUDGET, WriteResult.UNAVAILABLE, WriteResult.FRAUDULENT}
     expected |= {"conflict", "restored pending entry", "restored holder", "pending entry counted"}
     assert expected <= set(+marks)
 
