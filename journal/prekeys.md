@@ -4,7 +4,7 @@
 
 A share is a stream plus an offset, and the stream came from the dealer's one-time key and the holder's roster key. [The review](sharded-review.md) showed that one cheating verifier, with key files that leak years later, computes all 64 shares of both sharings.
 Release 0.4.0 promises that later key files decrypt nothing. An absent holder must still get its share, so it cannot choose a key during the entry.
-A model wrote the design and its tests, and nobody else has attacked it.
+A model wrote the design and its tests, and another has [read it](engine-review.md).
 
 ## Design
 

@@ -28,7 +28,7 @@ So 24 round trips after a slot's first totals, each finished session also gets a
 
 **Each failed proposal halves the next agenda,** and consecutive views take disjoint parts. An item that the coordinators can confirm and the voters cannot, such as a history that they lack, then delays the others by a few views instead of blocking the chain.
 
-**`grace_seconds` delays the freeze, by 20 s at most.** No manual request lasts longer, and an absent member with an acknowledged input needs no grace. Too few inputs are refused at once, because a snapshot is final.
+**`grace_seconds` delays the freeze [while a request is pending](engine-review.md#the-grace-period), by 20 s at most.** No manual request lasts longer, and an absent member with an acknowledged input needs no grace. Too few inputs are refused at once, because a snapshot is final.
 
 ## Mistakes
 

@@ -7,7 +7,7 @@
 - Two outbound-only members have no link. With 5 of 20 members outbound-only and 4 silent cheaters, such an owner reached 43 share indexes, and a write quorum needs 45. Repair, snapshots and the summation had the same gap.
 - One holder's offsets of a lane mask can exceed 16 MiB: 26.9 MiB for the longest valid session of 9 members, and 16.6 MiB for 20. A cheating dealer could make honest verifiers raise an exception that way.
 
-Both are solved in `Services.send_frame`, below the components. A model wrote the code and its tests, and it has had no second reader.
+Both are solved in `Services.send_frame`, below the components. A model wrote the code and its tests, and another has [reviewed it](engine-review.md).
 
 ## Tunnels
 

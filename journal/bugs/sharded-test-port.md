@@ -16,6 +16,6 @@ So they abstain. The session takes no input and is delayed at its close, until i
 
 ## Promises that changed
 
-- `grace_seconds` always delays the freeze, by at most 20 s. No holder can see a request that has not reached it yet.
+- `grace_seconds` first delayed every freeze, by up to 20 s. It now [awaits only pending requests](../engine-review.md#the-grace-period).
 - A withdrawal needs a write quorum of holders, instead of 5 neighbors. Without that, its period stays locked until the session ends.
 - Lost disks add up over a session's lifetime. Once 20 of a shard's 64 indexes abstain it takes no input, and with 29 the session must be cancelled.

@@ -105,7 +105,7 @@ export function createCatalogCard(spec) {
     ...(spec.objective && { Prices: describePrices(spec.objective) }),
     Closes: spec.closes_at ? formatTime(spec.closes_at) : "When the organizer closes it.",
     ...(spec.grace_seconds > 0 && {
-      Grace: `The close waits ${Math.min(spec.grace_seconds, 20)} s for pending submissions.`,
+      Grace: `The close waits up to ${Math.min(spec.grace_seconds, 20)} s for pending submissions.`,
     }),
   };
   const summary = createElement("summary", {}, `Ranges of ${formatCount(spec.lanes.length, "lane")}`);
