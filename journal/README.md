@@ -135,5 +135,7 @@ A superseded entry names its replacement in its first line.
 | [sharded-review](sharded-review.md) | A model attacked the sharing, the register and the entry: no wrong sum, and eight faults | |
 | [sharded-sweep](sharded-sweep.md) | A model-made fault sweep of the sharded engine | |
 | [operation-review](operation-review.md) | A model used locations, tokens, backups and alerts as a member would: five kinds of row matched a wrong lane | |
+| [engine-review](engine-review.md) | A model reviewed the sharded engine and its ported tests: five faults, the stated regressions, and the fault load | |
+| [power-loss](power-loss.md) | Whether every acknowledgement follows a real `fsync` | |
 | [roster-review](roster-review.md) | A model attacked proofs, seeds, the board and older chains: 13 fixed faults, and 3 open ones | |
 | [sharded-cheaters](sharded-cheaters.md) | Each strategy against the sharded engine, its defense and its delay; what `observations` may name | |
