@@ -22,7 +22,7 @@ They were compared by argument. Only the last was built.
 
 - **A version that keeps the voters continues the chain.** That covers light members and addresses. It has no engine, witnesses or timers, and sessions keep the chain's first `roster_version`.
 - **A renewal** is a version without changes, which seals the chain. The first announcement after changes of light members waits for one, because an engine's registers and layouts have the members of its first version. Sealing at every such change would cost an engine per join.
-- **Any other version seals it.** The seal *reserves* the announced sessions that are not admitted yet, so they keep their IDs. Voters refuse a seal that omits one which they have known for 5 s.
+- **Any other version seals it.** The seal *reserves* the announced sessions that are not admitted yet, so they keep their IDs. Voters refuse a seal that omits one which they have known for 5 s. After a failed proposal, the seal omits those that arrived over 1 s after its approval and are under 2.5 s old, so a stream of announcements cannot block it.
 - **A seal is proposed 1 s after its approval,** and organizers hold new announcements meanwhile. One that is still overtaken is refused, and its organizer's node announces it again.
 - **A summary** lists a superseded chain's sessions with their periods and counted members. It derives from outcomes of any release. `opened_count` in each value shows a member that it lacks none of this release.
 - **A deferral** lets a newer session go before an open one of its period. It costs one slot of the older chain, and only then.
@@ -53,6 +53,7 @@ From then on it admits no session there whose period a later chain has. This is 
 - A member with 4 absent neighbors makes no standing submission in a new chain until one returns. A new or restarted member needs 6 neighbors, as at any start.
 - A stolen key stays valid for older sessions until the new key writes there. Links refuse it, but a tunnel between two outbound-only members does not. It can also close its sessions, or incriminate itself and so block the member's inputs in that version.
 - An outbound-only member with a replaced key reaches no outbound-only holder of an older version.
+- A cheating coordinator can omit an unadmitted session under 5 s old from its seal. Its organizer announces it again, with a new ID.
 - A summary shows every later member who was counted for which period digest, also without `share_earlier_results`.
 - A replaced key cannot request the admission of an older session that awaits its predecessor's result.
 - A retired engine stays in memory, and the scheduler polls it.
@@ -77,6 +78,7 @@ A retired chain adds about 5 ms of CPU to a start. A session took 0.082 s from c
 ## Mistakes
 
 - The time of an expulsion was first noted at the vote, so its 5 s never passed, and no voter insisted on it.
+- After a failed proposal, the seal first omitted every session under 2.5 s old. One invalid proposal thus made the next, honest coordinator void a session that was announced 0.4 s before the approval.
 - The first fault run with a quarter absent showed that a new chain loses every member with 4 absent neighbors as a voter and holder. A write quorum of any witness group now confirms [the first process](bugs/joint-start-absence.md).
 - Letting that process hand over again gave two votes in the existing test of copies: its record waited for a group's first check, which ended in a later epoch. A handover now counts only in its own epoch.
 - Members refuse a rotated key as soon as they decide the rotation, so its owner could miss the decision for good. It now also dials with the pending key.

@@ -5,7 +5,7 @@ import pytest
 from peermean.membership.identity import Identity
 from peermean.node.runtime.batches import get_roster_tag
 from peermean.node.runtime.host import get_key_prefix
-from peermean.protocol.chain.amendment_rules import ABANDONED_REASON, OVERTAKEN_REASON
+from peermean.protocol.chain.amendment_rules import ABANDONED_REASON, OVERTAKEN_REASON, AmendmentRules
 from peermean.protocol.chain.slot import EXPELLED_REASON
 from peermean.protocol.core.timeouts import ABANDONED_SESSION_SECONDS, MAX_LAG_SECONDS, SEAL_TIMEOUT_SECONDS
 from peermean.protocol.entry.prekey_store import SECRET_PREFIX
@@ -112,6 +112,18 @@ def test_offline_amendment_replaces_a_chain_without_a_quorum():
     assert network.finish_session(stalled_id, range(16)) == list(range(16))
     network.wait_until_ended(locked_id, members)
     assert "10 more are of members" in network.find_status(0, locked_id).reason
+
+
+def test_seal_after_a_failed_proposal_reserves_a_session_announced_just_before_the_approval(monkeypatch):
+    build_items = AmendmentRules.build_items
+    monkeypatch.setattr(AmendmentRules, "build_items", lambda *arguments: build_items(*arguments[:-1], True))
+    network = Network()
+    network.submit_inputs(network.announce_session("1"))
+    session_id = network.announce_session("2")  # Its admission awaits the result of period 1.
+    network.amend_roster(policy=NEW_POLICY)
+    assert get_seal(network).reserved_ids == (bytes.fromhex(session_id),)
+    network.submit_inputs(session_id)
+    assert network.finish_session(session_id) == MEMBERS
 
 
 def test_announcement_that_the_seal_overtakes_is_announced_again():

@@ -155,7 +155,7 @@ class AmendmentRules:
         has_change: bool,
         is_retry: bool,
     ) -> RosterItems:
-        """`other_records` are the ready sessions that `agenda` lacks. A retry reserves no recent session."""
+        """`other_records` are the ready sessions that `agenda` lacks. A retry reserves no late session."""
         change = self.find_ready_change() if has_change else None
         refused_ids = tuple(item.session_id for item in filter(self._may_propose_refusal, other_records))
         deferrals = (
@@ -167,7 +167,8 @@ class AmendmentRules:
         expelled = self._find_expelled_mask() if agenda.closed_ids else None
         reserved_ids = []
         if change is not None and self._is_sealing(change):
-            reserved_ids = self._list_reservable_ids(agenda, MAX_LAG_SECONDS / 2 if is_retry else None)
+            min_age_seconds = self._compute_min_retry_age() if is_retry else None
+            reserved_ids = self._list_reservable_ids(agenda, min_age_seconds)
         return RosterItems(
             change.roster.roster_id if change else None,
             tuple(reserved_ids[:MAX_RESERVED_COUNT]),
@@ -314,6 +315,15 @@ class AmendmentRules:
         return change.amendment in (None, RENEWAL) or not can_continue_chain(
             self._services.roster, change.roster
         )
+
+    def _compute_min_retry_age(self) -> float:
+        """Return the age in seconds below which a retry omits a session, since voters may lack it.
+
+        Honest organizers' sessions arrive within `PROPAGATION_SECONDS` of the change. A retry keeps those,
+        or else any coordinator could void them with one invalid proposal.
+        """
+        known_seconds = self._others.measure_known_seconds(self._version)
+        return min(known_seconds - PROPAGATION_SECONDS, MAX_LAG_SECONDS / 2)
 
     def _list_reservable_ids(self, agenda: Agenda, min_age_seconds: float | None) -> list[bytes]:
         """Members can disagree for good on the sessions of an organizer at its limit of forks."""

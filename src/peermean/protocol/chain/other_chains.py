@@ -38,11 +38,14 @@ class OtherChains:
         """Per expelled member, that version and the monotonic time since which this process knows that."""
         self._checked_version = self._roster.version
 
+    def measure_known_seconds(self, key: object) -> float:
+        """Return the time since the first call with `key`, of this method or of `has_known`."""
+        now_seconds = self.services.host.get_monotonic_seconds()
+        return now_seconds - self._first_times.setdefault(key, now_seconds)
+
     def has_known(self, key: object, duration_seconds: float) -> bool:
         """Return whether `duration_seconds` have passed since the first call with `key`."""
-        host = self.services.host
-        now_seconds = host.get_monotonic_seconds()
-        remaining_seconds = self._first_times.setdefault(key, now_seconds) + duration_seconds - now_seconds
+        remaining_seconds = duration_seconds - self.measure_known_seconds(key)
         if remaining_seconds > 0 and (key, duration_seconds) not in self._timer_keys:
 
             def handle_timeout() -> None:
@@ -50,7 +53,7 @@ class OtherChains:
                 self._on_change()
 
             self._timer_keys.add((key, duration_seconds))
-            host.call_later(max(remaining_seconds, 1e-3), handle_timeout)
+            self.services.host.call_later(max(remaining_seconds, 1e-3), handle_timeout)
         return remaining_seconds <= 0
 
     def find_own_summary(self) -> ChainSummary | None:
