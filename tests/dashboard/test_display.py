@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import re
 import shutil
 import signal
 
@@ -177,5 +178,7 @@ def test_result_after_a_lost_disk_explains_the_missing_costs(session_id, page, c
     shutil.rmtree(node.state_directory)
     cluster.start()
     clients[0].wait_for_result(session_id, TIMEOUT_SECONDS)
-    expect(page.locator("main .warning")).to_contain_text("were counted, but your node no longer has them")
+    # Until its next poll, the page can show two other warnings. Only a list of texts is retried then.
+    expected_warning = re.compile("were counted, but your node no longer has them")
+    expect(page.locator("main .warning")).to_have_text([expected_warning])
     expect(page.locator(".tiles")).not_to_contain_text("Your lanes")
