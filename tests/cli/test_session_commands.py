@@ -88,7 +88,13 @@ def test_session_from_announcement_to_verified_export(cluster, tmp_path):
     assert table[2].split()[:3] == ["ATL-CHI", "0", "-"]
     assert json.loads(run_command("session", "status", prefix, "--json"))["status"] == "done"
     assert f"{session_id[:12]}  dry-van  2027-01  yes" in run_command("session", "list")
-    assert next(node.name for node in cluster.nodes if node.cheater) in run_command("node", "report")
+    # A silent cheater cannot be told from an absent member, and one absence needs no action.
+    assert "Members that need attention: 0" in run_command("node", "report")
+    absences = {
+        member["name"]: member["absent_count"]
+        for member in json.loads(run_command("node", "report", "--json"))["members"]
+    }
+    assert absences[next(node.name for node in cluster.nodes if node.cheater)] == 1
     proposal = json.loads(run_command("session", "propose-ranges", prefix, "--period", "2027-02"))
     assert (proposal["period"], proposal["lanes"][0]) == (
         "2027-02",
