@@ -72,6 +72,29 @@ A regression on one session's sums estimates the minimizer of a member that is 3
 The last variant was not adopted. It closes under a third of the gap, and covers steep parabolas at 0.65 times the cost on 91 instead of 98.
 Averaging over periods was not measured, and probably gets closer.
 
+## Heavy members in later periods
+
+A band's sums show the costs and the volumes separately. The ordinary freight market has 91% of its volume above the cap, more than the markets with two heavy members, so no rule on those histograms tells them apart.
+Even with exact histograms, the worst assignment of its volumes is a median of 22% to 25% from the mean, 1.5 times the error's 95th percentile. These are weighted prices on the tuning seeds, with 21 carriers:
+
+| Option | Coverage: 2 with 20 times the volume at +50% | With 100 times | 1 with 20 times | Ordinary margin over the error's 95th percentile |
+|---|---|---|---|---|
+| 0.84 of the worst case, as before | 83 | 66 | 79 | 1.25 |
+| 1.2 of it | 96 | 87 | 94 | 1.77 |
+| 1.6 of it. Chosen if the history has no shift | 99 | 97 | 98 | 2.34 |
+| Inherit the shift that the lane's last grid opened | 97 | 97 | 88 | About 1.45 |
+| Also widen it where one member has most hidden weight. Chosen | 97 | 96 | 95 | 1.38 |
+| Open a high tier in every period | Not built | | | |
+
+The last option is not free. The high tier is mostly the largest carrier's noisy cost, which a grid shows once. A band would show it in every period, and averaging would remove the fresh noise. The inherited shift opens nothing new.
+Its limit is that it ages: if the heavy members raise their costs by half after the grid, the coverage is still 81%. Covering that without a new sum takes the third row's width on every lane.
+
+One heavy member had been missed in first periods too (81%), and with curves (63% to 78% later). Its rounding does not average out, so the share of the worst case now grows with the Herfindahl index of the hidden weight.
+That alone brought such curves to 95%, and let the ordinary share fall from 0.38 to 0.18. Flat bottoms, which the survey takes for smooth curves, went from 93.7% to 95% with 2.3 instead of 2.1 deviations. Corners offset that with a larger share of deciding members.
+
+The margin after a move by 60% stays at about 13 times the error's 95th percentile on one seed. On 89% of the lanes a member has rounded to the outermost knot, at 1.5 times the new mean, and no sum bounds its cost below the range's end, at 3.3 times.
+Even a cost at that knot would give about 3 times. Narrowing it needs further sums.
+
 ## Later repairs
 
 - **`price_lower` and `price_upper` are the lane's price bounds again,** as in 0.4.0. The table had narrowed them to the capped objective within the window, so the honest members' true optimum could lie outside, which `benchmarks.fault_load` reported on lanes with 5 contributors.

@@ -46,9 +46,26 @@ ran through fixed lanes and unapplied rows, so a contradiction dropped unrelated
 A second model-made review compared 1,092 random sessions of both modes and all three objectives with an independent linear program. No applied row was violated. Four sessions dropped a feasible
 coupling that was listed before the coupling of one of its terms, so couplings are now resolved in topological order.
 
+## Which price substitutes
+
+The last published price was wrong in three ways. Another organizer's constraint could set it: a forced 6,000 took most of a later budget of 7,200. So could a range of 400 to 500. And it stayed at 955 while all other lanes doubled.
+The history now also has each lane's optimum without constraints, which every member can already compute from the opened sums.
+
+| Option | Verdict |
+|---|---|
+| Always the optimum without constraints | Under a standing budget, the withheld lane would take more than its price in effect, and old prices of tied lanes would contradict each other more often |
+| Record only prices that no constraint moved | A standing budget that binds would never get a substitute |
+| The published price under the same constraints and ranges of linked lanes, or if it is within 2% of the free optimum; otherwise that optimum | Chosen |
+| An optimum within 5% of an end of the range does not replace one beyond that end, and yields to a `default_price` under other constraints | Chosen |
+| Measure the market's move on the bands' centers | Not built. Catalogs that alternate would count one move twice, and a liar steers the center of an exact session |
+| The median ratio of each free optimum to its expected value, in protected sessions with the same objective | Chosen. It needs 10 lanes and half of those with a recent price, so that an organizer cannot select them. The next session corrects its error |
+
+A move under 10% is ignored, so a calm market's substitute is a price that a result shows. A price under the same binding constraints does not follow the market, because the limit does not.
+This adds 29 bytes per lane to a price topic's history. The fault checker still expects the last published price, which holds for its constant constraints and calm markets.
+
 ## Limits
 
-- A substitute does not follow the market. A constraint that ties a lane to a withheld one ties it to the old price.
+- A substitute follows the other lanes, one period late. The withheld lane's own costs stay masked.
 - A contradiction between several rows also drops a budget that shares a published lane with them and has a substitute itself.
-- The last price may come from another organizer's session of the topic, under its constraints. In the review, a forced price of 6,000 took most of a later budget of 7,200.
-  The result shows the substitute, and a constraint on that lane alone bounds it.
+- The last price may come from another organizer's penalty or curves. A range that cuts only some members' costs lowers it undetected, and so does any range if the lane has neither an earlier price nor a default.
+  A price of 0.4.0 or earlier has no recorded conditions, and applies as it was published. The result shows the substitute, and a constraint on that lane alone bounds it.

@@ -1,11 +1,18 @@
-# The second period's cap is too low (open)
+# The second period's cap was too low
 
 - **Found by** a model that retested the contribution report.
-- **Symptom.** With ten volumes of 10, the cap is 7.5 to 9.2 in the second period, and 9.4 to 11.5 in the third, instead of 12.5. 0.3.0 does the same.
-- **Likely cause.** A grid interpolates its tiers' fills linearly, but their caps geometrically.
-- **Failed attempt.** Deriving the cap from the fill of the next higher tier passes the test. But a liar raises that fill. On 100 simulated lanes with 10 honest carriers, one liar's median error in the second period's weighted mean rose from 4.2% to 5.4% with equal volumes, and from 4.7% to 5.6% with lognormal ones.
-  Without a liar it fell only from 1.5% to 1.4%, and from 1.9% to 1.4%.
-- **Why no other formula suffices.** On a grid a weight has 3 steps. Rounding alone gives the fill of ten members a deviation of about 12%, so an estimate of a cap 25% above their volume falls below it on some lanes.
-  Only a cap that is too high on average avoids that, and it raises a liar's weight as the attempt did. A cap below a volume that all members have changes no weighted mean, because they all weigh the same.
-- **Cost.** None, because the product is unchanged.
-- **Test.** `tests/open_bugs/test_rounded_inputs.py`.
+- **Symptom.** With ten volumes of 10, the cap was 7.5 to 9.2 in the second period, instead of 12.5. 0.3.0 and 0.4.0 do the same.
+- **Cause.** A grid interpolates between two tiers as if the fill fell evenly. If all volumes exceed the lower tier's cap, it stays at 1 until the cap reaches them.
+- **Fix.** If the lower tier's fill is 0.9 to 1, the cap rises toward the upper tier's mean weight over the intended fill, by at most a factor of 2. An earlier attempt did that on every lane, and gave one liar 5.6% instead of 4.7% with lognormal volumes.
+
+Ten carriers with volumes around 3 to 200, in percent, before and after. Pairs are catalogs of 500 and 1,000 lanes; the second has half as many tiers.
+
+| Logarithmic deviation of the volumes | Lanes with a cap below every volume | Median error | One liar's median shift | In the fifth period |
+|---|---|---|---|---|
+| 0 | 49, 63 → 0.8, 4.3 | 1.3, 1.2 → the same | 3.9, 3.7 → **4.7, 4.8** | 4.4, 4.2 |
+| 0.4 | 0, 8 → 0, 0 | 1.3, 1.5 → 1.4, 1.4 | 4.0, 3.7 → **4.6, 4.6** | 4.4, 4.2 |
+| 1.2 | 0, 0.1 → 0, 0 | 2.8, 2.6 → 2.7, 2.4 | 4.2, 4.0 → 4.4, 4.4 | 4.4, 4.3 |
+
+- **Cost.** The low cap had also limited a liar. In the second period one now gains up to 0.5 points more than in later ones, because it raises the upper tier's fill. A factor of at most 1.5 avoids that on the larger catalog, but leaves 29% of its caps too low.
+- **What remains.** A weight has 3 steps on a grid, so the fill of ten members has a deviation of 12% or more. The lowest 1% of the larger catalog's caps are at least 8% too low; before, it was 48%.
+- **Test.** `tests/statistics/test_grid_caps.py`.

@@ -52,6 +52,8 @@ These are means over 48 paired seeds, or 24 markets for subtraction, on the sour
 
 So privacy lost nothing: the failing case was one seed of a figure that had improved. The bold errors and shift are the [price of that improvement](unfolded-band-subtraction.md), and the wider margins that of covering [costs beyond the knots](margin-misses-tail.md).
 
+**Third round.** With four other offsets, `test_scales.py` failed on one: its first means were 2.1% to 2.3% off, with a limit of 2%. It now pools 16 seeds under the same limit. That offset also showed a [fault in the influence](influence-omits-tier.md).
+
 **Cost.** The replacements run more sessions.
 
 **Tests.** `tests/statistics/test_protection_targets.py`, `tests/statistics/test_protected_sessions.py`.

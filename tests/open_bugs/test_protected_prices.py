@@ -11,7 +11,6 @@ from tests.statistics.price_markets import create_market, run_topic, score_sessi
 from tests.statistics.test_price_margins import (
     create_curve_market,
     create_halves,
-    measure_coverage,
     measure_steered_share,
 )
 
@@ -22,8 +21,12 @@ def measure_margin_ratio(session, optimum):
 
 
 @expect_failure("a band's sums do not show on which side the volume above the cap is")
-def test_margin_of_a_later_weighted_price_covers_two_large_distant_carriers():
-    assert measure_coverage(create_market("large volumes at +50%", 401), 3)[-1] >= 0.93
+def test_margin_covers_two_large_carriers_that_raise_their_costs_after_the_first_period():
+    market = create_market("large volumes at +50%", 401)
+    submissions = market.create_submissions()
+    earlier = [replace(item, costs=item.costs * 2 // 3) for item in submissions[:2]] + submissions[2:]
+    _, session = run_topic(market, [earlier, submissions], 401)
+    assert score_session(session, market.find_optimum())["is_covered"].mean() >= 0.93
 
 
 @expect_failure("a linked lane's margin adds the errors of all lanes in its rows")

@@ -52,38 +52,6 @@ def test_price_follows_a_minority_of_far_steeper_curves():
     assert not np.any(np.abs(prices / corners.find_nearest_optima(market, prices) - 1) > 0.2)
 
 
-@expect_failure("a substitute is the last published price, under whatever constraints")
-def test_constraint_of_an_earlier_session_does_not_set_a_substitute_price():
-    topic, forced = Topic(), Objective("quadratic", constraints=(Constraint({"L1": 1}, max=500),))
-    topic.run_session(create_spec([RANGE] * 2, mode="protected", objective=forced), create_inputs(2))
-    spec = create_spec([RANGE] * 2, mode="protected", objective=BUDGET)
-    session = topic.run_session(spec, create_inputs(2, served_count=1))
-    assert session.plan.describe_protections(session.totals).substitute_prices.get("L1", 1800) > 1000
-
-
-@expect_failure("a substitute is the last published price, under whatever range")
-def test_range_of_an_earlier_session_does_not_set_a_substitute_price():
-    topic, spec = Topic(), create_spec([RANGE] * 2, mode="protected", objective=Objective("quadratic"))
-    topic.run_session(spec, create_inputs(2))
-    spec = create_spec([RANGE, (400, 500)], mode="protected", objective=Objective("quadratic"))
-    limited_costs = np.tile([180_000, 50_000], (12, 1))
-    topic.run_session(spec, create_submissions(limited_costs, np.ones_like(limited_costs)))
-    spec = create_spec([RANGE] * 2, mode="protected", objective=BUDGET)
-    session = topic.run_session(spec, create_inputs(2, served_count=1))
-    assert session.plan.describe_protections(session.totals).substitute_prices["L1"] > 1000
-
-
-@expect_failure("a substitute is the last published price, whatever the other lanes have done since")
-def test_substitute_price_follows_a_market_that_has_doubled():
-    topic, spec = Topic(), create_spec([RANGE] * 20, mode="protected", objective=Objective("quadratic"))
-    topic.run_session(spec, create_inputs(20, cost=90_000))
-    objective = Objective("quadratic", constraints=(Constraint({"L0": 1, "L19": 1}, max=3000),))
-    spec = create_spec([RANGE] * 20, mode="protected", objective=objective)
-    for _ in range(3):
-        session = topic.run_session(spec, create_inputs(20, served_count=19))
-    assert session.plan.describe_protections(session.totals).substitute_prices["L19"] > 1400
-
-
 @expect_failure("the whole table of slopes is opened")
 def test_sums_do_not_show_the_lanes_of_the_only_member_with_a_flat_side():
     submissions = corners.create_submissions((corners.FLOOR, corners.SYMMETRIC, 1))[1:]

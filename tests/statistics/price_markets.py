@@ -29,13 +29,14 @@ SHAPE_MARKETS = ("quadratic 1", "quadratic 10", "linear 1", "linear 3", "linear 
 CORNER_MARKETS = {
     "floors": (FLOOR, FLOOR, 0),
     "bottoms that meet": (([0.27, 1], [-1, 0, 1]), ([1, 2.6], [-1, 0, 1]), 5),
+    "flat bottoms": (([0.85, 1.15], [-1, 0, 1]), FLOOR, 10),
     "wide bottoms": (([1, 2.4], [-1, 0, 1]), SYMMETRIC, 7),
     "barrier at +35%": (([1, 1.35], [-1, 0.1, 100]), FLOOR, 10),
     "distant steep 10%": (([3], [-20, 20]), SYMMETRIC, 1),
     "distant steep 30%": (([0.3, 1], [-0.01, 0.01, 1]), FLOOR, 7),
     "distant halves": (([0.35], [-1, 1]), SYMMETRIC, 5),
 }
-# Another market, and the factors on the costs and the slopes of its first two members.
+# Another market, and the factors on the costs and the slopes of its first two members, or of each.
 MINORITY_MARKETS = {
     "distant steep parabolas": ("quadratic 1", 2.5, 30),
     "cheap steep minority": ("linear 1", 0.35, 20),
@@ -43,6 +44,12 @@ MINORITY_MARKETS = {
     "distant large volumes": ("weighted price", 2.2, 30),
     "steep parabolas at -35%": ("quadratic 1", 0.65, 10),
     "large volumes at +50%": ("even volumes", 1.5, 20),
+    "steep parabolas at +30%": ("quadratic 1", 1.3, 10),
+    "steep parabolas at +50%": ("quadratic 1", 1.5, 10),
+    "large volumes at +30%": ("even volumes", 1.3, 100),
+    "large volumes at -35%": ("even volumes", 0.65, 20),
+    "one large volume at +50%": ("even volumes", (1.5, 1), (20, 1)),
+    "one steep parabola at +50%": ("quadratic 1", (1.5, 1), (20, 1)),
     "two dominant carriers": ("linear 3", 1, 15),
 }
 MARKETS = (*WEIGHTED_MARKETS, *SHAPE_MARKETS, *CORNER_MARKETS, *MINORITY_MARKETS)
@@ -96,13 +103,14 @@ class PriceMarket:
 
 def create_market(name, seed, lane_count=520):
     """A catalog of over 500 lanes has the shorter table. Weighted markets have about `lane_count` lanes."""
-    name, cost_factor, slope_factor = MINORITY_MARKETS.get(name, (name, 1, 1))
-    is_minority = np.arange(30)[:, np.newaxis] < 2
+    name, *minority_factors = MINORITY_MARKETS.get(name, (name, 1, 1))
+    cost_factors, slope_factors = factors = np.ones((2, 30, 1))
+    factors[:, :2, 0] = np.reshape(minority_factors, (2, -1))
     if name == "even volumes":
         generator, size = np.random.default_rng(seed), (21, lane_count)
         costs, volumes = (
-            np.rint(center * generator.lognormal(0, spread, size) * np.where(is_minority[:21], factor, 1))
-            for center, spread, factor in ((170_000, 0.13, cost_factor), (12, 0.4, slope_factor))
+            np.rint(center * generator.lognormal(0, spread, size) * factor[:21])
+            for center, spread, factor in ((170_000, 0.13, cost_factors), (12, 0.4, slope_factors))
         )
         spec = create_spec(
             [(400, 6000)] * lane_count, mode="protected", max_volume=5000, objective=Objective("quadratic")
@@ -116,9 +124,9 @@ def create_market(name, seed, lane_count=520):
         )
     if name in WEIGHTED_MARKETS:
         table = generate_table(lane_count=lane_count * 8 // 5, seed=seed)
-        is_minority = is_minority[: len(table.costs)]
-        volumes = np.minimum(table.volumes * np.where(is_minority, slope_factor, 1), MAX_VOLUME)
-        table = replace(table, volumes=volumes).scale_costs(np.where(is_minority, cost_factor, 1))
+        cost_factors, slope_factors = factors[:, : len(table.costs)]
+        volumes = np.minimum(table.volumes * slope_factors, MAX_VOLUME).astype(np.int64)
+        table = replace(table, volumes=volumes).scale_costs(cost_factors)
         slopes = partial(table._compute_slopes, name)
         return PriceMarket(table.create_spec(name), table.present, table.costs, slopes, table.volumes)
     spec = create_spec(
@@ -127,8 +135,8 @@ def create_market(name, seed, lane_count=520):
     if name not in CORNER_MARKETS:
         shape, ratio = name.split()
         market = generate_market(shape, float(ratio), lane_count=lane_count, seed=seed)
-        market = replace(market, costs=np.rint(market.costs * np.where(is_minority, cost_factor, 1)))
-        market = market.scale_slopes(np.where(is_minority, slope_factor, 1))
+        market = replace(market, costs=np.rint(market.costs * cost_factors))
+        market = market.scale_slopes(slope_factors)
         return PriceMarket(spec, market.present, market.costs, market.compute_slopes)
     *pair, first_count = CORNER_MARKETS[name]
     curves = [pair[member % 10 >= first_count] for member in range(20)]

@@ -2,9 +2,11 @@
 
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
+from peermean.statistics.protected.history import EncodedHistory
 from peermean.statistics.spec import Objective
 from peermean.testing.topic import Topic
 from tests.statistics.curve_markets import CurveLiar, generate_market
@@ -25,9 +27,9 @@ def create_halves(factor, max_count=30):
     return create_curve_market(replace(curves, costs=costs, present=curves.present & (members < max_count)))
 
 
-def measure_coverage(market, period_count):
+def measure_coverage(market, period_count, seed=0):
     """Return the share of each period's published lanes on which `price_margin` covers the optimum."""
-    topic, submissions, optimum = Topic(), market.create_submissions(), market.find_optimum()
+    topic, submissions, optimum = Topic(seed=seed), market.create_submissions(), market.find_optimum()
     scores = [
         score_session(topic.run_session(market.spec, submissions), optimum) for _ in range(period_count)
     ]
@@ -49,6 +51,30 @@ def measure_steered_share(market):
 )
 def test_margin_covers_the_optimum_of_two_steep_members(name):
     assert min(measure_coverage(create_market(name, 401), 2)) >= 0.93
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "large volumes at +50%",
+        "large volumes at +30%",
+        "large volumes at -35%",
+        "one large volume at +50%",
+        "one steep parabola at +50%",
+    ],
+)
+def test_margin_covers_the_optimum_of_heavy_members_in_every_period(name):
+    coverages = [measure_coverage(create_market(name, seed), 3, seed) for seed in range(401, 407)]
+    assert np.mean(coverages, axis=0).min() >= 0.93
+
+
+def test_margin_covers_large_volumes_if_the_history_has_no_measured_shift():
+    market, topic = create_market("large volumes at +50%", 401), Topic()
+    topic.run_session(market.spec, market.create_submissions())
+    history = msgspec.msgpack.decode(topic.history, type=EncodedHistory)
+    del history.caps["heavy_shift"]
+    session = Topic(history=history.to_bytes()).run_session(market.spec, market.create_submissions())
+    assert score_session(session, market.find_optimum())["is_covered"].mean() >= 0.93
 
 
 def test_margin_covers_the_optimum_between_two_halves_that_have_a_price():

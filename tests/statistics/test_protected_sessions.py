@@ -333,8 +333,8 @@ def test_the_owner_sees_which_values_are_limited():
 @pytest.mark.parametrize(
     ("lane_count", "fields", "expected"),
     [
-        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "0bc07077082a37d4"),
-        (600, {"objective": Objective("quadratic")}, "74b69d1fdbd181d5"),
+        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "f816c7eadb88af1c"),
+        (600, {"objective": Objective("quadratic")}, "ded6a96177114207"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(lane_count, fields, expected):

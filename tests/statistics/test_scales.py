@@ -12,11 +12,14 @@ from peermean.statistics.submission import Submission
 from peermean.statistics.validation import validate_spec
 from peermean.testing.topic import Topic
 from tests.statistics.markets import compute_errors
+from tests.statistics.pooling import create_topics, get_columns, run_sessions
 from tests.statistics.support import create_spec, create_submissions
 from tests.statistics.test_forgeries import is_verified
 
 CURVES = Objective("curve", max_slope=1e9, grid_size=2)
 MAX_COST = 2**44 // 100
+# One seed's persistent factors move all lanes together.
+SEED_COUNT = 16
 
 
 def generate_costs(lane_count, center):
@@ -29,11 +32,10 @@ def generate_costs(lane_count, center):
 @pytest.mark.parametrize(("maximum", "center"), [(10**6, 40_000), (MAX_COST, 500), (MAX_COST, 10**12)])
 def test_a_wide_range_does_not_distort_the_first_means_of_a_large_catalog(maximum, center):
     costs, spec = generate_costs(2000, center), create_spec([(0, maximum)] * 2000, mode="protected")
-    errors = compute_errors(
-        Topic().run_session(spec, create_submissions(costs)).get_column("mean"), costs.mean(axis=0) / 100
-    )
-    assert len(errors) > 1990
-    assert np.median(errors) < 2
+    means = get_columns(run_sessions(create_topics(SEED_COUNT), spec, create_submissions(costs)), "mean")
+    errors = [compute_errors(row, costs.mean(axis=0) / 100) for row in means]
+    assert min(map(len, errors)) > 1990
+    assert np.median(np.concatenate(errors)) < 2
 
 
 def test_a_mean_in_a_coarse_step_of_a_huge_catalog_is_withheld_once():

@@ -237,9 +237,9 @@ def test_cycle_of_withheld_lanes_keeps_a_substitute_and_absorbs_no_constraint():
 
 @pytest.mark.parametrize(
     ("earlier_maximums", "expected"),
-    [([6500], 2500), ([6000, 500], 500), ([6500, 500], 500), ([500, 6500], 2500), ([2400], 2400)],
+    [([6500], 2500), ([6000, 500], 2500), ([6500, 500], 2500), ([500, 6500], 2500), ([2400], 2400)],
 )
-def test_substitute_is_the_last_published_price_under_any_range(earlier_maximums, expected):
+def test_substitute_is_the_last_price_that_no_range_has_cut(earlier_maximums, expected):
     history, spec = b"", create_price_spec()
     for maximum in earlier_maximums:
         lanes = (*spec.lanes[:2], LaneSpec("L2", 400, maximum))
@@ -251,11 +251,11 @@ def test_substitute_is_the_last_published_price_under_any_range(earlier_maximums
 
 
 @pytest.mark.parametrize("constraints", [(Constraint({"L2": 1}, max=500),), create_budget(1500)])
-def test_substitute_is_the_last_published_price_under_any_constraints(constraints):
+def test_substitute_is_free_of_other_constraints(constraints):
     earlier = PriceSession(create_price_spec(constraints=constraints), ())
     session = PriceSession(create_price_spec(constraints=create_budget(6000)), history=earlier.history)
     assert earlier.prices[2] < 501
-    assert session.protections.substitute_prices == pytest.approx({"L2": earlier.prices[2]})
+    assert session.protections.substitute_prices == pytest.approx({"L2": 2500})
 
 
 @pytest.mark.parametrize(("withheld_count", "unlisted_count"), [(0, 14), (14, 1), (0, 270)])

@@ -24,7 +24,7 @@ from peermean.statistics.pricing.constraints import (
     list_binding_constraints,
 )
 from peermean.statistics.pricing.joint_problem import decode_solution
-from peermean.statistics.pricing.prices import QuadraticCost, SummedCost, TabulatedCost
+from peermean.statistics.pricing.prices import PublishedPrices, QuadraticCost, SummedCost, TabulatedCost
 from peermean.statistics.results import LaneResult
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.submission import (
@@ -54,7 +54,7 @@ _CENTER_LIAR_COUNT, _MAX_CENTER_RATIO = 10, 1.5
 class Layout(ABC):
     """The vector of a session. `position_groups` has the group of each of its `length` elements.
 
-    `previous_prices` has the topic's last published price of each lane in fixed-point units, or NaN.
+    `previous_prices` has each lane's substitute from the topic's history in fixed-point units, or NaN.
     """
 
     def __init__(
@@ -195,6 +195,9 @@ class Layout(ABC):
     def _compute_prices(self, cost: SummedCost, prices: bytes) -> FloatArray:
         return cost.compute_prices(decode_solution(self._constraints, prices) if prices else None)
 
+    def _describe_prices(self, cost: SummedCost, prices: bytes) -> PublishedPrices:
+        return PublishedPrices(self._compute_prices(cost, prices), cost.estimate_minimizers())
+
 
 class ExactLayout(Layout):
     """A deterministic function of a valid specification and the roster's parameters."""
@@ -266,9 +269,8 @@ class ExactLayout(Layout):
         reasons = np.where(totals.is_published, self._list_solver_failures(prices), reasons)
         return LaneColumns(counts, totals.is_published, columns, reasons.tolist())
 
-    def read_prices(self, total: FieldVector, opened_groups: BooleanArray, prices: bytes) -> FloatArray:
-        """Return the published prices in fixed-point units, and NaN on the other lanes."""
-        return self._compute_prices(self._read_cost(total, opened_groups), prices)
+    def read_prices(self, total: FieldVector, opened_groups: BooleanArray, prices: bytes) -> PublishedPrices:
+        return self._describe_prices(self._read_cost(total, opened_groups), prices)
 
     def read_weighted_centers(self, total: FieldVector, opened_groups: BooleanArray) -> FloatArray:
         """Return each lane's weighted mean, or else the minimizer of its summed cost, or NaN."""

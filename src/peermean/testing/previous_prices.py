@@ -15,6 +15,7 @@ def find_previous_prices(history: History, spec: SessionSpec, result: Result) ->
     """Return each lane's last published price among the ancestors of `result` in fixed-point units, or NaN.
 
     Concurrent sessions have no order. Of their prices, the one counts that `result` lists as a substitute.
+    This is the substitute only while the topic's constraints and ranges stay the same and its market is calm.
     """
     prices, constraints = np.full(spec.lane_count, np.nan), PriceConstraints(spec)
     results = {

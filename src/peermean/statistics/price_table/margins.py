@@ -15,7 +15,7 @@ from peermean.statistics.pricing.hidden_weights import CappedWeights, compute_sh
 from peermean.statistics.pricing.piecewise import find_crossings, find_roots, interpolate_values
 from peermean.statistics.spec import FloatArray
 
-_DEVIATION_COUNT = 2.1
+_DEVIATION_COUNT = 2.3
 # The excess is capped too, so the optimum is a little beyond its root. The second factor is added where the
 # limit on the steepness has also scaled curves down.
 _BIAS_FACTOR, _HIDDEN_BIAS_FACTOR = 1.15, 1.45
@@ -28,7 +28,7 @@ _SLOPE_ERROR, _GRID_SLOPE_ERROR, _SATURATED_SPREAD = 0.9, 1.4, 0.6
 # In squared levels, for one member.
 _DITHER_VARIANCE = 1 / 6
 # The share of the members that decide the optimum of curves with corners.
-_CORNER_SHARE = 0.3
+_CORNER_SHARE = 0.42
 # Fewer members decide an optimum that is far from the median, by this factor on its squared standard score.
 _TAIL_FACTOR = 0.8
 _RISE_DISTANCE = 0.15
@@ -43,6 +43,8 @@ _PROGRESS_RATE = 1.0
 # A weighted median jumps across a gap, and a heavy member may have omitted itself. So the quantile is this
 # much farther out, times the hidden share of the weight.
 _QUANTILE_SLACK = 0.4
+# The share of the hidden weights' worst case that a margin has in addition to the measured shifts.
+_MEASURED_SHARE = 0.18
 
 
 def restore_slopes(table: OpenedTable, prices: FloatArray) -> FloatArray:
@@ -67,7 +69,9 @@ def estimate_optimum(table: OpenedTable, noise_variances: FloatArray) -> FloatAr
     minimizers, extremes = _extend_minimizers(table)
     shifts = locations - table.locate_prices(table.prices - table.shifts)
     roots, *root_ends = np.clip(_locate_uncapped_roots(table), *extremes)
-    factors = compute_shift_factors(np.abs(extremes - table.survey.medians), has_measured_shift=True)
+    factors = compute_shift_factors(
+        np.abs(extremes - table.survey.medians), _MEASURED_SHARE + weights.concentration_shares
+    )
     # The optimum of corners jumps to the heavy members, so a small measured shift excludes nothing.
     factors = np.maximum(factors, table.survey.corner_shares)
     errors = np.square(factors * _estimate_weight_shifts(table, weights, minimizers)) + np.square(shifts)

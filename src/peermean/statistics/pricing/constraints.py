@@ -38,7 +38,7 @@ class PriceConstraints:
 
     A has `coefficients` at (`rows`, `columns`). Each row is divided by the largest magnitude that its
     terms can add up to, so violations are relative. `min_prices` and `max_prices` cover all lanes, as do
-    `previous_prices`, the topic's last published ones, and `substitute_prices`. Those two may have NaN.
+    `previous_prices`, which the topic's history gives, and `substitute_prices`. Those two may have NaN.
     """
 
     def __init__(self, spec: SessionSpec, previous_prices: FloatArray | None = None) -> None:

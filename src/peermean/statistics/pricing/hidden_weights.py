@@ -16,11 +16,14 @@ from peermean.statistics.spec import FloatArray, IntegerArray
 # A weight is rounded up from a random fraction of its step between these two. Unbiased rounding would often
 # hide a heavy member.
 _MIN_ROUNDING_FRACTION, _MAX_ROUNDING_FRACTION = 0.1, 0.6
-# The share of the worst case that a margin has, and the one if an extreme member is at the second of these
-# distances or beyond. A heavy member there decides the optimum, and both of its roundings matter.
-_NEAR_SHARE, _DISTANT_SHARE, _NEAR_DISTANCE, _DISTANT_DISTANCE = 0.84, 1.9, 0.45, 0.7
-# `_NEAR_SHARE` of a margin that also has a measured shift toward the heavy members.
-_MEASURED_NEAR_SHARE = 0.38
+# The share of the worst case that a margin has if an extreme member is at the second of these distances or
+# beyond. A heavy member there decides the optimum, and both of its roundings matter.
+_DISTANT_SHARE, _NEAR_DISTANCE, _DISTANT_DISTANCE = 1.9, 0.45, 0.7
+# A margin with a measured shift has this much more of the worst case if one member has all hidden weight,
+# because its rounding then does not average out.
+_SINGLE_MEMBER_SHARE = 0.7
+# From this hidden share of the weight, `_SINGLE_MEMBER_SHARE` counts in full.
+_DOMINANT_SHARE = 0.4
 # A heavy member may have omitted itself or rounded down, so the weight above the cap counts this many times.
 # That matters only where it is not most of the weight already.
 _EXCESS_FACTOR = 5
@@ -30,11 +33,14 @@ _SIGNIFICANT_SHARE = 0.2
 _TIER_SHIFT_FACTOR = 1.45
 
 
-def compute_shift_factors(distances: FloatArray, has_measured_shift: bool) -> FloatArray:
-    """Return the factor on a worst-case shift, given the logarithmic distance to the extreme member."""
+def compute_shift_factors(distances: FloatArray, near_shares: FloatArray | float) -> FloatArray:
+    """Return the factor on a worst-case shift, given the logarithmic distance to the extreme member.
+
+    It is `near_shares` up to `_NEAR_DISTANCE`.
+    """
     fractions = np.clip((distances - _NEAR_DISTANCE) / (_DISTANT_DISTANCE - _NEAR_DISTANCE), 0, 1)
-    near_share = _MEASURED_NEAR_SHARE if has_measured_shift else _NEAR_SHARE
-    return near_share + (_DISTANT_SHARE - near_share) * fractions
+    factors: FloatArray = near_shares + (_DISTANT_SHARE - near_shares) * fractions
+    return factors
 
 
 def round_weights(knots: FloatArray, weights: FloatArray, fractions: FloatArray) -> IntegerArray:
@@ -68,6 +74,19 @@ class CappedWeights:
     def tier_shift_factors(self) -> FloatArray:
         """The factor with which `TierEstimate.hidden_shifts` enter a margin."""
         return _TIER_SHIFT_FACTOR * self.significances
+
+    @property
+    def concentration_shares(self) -> FloatArray:
+        """What a margin with a measured shift adds to the `near_shares` of `compute_shift_factors`."""
+        excesses = np.maximum(self.weights.locations - self.caps, 0)
+        squared_means = np.square(self.weights.compute_average(excesses)) * self.weights.totals
+        # The Herfindahl index of the weight above the caps is 1 for one member, and 1/2 for two equal ones.
+        indexes = self.weights.compute_average(np.square(excesses)) / np.where(
+            squared_means, squared_means, 1
+        )
+        dominances = np.minimum((1 - 1 / self.ratios) / _DOMINANT_SHARE, 1)
+        shares: FloatArray = _SINGLE_MEMBER_SHARE * np.square(indexes) * dominances
+        return shares
 
     @property
     def effective_counts(self) -> FloatArray:

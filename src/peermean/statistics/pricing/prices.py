@@ -5,6 +5,7 @@ from an agreed Solution.
 """
 
 from abc import ABC, abstractmethod
+from dataclasses import dataclass
 from functools import cached_property
 from typing import Protocol
 
@@ -24,6 +25,17 @@ ROUNDING_TOLERANCE = 1e-12
 DIFFERENCE_STEP = 2**-20
 # The solver sees the interpolated slope as this many linear segments per grid cell.
 _SEGMENTS_PER_CELL = 3
+
+
+@dataclass(frozen=True)
+class PublishedPrices:
+    """A session's `prices`, and its lanes' optima without constraints, in fixed-point units.
+
+    `prices` has NaN on the withheld lanes, where `free_prices` is undefined.
+    """
+
+    prices: FloatArray
+    free_prices: FloatArray
 
 
 class WeightedAverage(Protocol):

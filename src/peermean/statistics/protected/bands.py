@@ -5,13 +5,14 @@ from typing import Literal
 
 import numpy as np
 
+from peermean.statistics.pricing.prices import PublishedPrices
 from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
 
 # What weighs a member on a lane: its volume, or the steepness of its cost curve.
 WeightName = Literal["volume", "steepness"]
-# What a history stores for each lane: the cap of a weight, the ratio that the lane's last grid showed, or a
+# What a history stores for each lane: the cap of a weight, a ratio that the lane's last grid showed, or a
 # hint for the price table. Only the histories of release 0.4.0 and earlier have `steepness`.
-CapName = Literal["volume", "steepness", "magnitude", "curve_unit", "penalty_unit", "stretch"]
+CapName = Literal["volume", "steepness", "magnitude", "heavy_shift", "curve_unit", "penalty_unit", "stretch"]
 
 # A band's upper half-width relative to its center. A thin lane's center is uncertain, and a busy lane can
 # afford a wider band.
@@ -31,9 +32,10 @@ _EXPONENT_BIT_COUNT = 20
 class Bands:
     """A lane whose entry in `counts` is 0 has no band.
 
-    `centers` and the last published `prices` (or NaN) are in fixed-point units. `peak_counts` estimate the
+    `centers` and the substitute `prices` (or NaN) are in fixed-point units. `peak_counts` estimate the
     contributors if every member takes part. `caps` limit each kind of weight, and are 0 if unknown.
-    They also have `magnitude`, a ratio from the lane's last grid that scales the range's minimum magnitude.
+    They also have `magnitude`, a ratio from the lane's last grid that scales the range's minimum magnitude,
+    and `heavy_shift`, the relative distance from that grid's mean to the cost of its heaviest members.
     """
 
     centers: FloatArray
@@ -41,8 +43,8 @@ class Bands:
     peak_counts: FloatArray
     caps: dict[CapName, FloatArray]
     prices: FloatArray
-    published_prices: FloatArray | None = None
-    """After a price session: the prices that it published, and NaN elsewhere."""
+    published_prices: PublishedPrices | None = None
+    """Only after a price session."""
     is_provisional: BooleanArray | bool = False
     """Liars may have displaced such a band, or a cap is unknown. It is a finer part of the lane's grid."""
 

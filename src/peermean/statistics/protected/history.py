@@ -5,6 +5,7 @@ wider one. The first entries are the lanes of the session's catalog, in order. T
 catalogs.
 """
 
+from functools import cached_property
 from typing import Final, Literal
 
 import msgspec
@@ -14,8 +15,9 @@ from numpy.typing import NDArray
 
 from peermean.crypto.batch_hashing import hash_names
 from peermean.statistics.protected.bands import Bands, CapName
-from peermean.statistics.protected.price_origins import decode_origins, find_price_indexes
-from peermean.statistics.spec import BooleanArray, SessionSpec
+from peermean.statistics.protected.price_origins import decode_origins, encode_origins, find_price_indexes
+from peermean.statistics.protected.substitutes import SubstituteRule
+from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
 
 # An entry that this many sessions have not confirmed is forgotten, except for its lane's last price.
 MAX_AGE = 12
@@ -43,10 +45,11 @@ class EncodedHistory(msgspec.Struct, array_like=True):
     caps: dict[CapName, bytes]
     prices: bytes = b""
     price_origins: bytes = b""
+    price_conditions: bytes = b""
 
     def to_bytes(self) -> bytes:
         """Without `price_origins`, these are the bytes of release 0.3.0."""
-        return msgspec.msgpack.encode(self if self.price_origins else msgspec.structs.astuple(self)[:-1])
+        return msgspec.msgpack.encode(self if self.price_origins else msgspec.structs.astuple(self)[:-2])
 
 
 _decoder = msgspec.msgpack.Decoder(EncodedHistory)
@@ -75,7 +78,9 @@ class History:
             order = candidates[np.argsort(stored_keys[candidates], kind="stable")]
             indexes = order.take(np.searchsorted(stored_keys[order], self._keys[moved]), mode="clip")
             self._indexes[moved] = np.where(stored_keys[indexes] == self._keys[moved], indexes, -1)
-        self._origins = decode_origins(stored.price_origins, len(self._entries), added_age=1)
+        self._origins = decode_origins(
+            stored.price_origins, stored.price_conditions, self._prices, added_age=1
+        )
         self._price_indexes = find_price_indexes(self._name_keys, self._prices, self._origins, self._indexes)
 
     def read_bands(self) -> Bands:
@@ -85,7 +90,7 @@ class History:
             np.abs(entries["count"].astype(np.float64)),
             entries["peak_count"].astype(np.float64),
             {name: caps[self._indexes].astype(np.float64) for name, caps in self._caps.items()},
-            self._prices[self._price_indexes] * spec.scale,
+            self._read_substitutes() * spec.scale,
             is_provisional=entries["count"] < 0,
         )
 
@@ -117,20 +122,29 @@ class History:
         )
         return EncodedHistory(_VERSION, b"", encoded_entries, caps, *prices).to_bytes()
 
-    def _encode_prices(self, bands: Bands, retired_indexes: NDArray[np.intp]) -> tuple[bytes, bytes]:
-        """Return the fields `prices` and `price_origins`."""
+    @cached_property
+    def _substitute_rule(self) -> SubstituteRule:
+        return SubstituteRule(self._spec, self._keys)
+
+    def _read_substitutes(self) -> FloatArray:
+        prices = self._prices[self._price_indexes]
+        if np.isnan(prices).all():
+            return prices
+        return self._substitute_rule.compute_substitutes(prices, self._origins[self._price_indexes])
+
+    def _encode_prices(self, bands: Bands, retired_indexes: NDArray[np.intp]) -> tuple[bytes, bytes, bytes]:
+        """Return the fields `prices`, `price_origins` and `price_conditions`."""
         indexes = np.append(self._price_indexes, retired_indexes)
         prices, origins = self._prices[indexes], self._origins[indexes]
         lane_count = self._spec.lane_count
         origins["name_key"][:lane_count] = self._name_keys
         if bands.published_prices is not None:
-            lanes = np.flatnonzero(~np.isnan(bands.published_prices))
-            prices[lanes], origins["age"][lanes] = bands.published_prices[lanes] / self._spec.scale, 0
+            self._substitute_rule.record_prices(bands.published_prices, prices, origins)
         # The bits of a computed NaN differ between machines.
         if (is_unknown := np.isnan(prices)).all():
-            return b"", b""
+            return b"", b"", b""
         encoded_prices = np.where(is_unknown, np.nan, prices).astype("<f8").tobytes()
-        return encoded_prices, origins.tobytes()
+        return encoded_prices, *encode_origins(origins)
 
 
 def _hash_ranges(spec: SessionSpec) -> NDArray[np.uint64]:

@@ -6,11 +6,12 @@ import msgspec
 import numpy as np
 
 from peermean.statistics.protected.history import ENTRY_TYPE, MAX_AGE, EncodedHistory
-from peermean.statistics.protected.price_origins import decode_origins
+from peermean.statistics.protected.price_origins import decode_origins, encode_origins
 from peermean.statistics.spec import BooleanArray, IntegerArray
 
 _MAX_ENTRY_COUNT = 100_000
 """The most that a single history has, so a merged one fits wherever that does."""
+_UNKNOWN_PRICE = np.array(np.nan, "<f8").tobytes()
 
 
 def merge_histories(summaries: Sequence[bytes], generations: Sequence[int]) -> bytes:
@@ -20,14 +21,18 @@ def merge_histories(summaries: Sequence[bytes], generations: Sequence[int]) -> b
     """
     if len(summaries) == 1:
         return summaries[0]
-    histories, tables, origin_tables = [], [], []
+    histories, tables, price_columns, origin_tables = [], [], [], []
     for summary, generation in zip(summaries, generations, strict=True):
         history = msgspec.msgpack.decode(summary, type=EncodedHistory) if summary else None
         if history is not None and history.version > 1:
             table = np.frombuffer(history.entries, ENTRY_TYPE).copy()
             added_age = max(generations[0] - generation, 0)
             table["age"] += min(added_age, MAX_AGE)
-            origin_tables.append(decode_origins(history.price_origins, len(table), added_age))
+            prices = np.frombuffer(history.prices or _UNKNOWN_PRICE * len(table), "<f8")
+            price_columns.append(prices)
+            origin_tables.append(
+                decode_origins(history.price_origins, history.price_conditions, prices, added_age)
+            )
             histories.append(history)
             tables.append(table)
     if not histories:
@@ -42,20 +47,19 @@ def merge_histories(summaries: Sequence[bytes], generations: Sequence[int]) -> b
         indexes = order[np.unique(entries["key"][order], return_index=True)[1]]
         return indexes[np.argsort(first_indexes)][:_MAX_ENTRY_COUNT].astype(np.int64)
 
-    def join_columns(columns: Sequence[bytes], default: bytes) -> bytes:
-        return b"".join(column or default * size for column, size in zip(columns, sizes, strict=True))
-
     ages = entries["age"].astype(np.int64)
     merged = msgspec.structs.replace(
         histories[0], entries=entries[select_indexes(ages >= MAX_AGE, ages)].tobytes(), caps={}
     )
     for name in sorted({name for history in histories for name in history.caps}):
-        caps = np.frombuffer(join_columns([item.caps.get(name, b"") for item in histories], bytes(4)), "<f4")
+        columns = (
+            item.caps.get(name) or bytes(4 * size) for item, size in zip(histories, sizes, strict=True)
+        )
+        caps = np.frombuffer(b"".join(columns), "<f4")
         merged.caps[name] = caps[select_indexes(caps == 0, ages)].tobytes()
     if any(history.prices for history in histories):
-        unknown_price = np.array(np.nan, "<f8").tobytes()
-        prices = np.frombuffer(join_columns([item.prices for item in histories], unknown_price), "<f8")
-        origins = np.concatenate(origin_tables)
+        prices, origins = np.concatenate(price_columns), np.concatenate(origin_tables)
         indexes = select_indexes(np.isnan(prices), origins["age"].astype(np.int64))
-        merged.prices, merged.price_origins = prices[indexes].tobytes(), origins[indexes].tobytes()
+        merged.prices = prices[indexes].tobytes()
+        merged.price_origins, merged.price_conditions = encode_origins(origins[indexes])
     return merged.to_bytes()

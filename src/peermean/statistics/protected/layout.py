@@ -265,7 +265,7 @@ class ProtectedLayout(Layout):
         if self.spec.objective is None:
             return bands
         cost = self._build_cost(total, opened_groups, classes)
-        return replace(bands, published_prices=self._compute_prices(cost, prices))
+        return replace(bands, published_prices=self._describe_prices(cost, prices))
 
     def _compute_levels(
         self, submission: Submission, random_seed: bytes, member_secret: bytes

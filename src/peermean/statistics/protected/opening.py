@@ -34,6 +34,9 @@ _LOST_SHARE = 0.6
 # In a grid step of a larger relative width, costs well inside the range are rounded to its end.
 _MAX_FINE_STEP = 0.25
 _MAX_CAP_CHANGE = 2
+# From this fill of a grid's lower tier, the cap rises toward the upper tier's estimate, by at most the second
+# number times itself.
+_MIN_SATURATED_FILL, _MAX_CAP_INCREASE = 0.9, 1.0
 # In a grid step of a larger relative width, the rounding decides a mean.
 _MAX_PUBLISHED_STEP = 0.5
 # The weight of the previous count in the next one, so that a few omissions do not give a lane a thin lane's
@@ -41,6 +44,8 @@ _MAX_PUBLISHED_STEP = 0.5
 _COUNT_MEMORY, _MAX_COUNT_LAG = 0.7, 2
 # A peak count falls by at most this factor per session, so liars cannot overflow a lane by taking turns.
 _PEAK_DECAY = 0.95
+# A measured shift of 0 is stored as this, because 0 means unknown in a history.
+_ZERO_SHIFT = 1e-9
 
 
 class OpenedClass:
@@ -82,11 +87,20 @@ class OpenedClass:
         self.has_center: BooleanArray = self.is_published | self.withheld["coarse_grid"]
         self.read_sums = partial(read_field_rows, fields, is_valid)
         """Returns the rows of one kind of field."""
+        self.heavy_shifts = self._measure_heavy_shifts(bands)
         self.table = self._open_table()
         if self.table is not None:
             self.withheld["conflicting_curves"] = self.is_published & self.table.has_conflict
             self.withheld["outside_table"] = self.is_published & self.table.is_outside
         self.has_price: BooleanArray = ~np.logical_or.reduce(list(self.withheld.values()))
+
+    def _measure_heavy_shifts(self, bands: Bands) -> FloatArray:
+        """Return the ratio `heavy_shift` of `Bands`. A band keeps that of the lane's last grid."""
+        if (tier := self.sums.tiers.get("volume")) is None:
+            return bands.get_caps("heavy_shift")[self.lanes]
+        magnitudes = self.sums.lane_class.compute_magnitudes(self.sums.means)
+        ratios = (tier.shifts + tier.hidden_shifts) / magnitudes
+        return np.where(ratios == 0, _ZERO_SHIFT, ratios)
 
     def _open_table(self) -> OpenedTable | None:
         if self.encoding.table is None:
@@ -141,7 +155,7 @@ class OpenedClass:
     def compute_next_caps(self, name: WeightName) -> FloatArray:
         sums = self.sums
         if name in sums.tiers:
-            return self.encoding.compute_tier_caps(name, sums.tiers[name].tiers)
+            return self._estimate_grid_caps(name)
         fills = sums.weights[name][0, 0] / (sums.counts * compute_target_fills(sums.counts))
         changes = np.clip(fills, 1 / _MAX_CAP_CHANGE, _MAX_CAP_CHANGE)
         caps: FloatArray = self.encoding.caps[name] * changes
@@ -155,11 +169,28 @@ class OpenedClass:
     def compute_hints(self) -> dict[CapName, FloatArray]:
         """Return the caps of the weights for the next session, or else the hints for its price table."""
         if self.table is None:
-            return {name: self.compute_next_caps(name) for name in self.sums.weights}
+            caps: dict[CapName, FloatArray] = {
+                name: self.compute_next_caps(name) for name in self.sums.weights
+            }
+            return caps | ({"heavy_shift": self.heavy_shifts} if caps else {})
         return {
             get_unit_name(self.encoding.spec): self.table.next_units,
             "stretch": self.table.next_stretches,
         }
+
+    def _estimate_grid_caps(self, name: WeightName) -> FloatArray:
+        """Return the cap with the intended fill, from the two tiers around it."""
+        tier = self.sums.tiers[name]
+        caps, upper_caps = (
+            self.encoding.compute_tier_caps(name, row) for row in (tier.tiers, np.ceil(tier.tiers))
+        )
+        lower_fills, upper_fills = tier.adjacent_fills
+        # If all weights exceed the lower tier's cap, the fill stays 1 for a part of the way to the upper one,
+        # and interpolation gives too low a cap. The upper tier's mean weight then gives it.
+        mean_caps = upper_caps * np.minimum(upper_fills / compute_target_fills(self.sums.counts), 1)
+        shares = np.clip((lower_fills - _MIN_SATURATED_FILL) / (1 - _MIN_SATURATED_FILL), 0, 1)
+        raised_caps: FloatArray = caps + shares * np.clip(mean_caps - caps, 0, _MAX_CAP_INCREASE * caps)
+        return raised_caps
 
     def _find_coarse_lanes(self) -> BooleanArray | bool:
         """Return the lanes whose mean is in a step that the size of a huge catalog's grid has widened."""

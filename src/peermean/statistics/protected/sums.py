@@ -41,6 +41,9 @@ MAX_OUTERMOST_SHARE = 0.6
 _MIN_WEIGHT_SHARE = 0.6
 # The minimum magnitude that a grid gives a lane, in interquartile ranges. That is about an ordinary cost.
 _MAGNITUDE_PER_SPREAD = 4
+# A member that moves a grid's mean to another group also changes whose weights decide the shift. That adds up
+# to this share of the mean's move.
+_REGROUPING_SHARE = 0.2
 
 
 @dataclass(frozen=True)
@@ -66,6 +69,8 @@ class ClassSums:
     is_lowest: bool = False
     tail_counts: tuple[FloatArray, ...] = ()
     """The members beyond each tail distance, on either side."""
+    original_means: FloatArray | None = None
+    """On a grid with weights, the means before `remove_members`."""
 
     @classmethod
     def from_fields(
@@ -224,7 +229,11 @@ class ClassSums:
 
     def get_shifts(self, name: WeightName) -> FloatArray | float:
         """Return what the weights add to a figure on a grid."""
-        return self.tiers[name].shifts if name in self.tiers else 0.0
+        if name not in self.tiers:
+            return 0.0
+        if self.original_means is None:
+            return self.tiers[name].shifts
+        return self.tiers[name].shifts + _REGROUPING_SHARE * (self.means - self.original_means)
 
     def remove_members(self, member_count: int, are_highest: bool) -> "ClassSums":
         """Return the lowest sums (or else the highest) without up to `member_count` contributors."""
@@ -237,7 +246,12 @@ class ClassSums:
             name: replace(item, shifts=item.shifts - signed * item.influences)
             for name, item in self.tiers.items()
         }
-        sums = replace(self._remove_levels(removed, are_highest), weights=weights, tiers=tiers)
+        sums = replace(
+            self._remove_levels(removed, are_highest),
+            weights=weights,
+            tiers=tiers,
+            original_means=self.means if tiers else None,
+        )
         if not self._has_fitted_magnitudes:
             return sums
         opposite = self._remove_levels(removed, not are_highest)

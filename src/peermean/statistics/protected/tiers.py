@@ -46,6 +46,8 @@ class TierEstimate:
     influences: FloatArray
     hidden_shifts: FloatArray
     """What a far higher cap would add to `shifts`. One liar decides it, so only margins may use it."""
+    adjacent_fills: FloatArray
+    """The mean weights in caps of the whole tier below `tiers`, and of the one above."""
 
     @classmethod
     def from_sums(
@@ -96,7 +98,8 @@ class TierEstimate:
         _, heavy = _select_tiers(tier_sums, fills, _HEAVY_TIER_WEIGHT / counts)
         heavy_shifts = _compute_chords(tier_sums[0], heavy) * costs_per_radian
         hidden_shifts = np.clip(heavy_shifts, lowest - means, highest - means) - shifts
-        return cls(tiers, selected[0] / counts, shifts, influences, hidden_shifts)
+        adjacent_fills = np.take_along_axis(fills, np.stack([np.floor(tiers), np.ceil(tiers)]).astype(int), 0)
+        return cls(tiers, selected[0] / counts, shifts, influences, hidden_shifts, adjacent_fills)
 
 
 def _select_tiers(

@@ -1,9 +1,13 @@
-"""Estimates the interval around a weighted mean that contains the mean under the true volumes and costs."""
+"""Estimates the interval around a weighted mean that contains the mean under the true volumes and costs.
+
+Only a grid shows on which side the heaviest members are. A band opens no such sum, because it would show the
+largest carrier's cost in every period. It inherits the shift of the lane's last grid from the history.
+"""
 
 import numpy as np
 
 from peermean.statistics.histogram.distribution import Distribution
-from peermean.statistics.price_table.axis import convert_to_locations
+from peermean.statistics.price_table.axis import SIGNS, convert_to_locations
 from peermean.statistics.pricing.hidden_weights import CappedWeights, compute_shift_factors
 from peermean.statistics.protected.figures import compute_statistic_columns
 from peermean.statistics.protected.opening import OpenedClass
@@ -13,6 +17,13 @@ from peermean.statistics.spec import FloatArray
 # The members within a band's core are spread evenly over this many costs, which reach from their mean this
 # share of the way to the nearer edge.
 _CORE_POINT_COUNT, _CORE_REACH = 7, 0.9
+# The share of the worst case that a margin has in addition to the measured shift.
+_MEASURED_SHARE = 0.38
+# The share of the worst case that a band's margin has at least, since the heavy members can have moved after
+# the grid. The second applies if the history has no shift, as that of release 0.4.0.
+_INHERITED_SHARE, _UNMEASURED_SHARE = 0.84, 1.6
+# A band's worst case is coarser and larger than a grid's, so the inherited shift needs less weight.
+_INHERITED_BIAS_SHARE = 0.7
 
 
 def read_volumes(item: OpenedClass) -> CappedWeights:
@@ -26,34 +37,48 @@ def read_volumes(item: OpenedClass) -> CappedWeights:
 
 def estimate_weighted_optimum(item: OpenedClass, persistent_noise: float) -> FloatArray:
     """Return the interval's two ends. Without volumes, it is that of `margin`."""
-    sums, signs = item.sums, np.array([[-1.0], [1.0]])
+    sums = item.sums
     distances = compute_statistic_columns(item.encoding, sums, persistent_noise)["margin"]
     if "volume" in sums.weights:
-        shifts = _estimate_volume_shifts(item)
-        distances = np.sqrt(np.square(distances) + np.square(shifts) + np.square(sums.get_shifts("volume")))
-    if "volume" in sums.tiers:
-        tier_shifts = read_volumes(item).tier_shift_factors * sums.tiers["volume"].hidden_shifts
-        distances = distances + np.maximum(signs * tier_shifts, 0)
-    ends: FloatArray = sums.weighted_means + signs * distances
+        distances = _add_volume_errors(item, distances)
+    ends: FloatArray = sums.weighted_means + SIGNS * distances
     return ends
 
 
-def _estimate_volume_shifts(item: OpenedClass) -> FloatArray:
-    """Return how far the volumes above the cap can lower the weighted mean, and raise it."""
-    distribution, lane_class = _estimate_costs(item.sums), item.sums.lane_class
+def _add_volume_errors(item: OpenedClass, margins: FloatArray) -> FloatArray:
+    """Return how far the optimum can be below the weighted mean, and above it."""
+    sums, volumes = item.sums, read_volumes(item)
+    worst_shifts, extreme_distances = _estimate_worst_shifts(sums, volumes)
+
+    def add_worst_shifts(near_shares: FloatArray | float) -> FloatArray:
+        shifts = compute_shift_factors(extreme_distances, near_shares) * worst_shifts
+        squares: FloatArray = np.square(margins) + np.square(shifts) + np.square(sums.get_shifts("volume"))
+        return np.sqrt(squares)
+
+    heavy_costs = sums.means + item.heavy_shifts * sums.lane_class.compute_magnitudes(sums.means)
+    biases: FloatArray = volumes.tier_shift_factors * np.maximum(
+        SIGNS * (heavy_costs - sums.weighted_means), 0
+    )
+    distances = add_worst_shifts(_MEASURED_SHARE + volumes.concentration_shares)
+    if "volume" in sums.tiers:
+        return distances + biases
+    min_distances = add_worst_shifts(np.where(item.heavy_shifts == 0, _UNMEASURED_SHARE, _INHERITED_SHARE))
+    return np.maximum(distances + _INHERITED_BIAS_SHARE * biases, min_distances)
+
+
+def _estimate_worst_shifts(sums: ClassSums, volumes: CappedWeights) -> tuple[FloatArray, FloatArray]:
+    """Return how far the volumes above the cap can move the weighted mean down, and up.
+
+    The second array has the logarithmic distances to the lowest cost and to the highest.
+    """
+    distribution, lane_class = _estimate_costs(sums), sums.lane_class
     # A cost at an outermost knot can be anywhere up to the end of the range.
     costs = np.vstack([lane_class.bounds[0], distribution.locations[1:-1], lane_class.bounds[1]])
-    assignments = read_volumes(item).assign_weights(distribution.counts)
-    means = np.array([Distribution(costs, volumes).compute_average(costs) for volumes in assignments])
-    locations, centers = (
-        convert_to_locations(row, lane_class.min_magnitudes) for row in (costs, item.sums.means)
-    )
+    assignments = volumes.assign_weights(distribution.counts)
+    means = np.array([Distribution(costs, weights).compute_average(costs) for weights in assignments])
+    locations, centers = (convert_to_locations(row, lane_class.min_magnitudes) for row in (costs, sums.means))
     offsets = np.where(distribution.counts > 0, locations - centers, 0)
-    factors = compute_shift_factors(
-        np.stack([-offsets.min(axis=0), offsets.max(axis=0)]), has_measured_shift="volume" in item.sums.tiers
-    )
-    shifts: FloatArray = factors * (means - distribution.compute_average(costs))
-    return shifts
+    return means - distribution.compute_average(costs), np.stack([-offsets.min(axis=0), offsets.max(axis=0)])
 
 
 def _estimate_costs(sums: ClassSums) -> Distribution:
