@@ -92,6 +92,9 @@ Its limit is that it ages: if the heavy members raise their costs by half after 
 One heavy member had been missed in first periods too (81%), and with curves (63% to 78% later). Its rounding does not average out, so the share of the worst case now grows with the Herfindahl index of the hidden weight.
 That alone brought such curves to 95%, and let the ordinary share fall from 0.38 to 0.18. Flat bottoms, which the survey takes for smooth curves, went from 93.7% to 95% with 2.3 instead of 2.1 deviations. Corners offset that with a larger share of deciding members.
 
+On seeds 301 to 312 the weighted and the penalty market were at 1.50 times the error's 95th percentile, so both shares were lowered once more, by 0.02 to 0.03. On the unused seeds 501 to 508, all 30 markets of the benchmark are covered on at least 94.0% of the lanes.
+Weighted prices, penalties, smooth curves, parabolas and slopes up to 10 to 1 have 1.0 to 1.4 times that percentile. Slopes of 100 to 1 and floors have 1.3 to 1.55.
+
 The margin after a move by 60% stays at about 13 times the error's 95th percentile on one seed. On 89% of the lanes a member has rounded to the outermost knot, at 1.5 times the new mean, and no sum bounds its cost below the range's end, at 3.3 times.
 Even a cost at that knot would give about 3 times. Narrowing it needs further sums.
 
