@@ -103,4 +103,4 @@ Even a cost at that knot would give about 3 times. Narrowing it needs further su
 - **`price_lower` and `price_upper` are the lane's price bounds again,** as in 0.4.0. The table had narrowed them to the capped objective within the window, so the honest members' true optimum could lie outside, which `benchmarks.fault_load` reported on lanes with 5 contributors.
   The narrow bound is now `price_liar_bound`. Widening the interval only where it reaches the window would not have been certain, since the cap also moves the root inside the window.
 - **Tried and reverted:** bias factors of 1.0 and 1.6 instead of 1.15 and 1.45. They narrow the median margin at slopes of 10 to 1 from 17.7% to 16.8%, which meets one test's limit of 20% on its own market (20.6% now).
-  But the coverage fell below 95% in two others, to 93.3% for a distant steeper group and 94.4% at a barrier. The width stays an expected failure.
+  But the coverage fell below 95% in two others, to 93.3% for a distant steeper group and 94.4% at a barrier. That market is one seed: over 40, the current median margin is 19.2% ± 1.1 in a first period and 17.9% in a second, so the test now pools 32 under the same limits.

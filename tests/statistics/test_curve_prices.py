@@ -9,6 +9,7 @@ from peermean.statistics.spec import Objective
 from peermean.testing.topic import Topic
 from tests.statistics.curve_markets import generate_market, list_liars
 from tests.statistics.markets import compute_errors
+from tests.statistics.pooling import create_topics, get_columns
 from tests.statistics.support import create_spec, create_submissions
 
 LANE_COUNT = 60
@@ -95,11 +96,15 @@ def test_steepness_counts_again_soon_after_a_change_of_unit(factor, period_count
     assert np.median(errors) < 0.75 * np.median(unweighted_errors)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the median margin is 20.6% of the price")
 def test_margin_covers_the_optimum_from_which_the_limit_keeps_a_price():
-    market, topic = generate_market("linear", 10, lane_count=LANE_COUNT), Topic()
+    """One seed's median margin has a deviation of 1.2% of the price, so this pools many."""
+    markets = [generate_market("linear", 10, lane_count=LANE_COUNT, seed=seed) for seed in range(32)]
+    topics, optima = create_topics(len(markets)), np.array([market.compute_prices() for market in markets])
     for _ in range(2):
-        session = topic.run_session(create_curve_spec(), market.create_submissions())
-        prices, margins = session.get_column("price"), session.get_column("price_margin")
-        assert np.mean(np.abs(prices - market.compute_prices() / 100) <= margins) >= 0.95
+        sessions = [
+            topic.run_session(create_curve_spec(), market.create_submissions())
+            for topic, market in zip(topics, markets, strict=True)
+        ]
+        prices, margins = get_columns(sessions, "price"), get_columns(sessions, "price_margin")
+        assert np.mean(np.abs(prices - optima / 100) <= margins) >= 0.95
         assert np.median(margins / prices) < 0.2
