@@ -225,7 +225,7 @@
 | [running-session-reads-open](running-session-reads-open.md) | A running session reads `open` after a crash (open) |
 | [saved-options](saved-options.md) | Saved options read the wrong column, period or rows |
 | [schedule-of-version1-session](schedule-of-version1-session.md) | A schedule of a session of 0.1.0 announced sessions that took no input |
-| [second-period-cap](second-period-cap.md) | The second period's cap is too low (open) |
+| [second-period-cap](second-period-cap.md) | The second period's cap was too low |
 | [second-session-after-upgrade](second-session-after-upgrade.md) | The second open session of a small price topic was refused after the upgrade |
 | [session-conflicts-with-itself](session-conflicts-with-itself.md) | A status said that a session conflicts with itself |
 | [session-late-after-rotation](session-late-after-rotation.md) | After its organizer's key rotation, a session rejected members that fetched it anew |
