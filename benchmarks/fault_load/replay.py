@@ -7,7 +7,7 @@ from types import UnionType
 
 from benchmarks.fault_load import record
 from benchmarks.fault_load.parallel import map_sessions
-from benchmarks.fault_load.workload import LATE_VERSION, PlannedSession, plan_sessions
+from benchmarks.fault_load.workload import LATE_VERSION, RACING_VERSION, PlannedSession, plan_sessions
 from peermean.protocol.status import FINAL_STATUSES
 from peermean.statistics.submission import Submission
 from peermean.testing.history import History, Violation
@@ -77,7 +77,10 @@ class Replay:
     def _assume_submissions(self, member: int) -> None:
         """Record each file that `member` may have accepted before its host was lost."""
         for session_id, session in self.sessions.items():
-            for version in session.list_versions(member):
+            versions = session.list_versions(member)
+            if versions and member in session.racing_members:
+                versions.append(RACING_VERSION)
+            for version in versions:
                 submission = session.get_market(version).get_submission(member)
                 self.history.record_submission(member, session_id, submission)
         self.history.record_disk_loss(member)
