@@ -9,6 +9,8 @@ import signal
 import subprocess
 import sys
 import time
+from collections import Counter
+from typing import ClassVar
 
 import pytest
 
@@ -23,6 +25,7 @@ from benchmarks.fault_load.workload import LATE_VERSION, REVISED_VERSION
 from peermean.cluster.plan import LOOPBACK_HOST, PORTS_PER_NODE, ClusterPlan, allocate_ports
 from peermean.cluster.processes import create_cluster
 from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.status import FINAL_STATUSES
 from peermean.testing.engine_adapter import get_slot_leader
 from tests.node.support import TIMEOUT_SECONDS
 
@@ -40,13 +43,36 @@ def get_distinct_port(plan, index):
 
 
 class OrderedOwner(client.Owner):
-    """Submits to the exact session before those that repeat it, so that each of their locks is reached."""
+    """Orders the requests, so that the host's speed does not decide which sessions have a result.
+
+    It submits to the exact session before those that repeat it, so that each of their locks is reached.
+    It closes no session until all members without a fault have submitted to every session.
+    """
+
+    awaited_members: ClassVar = set(range(MEMBER_COUNT)) - {fault.member for fault in FAULTS}
+
+    def _list_handled_kinds(self):
+        return [
+            self._context.sessions[key].kind
+            for key, state in self._states.items()
+            if key in self._submitted_ids or state.has_input or state.status in FINAL_STATUSES
+        ]
+
+    async def _poll_node(self):
+        await super()._poll_node()
+        planned_kinds = Counter(session.kind for session in self._context.planned_sessions)
+        # The organizer of the scheduled session has a fault, so it may announce only after its restart.
+        if (planned_kinds - Counter(self._list_handled_kinds())).keys() <= {"scheduled"}:
+            self.awaited_members.discard(self._member)
 
     async def _submit_files(self, session_id):
-        sessions = self._context.sessions
-        has_original = any(sessions[key].kind == "exact" for key in self._submitted_ids)
-        if has_original or not sessions[session_id].kind.startswith("repeated"):
+        is_repeat = self._context.sessions[session_id].kind.startswith("repeated")
+        if not is_repeat or "exact" in self._list_handled_kinds():
             await super()._submit_files(session_id)
+
+    async def _close_session(self, session_id):
+        if not self.awaited_members:
+            await super()._close_session(session_id)
 
 
 async def wait_until(predicate):
@@ -130,9 +156,8 @@ def append_events(records, *events):
 
 
 def get_organizer_result(records):
-    withdrawn_ids = {
-        event.session_id for event in select_events(records[0], record.Withdrawal) if event.member == 0
-    }
+    """Return a result that counts member 0's only file. A correction would involve further checks."""
+    corrected_ids = {key for key, item in Replay(records).sessions.items() if 0 in item.correcting_members}
     counted_ids = {
         event.session_id
         for event in select_events(records[0], record.Status)
@@ -140,7 +165,7 @@ def get_organizer_result(records):
     }
     results = select_events(records[0], record.Result)
     return next(
-        event for event in results if event.member == 0 and event.session_id in counted_ids - withdrawn_ids
+        event for event in results if event.member == 0 and event.session_id in counted_ids - corrected_ids
     )
 
 
@@ -151,7 +176,14 @@ def test_run_passes_and_reports_what_it_exercised(records):
     partitions = [Partition(0.0, 0.1, (0,)), Partition(close_seconds, close_seconds, (0,))]
     report = build_report(replay, Availability(replay, partitions))
     assert report["sessions"] == 17
-    assert report["done"] >= 13
+    assert report["done"] == len(replay.results)
+    refused_kinds = {session.kind for key, session in replay.sessions.items() if key not in replay.results}
+    # A slow host can miss `closes_at`. The `refusal` check requires a result of enough acknowledged inputs.
+    assert refused_kinds - {"scheduled", "repeated data"} == {
+        "repeated period",
+        "too few inputs",
+        "cancelled while open",
+    }
     assert report["refused"]
     assert report["faults"].keys() == {"backup", "old-disk", "kill", "power-loss", "partition"}
     assert report["faults"]["partition"] == {"total": MEMBER_COUNT, "while_running": MEMBER_COUNT // 2}
