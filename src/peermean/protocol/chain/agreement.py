@@ -22,12 +22,15 @@ from peermean.protocol.core.timeouts import VIEW_ROUND_TRIPS
 
 MAX_EXEMPTING_PROPOSALS = 2
 """Members can disagree on `Agenda.exempt_ids`. After this many failed proposals, a slot may omit them."""
+PROPOSAL_TIMEOUT_SHARE = 0.3
+"""A view's timer runs only on members that could propose, so the coordinator has nothing to collect."""
 SLOW_VIEW_ROUND_TRIPS = VIEW_ROUND_TRIPS // 4
-"""It is below the timeout of a view's voting, and above the time to skip a coordinator that is down."""
+"""It is below the timeouts of a proposal and of a vote, and above the time to skip a coordinator that is down."""
 
 
 class AgendaAgreement(Subject[SlotValue]):
     role = MANIFEST_ROLE
+    proposal_timeout_share = PROPOSAL_TIMEOUT_SHARE
 
     def __init__(
         self,

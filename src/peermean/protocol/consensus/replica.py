@@ -47,7 +47,7 @@ class Consensus(Step, Generic[Value]):
         self.subject = subject
         self.role = subject.role
         self.voter = Voter(context, self.role)
-        self.clock = ViewClock(context, self.role, self._handle_view)
+        self.clock = ViewClock(context, self.role, self._handle_view, subject.proposal_timeout_share)
         self.proposer = self.create_proposer()
         self.steps: tuple[Step, ...] = (self.proposer.collector, self, self.clock)
         self._on_decision = on_decision

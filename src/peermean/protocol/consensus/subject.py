@@ -13,6 +13,8 @@ Value = TypeVar("Value")
 class Subject(ABC, Generic[Value]):
     role: str
     """The name of the instance. It separates its messages, signatures, storage and leaders from others."""
+    proposal_timeout_share = 1.0
+    """The share of `VIEW_ROUND_TRIPS` that a leader has for its proposal."""
 
     @abstractmethod
     def decode_value(self, data: bytes) -> Value:

@@ -67,16 +67,16 @@ class ViewClock(Step):
         context: Context,
         role: str,
         on_view: Callable[[int], None],
-        timeout_round_trips: float = VIEW_ROUND_TRIPS,
+        proposal_timeout_share: float = 1.0,
     ) -> None:
         super().__init__(context)
         self.role = role
         self.view = 0
         self.is_running = False
         self._on_view = on_view
-        self._timeout_round_trips = timeout_round_trips
+        self._proposal_timeout_share = proposal_timeout_share
         self._backoff_factor = 1
-        self._timeout_share = 1.0
+        self._timeout_share = proposal_timeout_share
         self._is_ready = False
         self._is_stopped = False
         self._is_overdue = False
@@ -117,7 +117,7 @@ class ViewClock(Step):
             self._announce_view()
             self._start_timer()
             self.handle_peer_change()
-        self.context.call_after_round_trips(self._timeout_round_trips, self._mark_overdue)
+        self.context.call_after_round_trips(VIEW_ROUND_TRIPS, self._mark_overdue)
 
     def stop(self) -> None:
         self.is_running = False
@@ -188,7 +188,7 @@ class ViewClock(Step):
         self._is_overdue = True
 
     def _enter_view(self, view: int) -> None:
-        self.view, self._timeout_share, self._suspicion = view, 1.0, None
+        self.view, self._timeout_share, self._suspicion = view, self._proposal_timeout_share, None
         self._skip_signers = {key: signers for key, signers in self._skip_signers.items() if key >= view}
         self._cancel_timer()
         if not self.is_running:
@@ -229,7 +229,7 @@ class ViewClock(Step):
             extra_seconds = factor * PREPARATION_FACTOR * self._preparation_seconds
             expire = partial(self._handle_timeout, self._timer_id)
             self.context.call_after_round_trips(
-                factor * self._timeout_round_trips, partial(self.context.call_later, extra_seconds, expire)
+                factor * VIEW_ROUND_TRIPS, partial(self.context.call_later, extra_seconds, expire)
             )
 
     def _cancel_timer(self) -> None:

@@ -389,6 +389,7 @@ class Registry:
         return [record for key in self._host.list_keys(prefix) if (record := self._read_record(key))]
 
 
+@lru_cache(maxsize=1024)
 def compute_period_digest(topic: str, period: str) -> bytes:
     return compute_digest("normalized period", normalize_name(topic), normalize_name(period))[
         :PERIOD_DIGEST_SIZE

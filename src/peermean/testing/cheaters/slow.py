@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any
 
 from peermean.crypto.sharing.commitment import Role
+from peermean.protocol.chain.agreement import PROPOSAL_TIMEOUT_SHARE
 from peermean.protocol.chain.values import SlotValue
 from peermean.protocol.consensus.messages import Certificate, Proposal
 from peermean.protocol.consensus.proposer import Proposer
@@ -43,7 +44,7 @@ TIMEOUT_ROUND_TRIPS: dict[type[BaseFrame], float] = {
 class _Proposer(Proposer[SlotValue]):
     def send_proposal(self, proposal: Proposal) -> None:
         self.context.call_after_round_trips(
-            DELAY_SHARE * VIEW_ROUND_TRIPS, partial(super().send_proposal, proposal)
+            DELAY_SHARE * PROPOSAL_TIMEOUT_SHARE * VIEW_ROUND_TRIPS, partial(super().send_proposal, proposal)
         )
 
     def send_certificate(self, certificate: Certificate) -> None:

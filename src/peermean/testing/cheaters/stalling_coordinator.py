@@ -5,6 +5,7 @@ Defense: the next view has another coordinator, and a member votes only in its c
 
 from functools import partial
 
+from peermean.protocol.chain.agreement import PROPOSAL_TIMEOUT_SHARE
 from peermean.protocol.chain.values import SlotValue
 from peermean.protocol.consensus.messages import Proposal
 from peermean.protocol.consensus.proposer import Proposer
@@ -21,7 +22,8 @@ from peermean.testing.cheaters._leadership import (
 class _Proposer(Proposer[SlotValue]):
     def send_proposal(self, proposal: Proposal) -> None:
         record_slot_attack(self.context)
-        delay_round_trips = VIEW_ROUND_TRIPS * create_generator(self.context).uniform(0.9, 1.1)
+        timeout_round_trips = PROPOSAL_TIMEOUT_SHARE * VIEW_ROUND_TRIPS
+        delay_round_trips = timeout_round_trips * create_generator(self.context).uniform(0.9, 1.1)
         self.context.call_after_round_trips(delay_round_trips, partial(super().send_proposal, proposal))
 
 
