@@ -25,7 +25,7 @@ MAX_EXEMPTING_PROPOSALS = 2
 PROPOSAL_TIMEOUT_SHARE = 0.3
 """A view's timer runs only on members that could propose, so the coordinator has nothing to collect."""
 SLOW_VIEW_ROUND_TRIPS = VIEW_ROUND_TRIPS // 4
-"""It is below the timeouts of a proposal and of a vote, and above the time to skip a coordinator that is down."""
+"""It is below each timeout of a view, and above the time to skip a coordinator that is down."""
 
 
 class AgendaAgreement(Subject[SlotValue]):

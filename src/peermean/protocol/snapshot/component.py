@@ -22,6 +22,7 @@ from peermean.protocol.snapshot.certificates import SnapshotCertificate
 from peermean.protocol.snapshot.frames import SnapshotOffer, SnapshotReport, SnapshotSignature
 from peermean.protocol.snapshot.lists import VersionLists
 from peermean.protocol.snapshot.proposer import Proposer
+from peermean.protocol.snapshot.report_batcher import ReportBatcher
 from peermean.protocol.snapshot.reporter import Reporter
 from peermean.protocol.snapshot.signer import Signer
 from peermean.protocol.snapshot.summands import SummandResolver
@@ -65,6 +66,7 @@ class SnapshotComponent(Component):
             )
         self._on_certificate = on_certificate
         self._summands = SummandResolver(repair, self.lists)
+        self._batcher = ReportBatcher(services.clock, self._report_sessions)
         self._sessions: dict[bytes, AdmittedSession] = {}
         self._certified_shards: dict[bytes, set[int]] = {}
         """For each open session without a manifest."""
@@ -96,6 +98,7 @@ class SnapshotComponent(Component):
         if session.session_id not in self._sessions:
             self._sessions[session.session_id] = session
             self._certified_shards[session.session_id] = set()
+            self._batcher.open_session(session.session_id)
             for roles in self.shards.values():
                 roles.proposer.open_session(session.session_id)
 
@@ -103,6 +106,7 @@ class SnapshotComponent(Component):
         self._sessions.pop(session_id, None)
         self._certified_shards.pop(session_id, None)
         self._unwitnessed_ids.discard(session_id)
+        self._batcher.remove_session(session_id)
         self.lists.finish_session(session_id)
         for shard_index, roles in self.shards.items():
             self._stop_proposals(session_id, shard_index)
@@ -174,8 +178,7 @@ class SnapshotComponent(Component):
         def report_sessions() -> None:
             nonlocal is_witnessed
             is_witnessed = True
-            for roles in self.shards.values():
-                roles.reporter.report_sessions(list(filter(roles.proposer.needs_certificate, session_ids)))
+            self._batcher.add_sessions(session_ids)
 
         def probe_witnesses() -> None:
             """Substitutes are asked once too many neighbors are suspected, and otherwise only after 1 s."""
@@ -186,6 +189,10 @@ class SnapshotComponent(Component):
         self.services.vote_witnesses.call_when_witnessed(slot_number, report_sessions)
         self.services.clock.call_after_round_trips(SOURCE_ROUND_TRIPS, probe_witnesses)
         self._active_until_round_trips = self.services.clock.count_round_trips() + DOWN_ROUND_TRIPS
+
+    def _report_sessions(self, session_ids: list[bytes]) -> None:
+        for roles in self.shards.values():
+            roles.reporter.report_sessions(list(filter(roles.proposer.needs_certificate, session_ids)))
 
     def _stop_proposals(self, session_id: bytes, shard_index: int) -> None:
         if roles := self.shards.get(shard_index):

@@ -7,7 +7,7 @@ from itertools import chain
 
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.core.frames import encode
-from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS, STALL_ROUND_TRIPS, VIEW_ROUND_TRIPS
+from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS, VIEW_ROUND_TRIPS
 from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.entry.certificates import SignatureCollector
 from peermean.protocol.entry.component import EntryComponent
@@ -19,6 +19,7 @@ from peermean.protocol.snapshot.certificates import (
     summarize_snapshot,
 )
 from peermean.protocol.snapshot.frames import PackedReports, SnapshotOffer, SnapshotReport, SnapshotSignature
+from peermean.protocol.snapshot.report_batcher import create_snapshot_backoff
 from peermean.protocol.snapshot.tables import ClosedTables
 
 FIRST_GROUP_COUNT = 2
@@ -158,7 +159,7 @@ class Proposer:
             return
         statement = compute_snapshot_statement(roster, shard_index, snapshots)
         collector = SignatureCollector(roster, shard_index, statement)
-        backoff = Backoff(self._services.clock, REQUEST_ROUND_TRIPS)
+        backoff = create_snapshot_backoff(self._services.clock, len(session_ids))
         self._offers[statement] = _PendingOffer(frame, snapshots, collector, backoff)
         self._services.multicast_frame(self._select_signers(session_ids[0]), frame)
         self._services.clock.set_active(True)

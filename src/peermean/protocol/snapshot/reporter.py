@@ -5,12 +5,13 @@ from dataclasses import dataclass
 
 from peermean.crypto.hashing import compute_digest
 from peermean.membership.roster import Roster
-from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS, VIEW_ROUND_TRIPS
+from peermean.protocol.core.timeouts import VIEW_ROUND_TRIPS
 from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.register.holder import Holder
 from peermean.protocol.register.reports import MAX_SESSIONS_PER_REPORT
 from peermean.protocol.services import Services
 from peermean.protocol.snapshot.frames import SnapshotReport
+from peermean.protocol.snapshot.report_batcher import create_snapshot_backoff
 
 FIRST_PROPOSER_COUNT = 2
 """They work in parallel, so one that is dead, slow or cheating costs no time."""
@@ -53,7 +54,7 @@ class Reporter:
     def report_sessions(self, session_ids: Sequence[bytes]) -> None:
         """Report until `remove_session`. The witnesses must have stored the freeze."""
         for start in range(0, len(session_ids), MAX_SESSIONS_PER_REPORT):
-            backoff = Backoff(self._services.clock, REQUEST_ROUND_TRIPS)
+            backoff = create_snapshot_backoff(self._services.clock, len(session_ids))
             batch = _ReportBatch(list(session_ids[start : start + MAX_SESSIONS_PER_REPORT]), backoff)
             self._batches.append(batch)
             self._send_report(batch)

@@ -1,0 +1,55 @@
+"""Joins the sessions of a burst of closes into one report, and so into one offer and one slot."""
+
+from collections.abc import Callable, Iterable
+
+from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS
+from peermean.protocol.entry.backoff import Backoff
+from peermean.protocol.liveness.clock import Clock
+
+GAP_ROUND_TRIPS = 0.75
+"""While other sessions are open, a report waits this long after the latest freeze."""
+MAX_HOLD_ROUND_TRIPS = 5
+SESSIONS_PER_ROUND_TRIP = 10
+"""A proposer or a signer gets one more round trip for this many sessions."""
+
+
+def create_snapshot_backoff(clock: Clock, session_count: int) -> Backoff:
+    """A needless timeout adds proposers or signers, and so multiplies the work of a large batch."""
+    return Backoff(clock, REQUEST_ROUND_TRIPS + session_count // SESSIONS_PER_ROUND_TRIP)
+
+
+class ReportBatcher:
+    """Calls `on_batch` with the added sessions. It does so at once if no other open session can follow."""
+
+    def __init__(self, clock: Clock, on_batch: Callable[[list[bytes]], None]) -> None:
+        self._clock = clock
+        self._on_batch = on_batch
+        self._awaited_ids: set[bytes] = set()
+        self._held_ids: list[bytes] = []
+        self._latest_at_seconds = 0.0
+        """When the held sessions are due, however many follow."""
+        self._timer_number = 0
+
+    def open_session(self, session_id: bytes) -> None:
+        self._awaited_ids.add(session_id)
+
+    def remove_session(self, session_id: bytes) -> None:
+        self._awaited_ids.discard(session_id)
+
+    def add_sessions(self, session_ids: Iterable[bytes]) -> None:
+        now_seconds, round_trip_seconds = self._clock.get_seconds(), self._clock.round_trip_seconds
+        if not self._held_ids:
+            self._latest_at_seconds = now_seconds + MAX_HOLD_ROUND_TRIPS * round_trip_seconds
+        self._held_ids += session_ids
+        self._awaited_ids.difference_update(self._held_ids)
+        timer_number = self._timer_number = self._timer_number + 1
+        delay_seconds = min(GAP_ROUND_TRIPS * round_trip_seconds, self._latest_at_seconds - now_seconds)
+        if self._awaited_ids and delay_seconds > 0:
+            self._clock.call_later(delay_seconds, lambda: self._release_sessions(timer_number))
+        else:
+            self._release_sessions(timer_number)
+
+    def _release_sessions(self, timer_number: int) -> None:
+        if timer_number == self._timer_number:
+            session_ids, self._held_ids = self._held_ids, []
+            self._on_batch(session_ids)
