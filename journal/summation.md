@@ -25,6 +25,7 @@ The masks of the counts open during hops 1 to 3. Each further stage of an exact 
 - **One group per shard and session decodes.** Sessions rotate over the groups, so a burst uses all 64 uplinks. All members must give a session the same group, or two groups could wait for each other.
 - **Receivers subscribe at the manifest.** That costs no hop, because the value does not exist yet. It opens the links early, and the acknowledgements show who is absent. The same mechanism serves late and restarted members, so nothing is stored. Only hop 1 is pushed.
 - **No timer runs against a group that replies and has no value.** Otherwise a session that awaits a repair would turn every member into a replica. A hedge starts once 3 of the group have answered.
+- **A peer must be much slower than most to have failed.** Fixed timeouts [collapsed under load](speed-sharded.md).
 - **A subscription makes nobody a replica.** Its receiver asks the earlier groups itself. So a cheater cannot cause the 80 V.
 - **Redundancy depends on V.** Up to 32 KB, a member asks two sources for each payload, and all holders for lane-mask shares. Above, it asks one source and 44 share indexes, and more after a failure.
 - **A member without shares uses one group for all sessions.** That costs hop 7, but needs 8 links instead of 64.
@@ -66,8 +67,7 @@ Without faults, the mean member sends 44 KB in 39 frames for one session, and 1,
 
 ## Not built
 
-- Measurements on node processes, and standing links. Links close after 120 idle seconds, so a holder may need 150 handshakes at the manifest.
-- Work before the manifest is final. A holder could add its shares, and poll its sources, during the vote. The latter would hide the timeouts for members that are absent already.
+- Polling the sources during the vote. It would hide the timeouts for members that are absent already.
 - Fewer bytes in small rosters. Among 9 members each has about 7 indexes per shard and is a replica of most sessions, so it uploads about 100 V (computed).
 - Another shard of the block as a source. If all 8 groups of one shard fail, each of their subscribers decodes shares.
 - A retry if a share becomes unreadable after its repair. That holder stays silent until it restarts.
