@@ -31,8 +31,8 @@ The checks of a round had themselves taken most of a starved member's time. At 1
 
 **Running sums.** A holder adds each share to a sum in memory when it stores it. The manifest then costs reads only for the sharings that differ. On 24 nodes, that step fell from 168 to 36 ms per node and burst, although only the second run had corrections.
 
-**One report.** Closes arrive over 0.1 to 0.3 s, and each group had its own reports and offers. A holder now waits 0.75 round trips for the next close while other sessions are open, and 5 at most. Its timeouts grow by one round trip per 10 sessions.
-Proposer timeouts fell from between 3 and 11 per node and burst to at most 0.4. The latency fell for new topics, and **did not measurably change with a history**. A lone close pays the wait if another session is open.
+**One report.** Closes arrive over 0.1 to 0.3 s, and each group had its own reports and offers. A holder now waits 0.75 round trips for the next close while 8 or more sessions are unreported, and 5 at most. Its timeouts grow by one round trip per 10 sessions.
+Proposer timeouts fell from between 3 and 11 per node and burst to at most 0.4. The latency fell for new topics, and **did not measurably change with a history**. The measured version waited with any other open session. That made a member on a slow uplink fetch an announcement twice in a test, for a reason that was not traced.
 
 **A coordinator has 24 round trips for its proposal,** instead of 80, so one that proposes nothing costs 2.4 s (computed). One that delays each step to just before its timeout still costs up to 8 s.
 The two votes keep 28 round trips each: a false timeout halves the agenda, and votes have not been timed on 1,000 nodes.

@@ -31,12 +31,12 @@ def close_in_turn(session_count, closed_count, gap_seconds):
 
 
 def test_closes_in_quick_succession_share_one_report():
-    assert [count for _, count in close_in_turn(5, 5, gap_seconds=0.04)] == [5]
+    assert [count for _, count in close_in_turn(8, 8, gap_seconds=0.04)] == [8]
 
 
-def test_a_session_that_stays_open_delays_a_report_by_about_one_round_trip():
-    ((lone_seconds, _),) = close_in_turn(1, 1, gap_seconds=0)
-    ((held_seconds, _),) = close_in_turn(2, 1, gap_seconds=0)
+def test_only_many_open_sessions_delay_a_report_by_about_one_round_trip():
+    ((lone_seconds, _),) = close_in_turn(2, 1, gap_seconds=0)
+    ((held_seconds, _),) = close_in_turn(8, 1, gap_seconds=0)
     assert lone_seconds < MIN_ROUND_TRIP_SECONDS / 2 < held_seconds < lone_seconds + MIN_ROUND_TRIP_SECONDS
 
 

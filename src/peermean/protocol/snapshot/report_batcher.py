@@ -9,6 +9,8 @@ from peermean.protocol.liveness.clock import Clock
 GAP_ROUND_TRIPS = 0.75
 """While other sessions are open, a report waits this long after the latest freeze."""
 MAX_HOLD_ROUND_TRIPS = 5
+MIN_BURST_SESSION_COUNT = 8
+"""With fewer unreported sessions, separate reports cost less time than the wait."""
 SESSIONS_PER_ROUND_TRIP = 10
 """A proposer or a signer gets one more round trip for this many sessions."""
 
@@ -44,7 +46,8 @@ class ReportBatcher:
         self._awaited_ids.difference_update(self._held_ids)
         timer_number = self._timer_number = self._timer_number + 1
         delay_seconds = min(GAP_ROUND_TRIPS * round_trip_seconds, self._latest_at_seconds - now_seconds)
-        if self._awaited_ids and delay_seconds > 0:
+        may_be_burst = len(self._awaited_ids) + len(self._held_ids) >= MIN_BURST_SESSION_COUNT
+        if may_be_burst and self._awaited_ids and delay_seconds > 0:
             self._clock.call_later(delay_seconds, lambda: self._release_sessions(timer_number))
         else:
             self._release_sessions(timer_number)
