@@ -114,6 +114,7 @@ A superseded entry names its replacement in its first line.
 | [speed-session](speed-session.md) | Page faults and small numpy calls cost more than the proof's arithmetic | |
 | [speed-startup](speed-startup.md) | Six processes compile the kernels at a first start | |
 | [speed-store](speed-store.md) | A log with reused extents replaced SQLite | In part |
+| [speed-sharded](speed-sharded.md) | The burst on the sharded engine: the summation's collapse, each fix's gain, the roofline for 1,000 members and the bottlenecks | |
 | [sustained-load](sustained-load.md) | The backlog at 3 sessions a second no longer grows, but p99 is 43 s instead of 20 | In part |
 
 ## Tests and reviews
