@@ -3,7 +3,7 @@
 ## Problem
 
 Most carriers have no server. They must submit with one command, through outbound connections, and count like any other member. 9,000 of them must cost a node little, and a cheating one must be able to do no more than misstate its input.
-A model wrote the design and its tests, and nobody else has attacked it.
+A model wrote the design and its tests, and another one has [reviewed](light-review.md) it.
 
 ## Decisions
 
@@ -23,7 +23,7 @@ Those structures belong to a chain's first roster, so a new light member takes p
 | The process needs | It trusts |
 |---|---|
 | Roster versions | Their certificates, from its first installed version on. It asks at least 3 gateways for later ones |
-| The list of sessions, and whether one is closed | 3 gateways that agree |
+| The list of sessions, and whether one is closed | 3 gateways that agree. If the answers differ, it waits for 5 |
 | The announcement; the admission; the outcome | The organizer's signature; the slot's certificate; the result's certificate |
 | The histories | The admission's digests. Those omit the generations, which affect a merge of several histories, so 3 gateways must agree on them |
 | Prekeys | The greatest bundles in the answers of 3 issuers, in each process. A node accepts a complete set from one peer, but here that could be an outdated set |

@@ -157,6 +157,19 @@ def test_invited_light_member_joins_and_submits(cluster, tmp_path):
         assert client.get_report().session_count
 
 
+def test_stricter_policy_stops_the_inputs_to_an_older_session(cluster):
+    session_id, data = open_session(cluster, "stricter"), b"lane,cost\na,777\n"
+    with Client.from_config(cluster.light_members[0].config_file) as client:
+        client.submit_file(session_id, b"lane,cost\na,654\n")
+        approve_changes(cluster, "--contributor-threshold", 6)
+        for send_file in (client.submit_file, client.preview_file):
+            with pytest.raises(ConflictError, match="stricter contributor_threshold"):
+                send_file(session_id, data)
+        client.withdraw_input(session_id)
+        close_session(cluster, session_id)
+        assert "light-0000" in client.wait_for_result(session_id, 60).excluded
+
+
 def test_new_light_member_follows_the_roster_and_an_expelled_one_is_dropped(cluster, tmp_path):
     directory, config = tmp_path / "small", ("--config", tmp_path / "small" / "peermean.toml")
     run_command("init", "small", "--light", "--directory", directory)

@@ -24,7 +24,7 @@ from peermean.protocol.delivery.downloader import MAX_REPLY_BYTES
 REPLY_TIMEOUT_SECONDS = 10.0
 """For each part of a reply, including the connection."""
 HEDGE_SECONDS = 0.5
-"""After this long, a fetch also asks the next gateway, and a poll needs only `FAULT_BOUND + 1` answers."""
+"""After this long, a fetch also asks the next gateway, and a poll ends if its answers agree."""
 REDIAL_SECONDS = 0.5
 MAX_UNSENT_BYTES = 4 * 2**20
 
@@ -70,11 +70,20 @@ class Gateways:
             connection.unsent.put_nowait(data)
 
     async def fetch_reply(
-        self, gateways: Sequence[Member], query: light.Query, verify: Callable[[bytes], T]
+        self,
+        gateways: Sequence[Member],
+        query: light.Query,
+        verify: Callable[[bytes], T],
+        is_optional: bool = False,
     ) -> T | None:
-        """Return the first reply that `verify` accepts, or None. It raises for an invalid one."""
+        """Return the first reply that `verify` accepts, or None. It raises for an invalid one.
+
+        With `is_optional`, possibly no honest gateway has a reply. Once one of them has denied it, the last
+        `FAULT_BOUND` gateways get only `HEDGE_SECONDS`, because cheaters could prolong a reply for minutes.
+        """
         waiting = sorted(gateways, key=lambda gateway: gateway.name in self._responsive_names, reverse=True)
         tasks: set[asyncio.Task[bytes | None]] = set()
+        denial_count = 0
         try:
             while waiting or tasks:
                 if waiting:
@@ -88,23 +97,34 @@ class Gateways:
                         return verify(reply)
                 if not waiting and all(task.get_name() not in self._responsive_names for task in tasks):
                     break  # A paused gateway must not delay the next attempt.
+                denial_count += sum(task.get_name() in self._responsive_names for task in done)
+                if is_optional and not (waiting or done) and len(tasks) <= FAULT_BOUND < denial_count:
+                    break
             return None
         finally:
             for task in tasks:
                 task.cancel()
 
     async def poll_gateways(
-        self, gateways: Sequence[Member], query: light.Query, reply_type: type[T]
+        self,
+        gateways: Sequence[Member],
+        query: light.Query,
+        reply_type: type[T],
+        get_claim: Callable[[T], object] = lambda reply: reply,
     ) -> list[T]:
         """Return the well-formed replies, once most of them are honest, or else at least one is.
 
-        There are fewer if the other gateways have failed or have no reply.
+        There are fewer if the other gateways have failed or have no reply. While `get_claim` differs between
+        the replies, the others get `REPLY_TIMEOUT_SECONDS`, or two fast cheaters would outvote an honest one.
         """
         tasks = {asyncio.create_task(self._send_query(gateway, query)) for gateway in gateways}
         decoder, replies = msgspec.msgpack.Decoder(reply_type), list[T]()
         try:
             while tasks and len(replies) <= 2 * FAULT_BOUND:
-                timeout_seconds = HEDGE_SECONDS if len(replies) > FAULT_BOUND else None
+                timeout_seconds = None
+                if len(replies) > FAULT_BOUND:
+                    is_unanimous = all(get_claim(item) == get_claim(replies[0]) for item in replies)
+                    timeout_seconds = HEDGE_SECONDS if is_unanimous else REPLY_TIMEOUT_SECONDS
                 done, tasks = await asyncio.wait(
                     tasks, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
                 )

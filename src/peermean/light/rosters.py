@@ -108,7 +108,9 @@ class LightRosters:
         versions = await self._gateways.poll_gateways(nodes, light.VersionQuery(), int)
         while self.latest.version < max(versions, default=0):
             query = light.RosterQuery(self.latest.version + 1, has_previous=True)
-            roster = await self._gateways.fetch_reply(nodes, query, partial(_verify_successor, self.latest))
+            is_optional = sum(version >= query.version for version in versions) <= FAULT_BOUND
+            verify = partial(_verify_successor, self.latest)
+            roster = await self._gateways.fetch_reply(nodes, query, verify, is_optional)
             if roster is None:
                 break
             write_roster_file(self._directory, roster)

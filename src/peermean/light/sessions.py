@@ -18,7 +18,7 @@ from peermean.files.costs.file_records import FirstRangeStore, SavedOptionStore
 from peermean.files.costs.submissions import ParsedFile, build_preview, parse_file
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
-from peermean.light.listing import merge_pages
+from peermean.light.listing import list_claims, merge_pages
 from peermean.light.process import LightProcess
 from peermean.light.store import COMPLETE_KEY
 from peermean.membership.roster import FAULT_BOUND, Roster
@@ -26,6 +26,7 @@ from peermean.protocol.chain.inputs import ConfirmationCallback
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS, PROPAGATION_SECONDS
 from peermean.protocol.light.engine import LightEngine
 from peermean.protocol.light.proofs import AdmissionProof, decode_admission_proof
+from peermean.protocol.lineage.restrictions import create_restriction_error, find_restriction
 from peermean.protocol.sessions.announcement import decode_announcement
 from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.registry import SessionRecord
@@ -126,6 +127,11 @@ class LightSessions:
         self, session_id: str, data: bytes, options: ReadOptions | None
     ) -> tuple[_Session, ParsedFile]:
         session, spec = await self._find_open_session(session_id), self._read_spec(session_id)
+        roster, latest_roster = session.engine.roster, self._rosters.latest
+        if roster.version < latest_roster.version and (
+            reason := find_restriction(roster, latest_roster, session.record.organizer, spec)
+        ):
+            raise create_restriction_error(session_id, roster, latest_roster, reason)
         await self._settle_locks(session.info)
         saved = SavedOptionStore(self._store)
         selection = saved.compute_selection_digest(spec.topic, options or ReadOptions(saved_options="ignore"))
@@ -158,7 +164,9 @@ class LightSessions:
 
     async def _poll_sessions(self, query: SessionListQuery) -> light.ListedPage:
         gateways = self._rosters.list_gateways()
-        pages = await self._gateways.poll_gateways(gateways, light.ListQuery(query), light.ListedPage)
+        pages = await self._gateways.poll_gateways(
+            gateways, light.ListQuery(query), light.ListedPage, list_claims
+        )
         if len(pages) <= FAULT_BOUND:
             raise UnavailableError(f"only {len(pages)} gateways have listed their sessions; retry")
         return merge_pages(pages)
@@ -221,7 +229,9 @@ class LightSessions:
     async def _fetch_admission(self, session: _Session) -> AdmissionProof | None:
         gateways, session_id = self._rosters.list_gateways(), session.record.session_id
         verify = partial(decode_admission_proof, session.engine.roster, session_id)
-        proof = await self._gateways.fetch_reply(gateways, light.AdmissionQuery(session_id), verify)
+        proof = await self._gateways.fetch_reply(
+            gateways, light.AdmissionQuery(session_id), verify, is_optional=True
+        )
         if proof is None or len(proof.histories) <= 1:
             return proof
         claims = await self._gateways.poll_gateways(gateways, light.GenerationQuery(session_id), list[int])

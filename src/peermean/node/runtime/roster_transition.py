@@ -18,12 +18,10 @@ session of a remaining organizer extends that beyond twice TRANSITION_SECONDS.
 
 from collections.abc import Iterator
 
-from peermean.errors import ConflictError, InvalidInputError
-from peermean.membership.policy import Policy
 from peermean.membership.roster import Roster
 from peermean.protocol.engine.engine import Engine
+from peermean.protocol.lineage.restrictions import create_restriction_error, find_restriction, format_hint
 from peermean.protocol.sessions.registry import SessionRecord
-from peermean.statistics.policy import check_policy
 
 TRANSITION_SECONDS = 7 * 86_400
 SUPERSEDED_AT_KEY = "node/superseded-at"
@@ -37,21 +35,6 @@ _IDLE_SINCE_KEY = "node/idle-since"
 """When the last session that needed the removed members ended. It is empty while there is one."""
 _ENDORSEMENT_PREFIX = "node/endorsement/"
 """Per unfinished session, the signing key that has endorsed it."""
-_MINIMUM_SETTINGS = (
-    "contributor_threshold",
-    "minimum_inputs",
-    "min_history_share",
-    "min_period_hours",
-    "min_data_age_days",
-    "persistent_noise",
-)
-
-
-def list_stricter_settings(policy: Policy, latest_policy: Policy) -> list[str]:
-    """Return the settings that `latest_policy` tightens, apart from those that `check_policy` covers."""
-    old_settings, new_settings = policy.list_settings(), latest_policy.list_settings()
-    names = [name for name in _MINIMUM_SETTINGS if new_settings[name] > old_settings[name]]
-    return names + ["exposure_budget"] * (new_settings["exposure_budget"] < old_settings["exposure_budget"])
 
 
 class RosterTransition:
@@ -103,10 +86,7 @@ class RosterTransition:
         """Raise ConflictError if this node must give no new input to the session."""
         record = self._registry.unfinished.get(bytes.fromhex(session_id))
         if record is not None and (reason := self._find_restriction(record, is_standing)):
-            raise ConflictError(
-                f"session {session_id} runs under roster version {self._roster.version}, and version "
-                f"{self.latest_roster.version} {reason}"
-            )
+            raise create_restriction_error(session_id, self._roster, self.latest_roster, reason)
 
     def find_endorser(self, session_id: str) -> str | None:
         """Return the organizer of a late session, if it is one of the newest version with another key."""
@@ -149,19 +129,12 @@ class RosterTransition:
                     yield self._roster.members[index].name
 
     def _find_restriction(self, record: SessionRecord, is_standing: bool) -> str | None:
-        organizer_name = self._roster.members[record.organizer].name
-        hint = f"an organizer must announce it again under version {self.latest_roster.version}"
-        if record.organizer in self._removed_indexes:
-            return f"has removed its organizer {organizer_name}; {hint}"
-        if self._lacks_endorsement(record):
+        organizer_name, hint = self._roster.members[record.organizer].name, format_hint(self.latest_roster)
+        if record.organizer not in self._removed_indexes and self._lacks_endorsement(record):
             return f"does not list {organizer_name} as an organizer with the key that announced it; {hint}"
-        if names := list_stricter_settings(self._roster.policy, self.latest_roster.policy):
-            return f"has a stricter {', '.join(names)}; {hint}"
-        session_policy = self.latest_roster.policy.session_policy
-        try:
-            check_policy(self._registry.get_spec(record), session_policy, self._roster.total_member_count)
-        except InvalidInputError as error:
-            return f"does not allow it: {error}"
+        spec = self._registry.get_spec(record)
+        if reason := find_restriction(self._roster, self.latest_roster, record.organizer, spec):
+            return reason
         if self._removed_indexes and self._is_late(record):
             if self._is_after_transition(record):
                 return f"has removed members that could read its result; {hint}"

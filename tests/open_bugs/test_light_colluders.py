@@ -1,0 +1,64 @@
+"""What several colluding light members can do to an honest member. See docs/known-issues.md."""
+
+import asyncio
+
+from peermean.api import light
+from peermean.network import light_links
+from peermean.protocol.core.frames import encode
+from peermean.protocol.delivery.tunnel import MAX_SEGMENT_BYTES, Tunneled
+from peermean.testing.light_network import LightSimulation
+from tests.light.test_gateway_links import MEMBERS, create_gateways, start_gateway
+from tests.network.harness import run_with_network
+from tests.open_bugs.support import MEMBER, MEMBER_COUNT, parametrize_trigger
+
+
+@parametrize_trigger("colluder_count", 3, 4, "light colluders count toward contributor_threshold")
+def test_lane_with_one_honest_carrier_is_withheld(colluder_count):
+    network = LightSimulation(MEMBER_COUNT, 16, seed=1)
+    session_id = network.open_session("1", [], mode="protected")
+    colluders = network.light_members[:colluder_count]
+    submissions = {member: network.markets[session_id].get_submission(member) for member in range(28)}
+    for member, submission in submissions.items():
+        submission.present[0] = member == MEMBER or member in colluders
+    network.submit_all(session_id, {member: submissions[member] for member in network.full_members})
+    calls = [network.start_light_request(member, session_id, submissions[member]) for member in colluders]
+    network.wait_for_acknowledgement(*calls)
+    network.finish_session(session_id)
+    assert not isinstance(network.get_result(0, session_id).lanes[0].mean, float)
+
+
+@parametrize_trigger("is_flooding", False, True, "all light members share a gateway's quota for a holder")
+def test_gateway_forwards_an_honest_segment_during_a_flood(is_flooding):
+    network = LightSimulation(MEMBER_COUNT, 3, seed=1)
+    gateway_sets = [set(network.roster.list_gateways(member)) for member in network.light_members]
+    gateway = min(set.intersection(*gateway_sets))
+    holder, (honest, *cheaters) = (gateway + 1) % MEMBER_COUNT, network.light_members
+    tunnel, forwarded = network.nodes[gateway].engine.services.tunnel, []
+    network.nodes[gateway].host.send_frame = lambda peer, data: forwarded.append(data)
+    for _ in range(1000 * is_flooding):
+        for cheater in cheaters:
+            tunnel.handle_frame(cheater, Tunneled(cheater, holder, bytes(1000)))
+    segment = Tunneled(honest, holder, bytes(MAX_SEGMENT_BYTES))
+    tunnel.handle_frame(honest, segment)
+    assert encode(segment) in forwarded
+
+
+@parametrize_trigger("redials", False, True, "a new connection restarts its member's minimum lifetime")
+@run_with_network
+async def test_gateway_admits_a_member_beside_idle_connections(network, monkeypatch, redials):
+    monkeypatch.setattr(light_links, "MAX_CONNECTION_COUNT", 2)
+    monkeypatch.setattr(light_links, "MIN_LIFETIME_SECONDS", 2.0)
+    member, _ = await start_gateway(network, "gateway", encode(7))
+    clients = []
+
+    async def connect_member(index):
+        clients.append(create_gateways(MEMBERS[index]))
+        return await clients[-1].poll_gateways([member], light.VersionQuery(), int)
+
+    await asyncio.gather(connect_member(0), connect_member(1))
+    await asyncio.sleep(light_links.MIN_LIFETIME_SECONDS)
+    if redials:
+        await asyncio.gather(connect_member(0), connect_member(1))
+    answers = await connect_member(2)
+    await asyncio.gather(*(client.close() for client in clients))
+    assert answers == [7]
