@@ -138,5 +138,6 @@ A superseded entry names its replacement in its first line.
 | [operation-review](operation-review.md) | A model used locations, tokens, backups and alerts as a member would: five kinds of row matched a wrong lane | |
 | [engine-review](engine-review.md) | A model reviewed the sharded engine and its ported tests: five faults, the stated regressions, and the fault load | |
 | [power-loss](power-loss.md) | Six real power losses of all 16 nodes lost no acknowledged input | |
+| [light-review](light-review.md) | A model attacked the light members: 3 fixed faults, and 3 open ones | |
 | [roster-review](roster-review.md) | A model attacked proofs, seeds, the board and older chains: 13 fixed faults, and 3 open ones | |
 | [sharded-cheaters](sharded-cheaters.md) | Each strategy against the sharded engine, its defense and its delay; what `observations` may name | |
