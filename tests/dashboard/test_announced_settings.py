@@ -30,7 +30,7 @@ def test_cleared_fields_are_announced_with_the_shown_defaults(page, clients):
     show_session(page, clients[0].create_session(create_spec("cleared", "1", objective=objective, **fields)))
     about = page.get_by_role("region", name="About this session")
     expect(about).to_contain_text("Below cost penalty 3.")
-    expect(about).to_contain_text("waits 20 s for pending")
+    expect(about).to_contain_text("waits up to 20 s for pending")
     click_button(page, "Announce the next period")
     page.get_by_text("More options").click()
     fill_fields(page, dict.fromkeys(("Max volume", "Below cost penalty", "Decimals", "Grace seconds"), ""))

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from peermean.api.config import StandingSubmission
 from peermean.errors import ConflictError
 from peermean.files.costs.submissions import ParsedFile
+from peermean.membership.policy import SessionPolicy
 from peermean.node.automation import export_files, standing
 from peermean.node.automation.export_store import ExportStore
 from peermean.node.automation.runner import Automation
@@ -38,6 +39,7 @@ class Node:
             select_standing_terms=lambda *_: SPEC,
             submit_automatic_input=self._reject_input,
             has_automatic_call=lambda _: False,
+            get_session_policy=SessionPolicy,
             wait_until_durable=AsyncMock(),
         )
         self.sessions.uploads.parse_upload = AsyncMock(return_value=ParsedFile(create_empty_submission(SPEC)))
