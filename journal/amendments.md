@@ -82,6 +82,8 @@ A retired chain adds about 5 ms of CPU to a start. A session took 0.082 s from c
 - The first fault run with a quarter absent showed that a new chain loses every member with 4 absent neighbors as a voter and holder. A write quorum of any witness group now confirms [the first process](bugs/joint-start-absence.md).
 - Letting that process hand over again gave two votes in the existing test of copies: its record waited for a group's first check, which ended in a later epoch. A handover now counts only in its own epoch.
 - Members refuse a rotated key as soon as they decide the rotation, so its owner could miss the decision for good. It now also dials with the pending key.
+- An expected failure of 0.4.0, with one of three earlier neighbors down, was taken as fixed. It passed only if the nodes' start took over 15 s, so that the summary had spread before the failure.
+  The test now waits for the summary, and the earlier failure is an expected failure again. Refusing is safe there: without the summary, the neighbors' answers are the only guard against a double count.
 
 ## What remains of the earlier mechanisms
 

@@ -9,8 +9,11 @@ from tests.alliance.test_live_changes import kill_nodes, open_directory
 from tests.alliance.test_periods_across_versions import create_node, run_new_nodes
 from tests.node.support import TIMEOUT_SECONDS, wait_until
 
+SUMMARY_METRIC = 'peermean_engine_events_total{event="fetched_chain_summaries"}'
+
 
 def test_member_takes_an_input_with_one_earlier_neighbor_down(tmp_path):
+    """The three remaining founders summarize their chain after 15 s. `open_bugs` has an earlier failure."""
     with run_alliance(tmp_path, node_count=9) as alliance, contextlib.ExitStack() as resources:
         pairs = [create_node(alliance, tmp_path, f"new-{index}") for index in range(5)]
         new_nodes, founders = [node for node, _ in pairs], alliance.nodes
@@ -27,6 +30,7 @@ def test_member_takes_an_input_with_one_earlier_neighbor_down(tmp_path):
         for session_id in session_ids:
             client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
         wait_until(lambda: client.submit_file(session_ids[0], create_file(3000)))
+        wait_until(lambda: client.get_metrics().get(SUMMARY_METRIC))
         kill_nodes(founders[2:3])
         assert wait_until(lambda: client.submit_file(session_ids[1], create_file(2000)))
 
