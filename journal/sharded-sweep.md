@@ -67,6 +67,7 @@ It adds [every cheater strategy](sharded-cheaters.md), forking organizers and da
 | Shortly after it | `--members 10 --read-faults 3` | 1000 to 1019 | 0 | |
 | Shortly after it | `--members 40 --absent 0.25` | 2000 to 2009 | 0 | |
 | 43de843c | | 560 to 639 | 1 | 11 |
+| ae1f1607 | `--members 40 --absent 0.25` | 50000 to 50119 | 0 | |
 
 No seed had a wrong sum, lost an acknowledged request or counted a member twice. A seed gives another trace on each commit.
 
