@@ -22,6 +22,7 @@ from peermean.protocol.sessions.announcement import (
     OFFSET_HEADER_BYTES,
     _check_offset_size,
 )
+from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.statistics.plan import Plan
 from peermean.statistics.validation import MAX_MEMBER_COUNT
 from peermean.testing.cheaters.false_offsets import FalseOffsetEntry
@@ -185,17 +186,17 @@ def test_light_inputs_meet_no_minimum_of_turnout():
     assert "light members do not count" in reason
 
 
-def test_bounds_of_a_result_allow_for_the_counted_light_liars(monkeypatch):
+def test_bounds_of_a_result_allow_for_the_counted_light_liars():
     network, bounds = create_network(light_count=8), []
-    decode_lanes = Plan.decode_lanes
-    monkeypatch.setattr(
-        Plan, "decode_lanes", lambda *arguments: bounds.append(arguments[2]) or decode_lanes(*arguments)
-    )
     for light_count in (0, 1, 4):
         session_id = network.open_session(str(light_count), FULL, **EXACT)
         network.submit_light_inputs(session_id, network.light_members[:light_count])
         network.finish_session(session_id)
-    assert [bound - network.roster.byzantine_bound for bound in bounds] == [0, 1, 2]
+        part = decode_outcome(network.nodes[0].engine.owner.get_outcome(session_id)).create_part(
+            network.roster
+        )
+        bounds.append(part.layout.threshold.read_liar_bound(part.totals.total))
+    assert bounds == [0, 1, 2]
 
 
 def test_input_out_of_range_is_never_certified():

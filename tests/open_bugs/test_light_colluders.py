@@ -9,22 +9,7 @@ from peermean.protocol.delivery.tunnel import MAX_SEGMENT_BYTES, Tunneled
 from peermean.testing.light_network import LightSimulation
 from tests.light.test_gateway_links import MEMBERS, create_gateways, start_gateway
 from tests.network.harness import run_with_network
-from tests.open_bugs.support import MEMBER, MEMBER_COUNT, parametrize_trigger
-
-
-@parametrize_trigger("colluder_count", 3, 4, "light colluders count toward contributor_threshold")
-def test_lane_with_one_honest_carrier_is_withheld(colluder_count):
-    network = LightSimulation(MEMBER_COUNT, 16, seed=1)
-    session_id = network.open_session("1", [], mode="protected")
-    colluders = network.light_members[:colluder_count]
-    submissions = {member: network.markets[session_id].get_submission(member) for member in range(28)}
-    for member, submission in submissions.items():
-        submission.present[0] = member == MEMBER or member in colluders
-    network.submit_all(session_id, {member: submissions[member] for member in network.full_members})
-    calls = [network.start_light_request(member, session_id, submissions[member]) for member in colluders]
-    network.wait_for_acknowledgement(*calls)
-    network.finish_session(session_id)
-    assert not isinstance(network.get_result(0, session_id).lanes[0].mean, float)
+from tests.open_bugs.support import MEMBER_COUNT, parametrize_trigger
 
 
 @parametrize_trigger("is_flooding", False, True, "all light members share a gateway's quota for a holder")

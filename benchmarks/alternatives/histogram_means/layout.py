@@ -24,6 +24,7 @@ from peermean.statistics.spec import IntegerArray
 from peermean.statistics.submission import list_limits
 from peermean.statistics.vector.columns import LIAR_BOUND_COUNT, LaneColumns, build_lane_results
 from peermean.statistics.vector.randomness import LaneRandomness
+from peermean.statistics.vector.threshold import ContributorThreshold
 
 _QUARTILE_SHARES = {"first_quartile": 0.25, "median": 0.5, "third_quartile": 0.75}
 # The history's ratio for negative ranges, which this layout does not support, stores the stretch.
@@ -66,7 +67,8 @@ class HistogramLayout(Layout):
         circuit = Circuit([block for vector in vectors for block in vector.build_blocks()], vectors[-1].end)
         groups = [vector.list_position_groups() for vector in vectors]
         position_groups = np.concatenate([*groups, np.full(BLINDING_LENGTH, BLINDING_GROUP)], dtype=np.int32)
-        super().__init__(spec, circuit, position_groups, spec.lane_count, None)
+        threshold = ContributorThreshold(contributor_threshold, spec.lane_count, member_count)
+        super().__init__(spec, circuit, position_groups, spec.lane_count, None, threshold)
 
     def encode_costs(self, costs):
         """Return the witness of a liar that claims `costs` on every lane."""

@@ -38,15 +38,17 @@ from peermean.statistics.vector.columns import (
     LIAR_BOUND_COUNT,
     Columns,
     LaneColumns,
+    LiarCounts,
     build_lane_results,
     describe_statistic,
 )
 from peermean.statistics.vector.component import Component, Inputs, LayoutDraft, Totals
 from peermean.statistics.vector.gadgets import LaneBlock
 from peermean.statistics.vector.randomness import LaneRandomness
+from peermean.statistics.vector.threshold import BLINDING_GROUP as BLINDING_GROUP
+from peermean.statistics.vector.threshold import NO_LIGHT_MEMBERS, ContributorThreshold, LightPopulation
+from peermean.statistics.vector.threshold import PUBLIC_GROUP as PUBLIC_GROUP
 
-PUBLIC_GROUP = -1
-BLINDING_GROUP = -2
 # A center locates a band if this many liars cannot have moved it by more than this factor, which knots span.
 _CENTER_LIAR_COUNT, _MAX_CENTER_RATIO = 10, 1.5
 
@@ -55,6 +57,7 @@ class Layout(ABC):
     """The vector of a session. `position_groups` has the group of each of its `length` elements.
 
     `previous_prices` has each lane's substitute from the topic's history in fixed-point units, or NaN.
+    A full member proves `circuit`, and a light member `light_circuit`, with the same witness.
     """
 
     def __init__(
@@ -64,12 +67,15 @@ class Layout(ABC):
         position_groups: NDArray[np.int32],
         group_count: int,
         previous_prices: FloatArray | None,
+        threshold: ContributorThreshold,
     ) -> None:
         self.previous_prices = previous_prices
         self.spec = spec
-        self.circuit = circuit
-        self.length = circuit.output_length
-        self.position_groups = position_groups
+        self.threshold = threshold
+        self.circuit = threshold.extend_circuit(circuit, is_light=False)
+        self.light_circuit = threshold.extend_circuit(circuit, is_light=True)
+        self.length = self.circuit.output_length
+        self.position_groups = threshold.extend_groups(position_groups)
         self.group_count = group_count
 
     @property
@@ -113,6 +119,7 @@ class Layout(ABC):
     ) -> list[LaneResult]:
         """Return the results after the last stage.
 
+        `byzantine_bound` full members may lie, besides the light ones that `total` allows for.
         `prices` is the agreed proposal. Without one, the prices of linked lanes are withheld.
         """
 
@@ -185,12 +192,12 @@ class Layout(ABC):
         return np.where(lanes, "solver_failed", np.array(None))
 
     def _compute_price_columns(
-        self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes
+        self, total: FieldVector, opened_groups: BooleanArray, liar_counts: LiarCounts, prices: bytes
     ) -> Columns:
         if self.spec.objective is None:
             return {}
         solution = decode_solution(self._constraints, prices) if prices else None
-        return self._read_cost(total, opened_groups).compute_columns(solution, byzantine_bound)
+        return self._read_cost(total, opened_groups).compute_columns(solution, liar_counts)
 
     def _compute_prices(self, cost: SummedCost, prices: bytes) -> FloatArray:
         return cost.compute_prices(decode_solution(self._constraints, prices) if prices else None)
@@ -208,9 +215,9 @@ class ExactLayout(Layout):
         member_count: int,
         contributor_threshold: int,
         previous_prices: FloatArray | None = None,
+        light: LightPopulation = NO_LIGHT_MEMBERS,
     ) -> None:
         self.spec = spec
-        self._contributor_threshold = max(contributor_threshold, 1)
         builder = CircuitBuilder()
         self._blocks = [LaneBlock(builder, lanes) for lanes in _partition_lanes(spec)]
         draft = LayoutDraft(spec, member_count, self._blocks)
@@ -222,7 +229,9 @@ class ExactLayout(Layout):
         position_groups[circuit.blinding_positions] = BLINDING_GROUP
         for channel in channels:
             position_groups[channel.positions] = channel.slot * spec.lane_count + channel.lanes
-        super().__init__(spec, circuit, position_groups, draft.slot_count * spec.lane_count, previous_prices)
+        threshold = ContributorThreshold(contributor_threshold, spec.lane_count, member_count, light)
+        group_count = draft.slot_count * spec.lane_count
+        super().__init__(spec, circuit, position_groups, group_count, previous_prices, threshold)
 
     def compute_contribution(
         self, submission: Submission, random_seed: bytes, member_secret: bytes
@@ -260,12 +269,18 @@ class ExactLayout(Layout):
         self, total: FieldVector, opened_groups: BooleanArray, prices: bytes = b"", byzantine_bound: int = 0
     ) -> LaneColumns:
         totals, counts = self._read_totals(total, opened_groups), self.read_counts(total)
-        columns = self._compute_columns(totals, byzantine_bound, prices)
+        light_liar_counts = self.threshold.count_light_liars(total, counts)
+        columns = self._compute_columns(totals, byzantine_bound + light_liar_counts, prices)
         if (mean := self._read_averages(totals).get("mean")) is not None:
-            interval = mean.compute_interval(np.minimum(LIAR_BOUND_COUNT, totals.counts - 1))
+            liar_counts = LIAR_BOUND_COUNT + light_liar_counts
+            interval = mean.compute_interval(np.minimum(liar_counts, totals.counts - 1))
             columns["liar_bound"] = np.abs(interval - mean.compute_values()).max(axis=0) / self.spec.scale
             columns["margin"] = 2 * self.spec.noise_amplitudes / np.sqrt(3 * totals.counts) / self.spec.scale
-        reasons = np.where(counts < self._contributor_threshold, "too_few_contributors", "exposing_coupling")
+        reasons = np.select(
+            [counts < self.threshold.minimum, ~self.threshold.find_sufficient_lanes(total, counts)],
+            ["too_few_contributors", "too_few_full_members"],
+            "exposing_coupling",
+        )
         reasons = np.where(totals.is_published, self._list_solver_failures(prices), reasons)
         return LaneColumns(counts, totals.is_published, columns, reasons.tolist())
 
@@ -307,7 +322,7 @@ class ExactLayout(Layout):
             is_unreliable &= (lower < lowest) | (highest < upper)
         return is_unreliable
 
-    def _compute_columns(self, totals: Totals, byzantine_bound: int, prices: bytes) -> Columns:
+    def _compute_columns(self, totals: Totals, byzantine_bound: LiarCounts, prices: bytes) -> Columns:
         averages = self._read_averages(totals)
         columns: Columns = {}
         for name, average in averages.items():
@@ -332,6 +347,7 @@ class ExactLayout(Layout):
             witness[block.presence] = inputs.present[block.lanes]
         for component in self._components:
             component.assign_witness(witness, inputs)
+        self.threshold.assign_witness(witness, inputs.present)
         return witness
 
     def _limit_inputs(self, submission: Submission, randomness: LaneRandomness) -> Inputs:
@@ -361,9 +377,10 @@ class ExactLayout(Layout):
         ]
 
     def _read_totals(self, vector: FieldVector, opened_groups: BooleanArray) -> Totals:
-        counts = self.read_counts(vector)
-        is_published = counts >= self._contributor_threshold
-        is_published[find_exposing_couplings(self.spec, counts, self._contributor_threshold)] = False
+        counts, threshold = self.read_counts(vector), self.threshold
+        is_published = threshold.find_sufficient_lanes(vector, counts)
+        light_arguments = threshold.read_full_counts(vector), threshold.read_liar_bound(vector)
+        is_published[find_exposing_couplings(self.spec, counts, threshold.minimum, *light_arguments)] = False
         is_opened = opened_groups.reshape(-1, self.spec.lane_count)
         return Totals(vector, is_opened, is_published, np.where(is_published, counts, 1))
 

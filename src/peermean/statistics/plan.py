@@ -17,6 +17,7 @@ from peermean.statistics.spec import BooleanArray, SessionSpec
 from peermean.statistics.submission import Submission
 from peermean.statistics.vector.columns import LaneColumns
 from peermean.statistics.vector.component import PassTotals as PassTotals
+from peermean.statistics.vector.threshold import NO_LIGHT_MEMBERS, LightPopulation
 
 
 class Plan:
@@ -33,12 +34,14 @@ class Plan:
         contributor_threshold: int,
         history: bytes,
         persistent_noise: float,
+        light: LightPopulation = NO_LIGHT_MEMBERS,
     ) -> None:
         self.spec = spec
         self._member_count = member_count
         self._contributor_threshold = contributor_threshold
         self.encoded_history = history
         self._persistent_noise = persistent_noise
+        self._light = light
 
     @cached_property
     def layout(self) -> ExactLayout | ProtectedLayout:
@@ -47,8 +50,8 @@ class Plan:
             self._history.read_bands(),
         )
         if self.spec.mode == "exact":
-            return ExactLayout(*arguments, bands.prices)
-        return ProtectedLayout(*arguments, bands, self._persistent_noise)
+            return ExactLayout(*arguments, bands.prices, self._light)
+        return ProtectedLayout(*arguments, bands, self._persistent_noise, self._light)
 
     def decode_lanes(self, totals: PassTotals, byzantine_bound: int, prices: bytes = b"") -> list[LaneResult]:
         return self.layout.decode_lanes(totals.total, totals.opened_groups, byzantine_bound, prices)

@@ -28,6 +28,7 @@ WithheldReason = Literal[
     "conflicting_curves",
     "outside_table",
     "solver_failed",
+    "too_few_full_members",
 ]
 WITHHELD_DESCRIPTIONS: dict[WithheldReason, str] = {
     "too_few_contributors": "too few contributors",
@@ -40,6 +41,7 @@ WITHHELD_DESCRIPTIONS: dict[WithheldReason, str] = {
     "conflicting_curves": "two groups of curves are too far apart to give a price",
     "outside_table": "most curves have their minimum beyond the prices at which they were sent",
     "solver_failed": "the solver found no prices for the linked lanes within its time and memory",
+    "too_few_full_members": "too few full members, and its light members could be colluding",
 }
 
 
@@ -87,11 +89,16 @@ class LaneResult(msgspec.Struct, frozen=True, gc=False):
     This and the later fields are UNSET in the results of outcome formats 1 and 2.
     """
     liar_bound: Figure = UNSET
-    """The largest distance from `mean` to the mean of the honest contributions, with up to 2 liars."""
+    """The largest distance from `mean` to the mean of the honest contributions, with up to 2 liars.
+
+    Here and below, the light members that may lie on the lane come on top of those 2.
+    """
     outside_count: int | UnsetType | None = UNSET
     """The number of contributors whose costs were limited. An exact session does not have it."""
     withheld_reason: WithheldReason | UnsetType | None = UNSET
-    """None on a published lane. The last three reasons withhold only the fields of `price`."""
+    """None on a published lane. `conflicting_curves`, `outside_table` and `solver_failed` withhold only
+    the fields of `price`.
+    """
     honest_lower: Figure = UNSET
     honest_upper: Figure = UNSET
     """With up to 2 liars on the lane, these two enclose the mean of the honest contributors' true costs.

@@ -54,7 +54,7 @@ def test_lane_under_the_contributor_threshold_stays_masked(is_control):
     """The control lowers the threshold by one, and the same attack then reads the lane's sum."""
     network = SummationNetwork(MEMBER_COUNT)
     layout, total = network.layout, sum_vectors(network.inputs.values())
-    layout._contributor_threshold -= is_control
+    layout.threshold.minimum -= is_control
     source_positions = network.batch.list_source_positions(0)
     groups = np.where(source_positions >= 0, layout.position_groups[source_positions], -2)
     is_thin = (groups >= 0) & (groups % layout.spec.lane_count == THIN_LANE)

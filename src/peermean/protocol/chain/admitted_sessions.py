@@ -5,7 +5,7 @@ leaves none behind.
 """
 
 from collections.abc import Callable, Container, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple
 
@@ -175,11 +175,11 @@ class AdmittedSessions:
             session_id = opening.admission.session_id
             if session_id in waiting_ids and (session := self.find_session(session_id)):
                 self._apply_event(session_id, SessionEvent.MANIFEST_DECIDED)
-                dropped = np.flatnonzero(
-                    decode_bitmap(opening.dropped, self._services.roster.total_member_count)
-                )
+                roster = self._services.roster
+                dropped = np.flatnonzero(decode_bitmap(opening.dropped, roster.total_member_count))
+                is_counted = decode_bitmap(opening.counted, roster.total_member_count)
                 manifests[index] = (
-                    session,
+                    replace(session, light_input_count=int(is_counted[roster.member_count :].sum())),
                     value.agenda.select_certificates(session_id),
                     frozenset(dropped.tolist()),
                 )

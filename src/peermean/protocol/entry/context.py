@@ -56,27 +56,32 @@ class EntryContext:
         self._evidence_sent_at_seconds = 0.0
         """The clock's time by which this member's proofs and offsets have left a slow uplink."""
         self._aligned_lengths: dict[bytes, int] = {}
-        self._batches: dict[tuple[bytes, ...], BatchCircuit] = {}
-        """The least recently used comes first."""
+        self._batches: dict[tuple[tuple[bytes, ...], bool], BatchCircuit] = {}
+        """By the arguments of `get_batch`. The least recently used comes first."""
         self._mac_keys: dict[int, dict[int, bytes]] = {}
 
     def finish_session(self, session_id: bytes) -> None:
         self.sessions.pop(session_id, None)
         self._aligned_lengths.pop(session_id, None)
-        self._batches = {key: batch for key, batch in self._batches.items() if session_id not in key}
+        self._batches = {key: batch for key, batch in self._batches.items() if session_id not in key[0]}
 
-    def get_batch(self, session_ids: tuple[bytes, ...]) -> BatchCircuit:
-        """Return the joint circuit of open sessions."""
-        batch = self._batches.pop(session_ids, None)
+    def get_batch(self, session_ids: tuple[bytes, ...], is_light: bool = False) -> BatchCircuit:
+        """Return the joint circuit of open sessions. `is_light` changes the proof, but no position."""
+        batch = self._batches.pop((session_ids, is_light), None)
         if batch is None:
-            batch = BatchCircuit([self.sessions[session_id].layout.circuit for session_id in session_ids])
+            layouts = [self.sessions[session_id].layout for session_id in session_ids]
+            batch = BatchCircuit([item.light_circuit if is_light else item.circuit for item in layouts])
             self._aligned_lengths.update(zip(session_ids, batch.aligned_lengths, strict=True))
             while len(self._batches) >= MAX_CACHED_BATCH_COUNT or (
                 sum(cached.circuit.output_length for cached in self._batches.values()) > MAX_CACHED_LENGTH
             ):
                 del self._batches[next(iter(self._batches))]
-        self._batches[session_ids] = batch
+        self._batches[session_ids, is_light] = batch
         return batch
+
+    def get_proof_batch(self, scope: Scope) -> BatchCircuit:
+        """Return the circuit that the owner of `scope` must prove, which depends on its kind."""
+        return self.get_batch(scope.session_ids, self.roster.is_light(scope.owner))
 
     def get_aligned_length(self, session_id: bytes) -> int:
         return self._aligned_lengths.get(session_id) or self.get_batch((session_id,)).aligned_lengths[0]

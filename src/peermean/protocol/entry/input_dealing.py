@@ -55,7 +55,7 @@ class InputDealing:
         context, scope = self._context, self.scope
         dealer = self.dealer_class(
             context.create_dealer_context(scope, Role.INPUT),
-            context.get_batch(scope.session_ids),
+            context.get_proof_batch(scope),
             witnesses,
             offer.mask_seed,
             context.select_stream_indexes(context.get_shard(scope, Role.INPUT)),

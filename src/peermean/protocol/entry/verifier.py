@@ -83,7 +83,8 @@ class Verifier:
             raise ProtocolViolationError(f"member {dealer} is not the dealer of the sharing")
         if self._services.own_index not in self._context.get_verifier_shard(scope).share_indexes:
             raise ProtocolViolationError("the recipient is no verifier of the owner's home shard")
-        batch = self._context.verify_terms(scope)
+        self._context.verify_terms(scope)
+        batch = self._context.get_proof_batch(scope)
         proof_size = batch.circuit.parameters.proof_size if frame.role is Role.INPUT else 0
         if len(frame.proof) not in (0, proof_size):
             raise ProtocolViolationError(f"the proof has {len(frame.proof)} bytes, expected {proof_size}")

@@ -9,6 +9,7 @@ from peermean.protocol.instance.results import SessionOpening, SessionProgress
 from peermean.statistics.layout import Layout
 from peermean.statistics.plan import PassTotals, Plan
 from peermean.statistics.spec import SessionSpec
+from peermean.statistics.vector.threshold import LightPopulation
 
 
 def create_plan(roster: Roster, spec: SessionSpec, history: bytes) -> Plan:
@@ -21,6 +22,7 @@ def create_plan(roster: Roster, spec: SessionSpec, history: bytes) -> Plan:
         policy.contributor_threshold,
         history,
         policy.session_policy.persistent_noise,
+        LightPopulation(len(roster.light_members), roster.light_liar_bound),
     )
 
 

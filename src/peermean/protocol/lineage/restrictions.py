@@ -13,6 +13,7 @@ _MINIMUM_SETTINGS = (
     "min_period_hours",
     "min_data_age_days",
     "persistent_noise",
+    "light_liar_share",
 )
 
 

@@ -222,14 +222,13 @@ def compute_result(roster: Roster, data: bytes) -> SessionResult:
         )
     part = msgspec.msgpack.decode(data, type=Outcome).create_part(roster)
     plan, opening, totals = part.plan, part.opening, part.totals
-    light_liar_count = min(roster.light_liar_bound, opening.input_count - _count_full_inputs(roster, opening))
     return SessionResult(
         id=part.progress.session_id.hex(),
         topic=plan.spec.topic,
         period=plan.spec.period,
         counted=[roster.all_members[member].name for member in list_counted(roster, opening)],
         excluded={roster.all_members[member].name: reason for member, reason in opening.exclusions},
-        lanes=plan.decode_lanes(totals, roster.byzantine_bound + light_liar_count, opening.prices),
+        lanes=plan.decode_lanes(totals, roster.byzantine_bound, opening.prices),
         protections=plan.describe_protections(totals, opening.prices),
         history_session=part.progress.history_id.hex() or None,
         counted_in_earlier_passes=[],

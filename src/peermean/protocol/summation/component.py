@@ -100,6 +100,7 @@ class SummationComponent(Component):
             summation = self._summations[session_id] = SessionSum(
                 SessionContext(session_id, self._exchange, self.topology, timer, group_index),
                 session.layout,
+                session.light_input_count,
                 context,
                 record.publisher,
                 partial(self._queue_totals, session_id),

@@ -5,24 +5,27 @@ from numpy.typing import NDArray
 
 from peermean.crypto.field import FieldVector, encode_vector, subtract_vectors
 from peermean.crypto.sharing.layout import PADDING_POSITION
-from peermean.statistics.layout import BLINDING_GROUP, PUBLIC_GROUP, Layout
+from peermean.statistics.layout import BLINDING_GROUP, Layout
 from peermean.statistics.vector.component import PassTotals
 
 
 class LaneStages:
     """Stage 0 opens the contributor counts. The layout selects each further stage from the totals so far.
 
-    `source_positions` has each aligned element's position in the layout's vector.
+    `source_positions` has each aligned element's position in the layout's vector. The manifest counts
+    `light_input_count` light members.
     """
 
-    def __init__(self, layout: Layout, source_positions: NDArray[np.intp]) -> None:
+    def __init__(self, layout: Layout, source_positions: NDArray[np.intp], light_input_count: int) -> None:
         self._layout = layout
         self._source_positions = source_positions
         is_padding = source_positions == PADDING_POSITION
         self._groups = np.where(is_padding, BLINDING_GROUP, layout.position_groups[source_positions])
         self._total = np.zeros(layout.length, np.uint32)
         self._opened_groups = np.zeros(layout.group_count, np.bool_)
-        self.positions = [np.flatnonzero(self._groups == PUBLIC_GROUP)]
+        layout.threshold.record_light_inputs(self._total, light_input_count)
+        public_groups = layout.threshold.list_public_groups(light_input_count)
+        self.positions = [np.flatnonzero(np.isin(self._groups, public_groups))]
         """The aligned positions of each stage that is selected so far."""
 
     @property

@@ -28,12 +28,14 @@ class SessionSum:
         self,
         context: SessionContext,
         layout: Layout,
+        light_input_count: int,
         entry_context: EntryContext,
         publisher: Publisher,
         on_totals: Callable[[PassTotals], None],
     ) -> None:
         self.context = context
         self._layout = layout
+        self._light_input_count = light_input_count
         self._entry_context = entry_context
         self._publisher = publisher
         self._on_totals = on_totals
@@ -115,7 +117,7 @@ class SessionSum:
     def _compute_value(self, key: Key) -> None:
         if key == TOTALS_KEY:
             batch = self._entry_context.get_batch((self.context.session_id,))
-            self._stages = LaneStages(self._layout, batch.list_source_positions(0))
+            self._stages = LaneStages(self._layout, batch.list_source_positions(0), self._light_input_count)
             self.require_value(self._graph.last_state_key)
             self.require_value(Key(Kind.MASKS))
         elif share_key := _find_share_key(key):

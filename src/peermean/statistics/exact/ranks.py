@@ -21,7 +21,7 @@ from peermean.statistics.exact.means import MeanSums
 from peermean.statistics.grids import compute_grid
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.vector.channels import Channel, compute_counter_multipliers
-from peermean.statistics.vector.columns import Columns, Interval, describe_statistic
+from peermean.statistics.vector.columns import Columns, Interval, LiarCounts, describe_statistic
 from peermean.statistics.vector.component import Inputs, LayoutDraft, Totals
 from peermean.statistics.vector.gadgets import LaneBlock
 
@@ -56,7 +56,11 @@ def select_windows(spec: SessionSpec) -> dict[str, WindowFunction]:
 
 
 def describe_ranks(
-    spec: SessionSpec, edges: FloatArray, ranks: Interval, noise: IntegerArray | int, byzantine_bound: int
+    spec: SessionSpec,
+    edges: FloatArray,
+    ranks: Interval,
+    noise: IntegerArray | int,
+    byzantine_bound: LiarCounts,
 ) -> Columns:
     """Return the columns of the rank statistics, given the fewest and the most costs below each edge."""
     fewest_below, most_below = ranks
@@ -124,7 +128,7 @@ class BucketCounts:
         is_needed |= (indexes == first_index + is_opened.sum(axis=0)) & (highest_rank < last_rank)
         return is_needed
 
-    def compute_columns(self, totals: Totals, byzantine_bound: int) -> Columns:
+    def compute_columns(self, totals: Totals, byzantine_bound: LiarCounts) -> Columns:
         edges, noise = self._compute_edges(), self._spec.noise_amplitudes
         return describe_ranks(self._spec, edges, self._read_ranks(totals), noise, byzantine_bound)
 

@@ -17,7 +17,7 @@ from peermean.statistics.pricing.linked_bounds import LinkedBounds
 from peermean.statistics.pricing.piecewise import count_knots_below, get_rows, interpolate_values
 from peermean.statistics.pricing.prices import EstimatedCost
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
-from peermean.statistics.vector.columns import Columns, Interval
+from peermean.statistics.vector.columns import Columns, Interval, LiarCounts
 from peermean.statistics.vector.component import Totals
 
 # Beyond this distance from its window, a lane's slope leads back with at least this many caps. Rows can
@@ -45,7 +45,7 @@ class TableCost(EstimatedCost):
         super().__init__(spec, constraints, totals)
         self._classes = classes
 
-    def compute_columns(self, solution: Solution | None, byzantine_bound: int) -> Columns:
+    def compute_columns(self, solution: Solution | None, byzantine_bound: LiarCounts) -> Columns:
         columns, constraints = super().compute_columns(solution, byzantine_bound), self._constraints
         prices = self._merge_columns(self._bound_prices_without_one)
         changes = np.abs(np.clip(prices, constraints.min_prices, constraints.max_prices) - columns["price"])

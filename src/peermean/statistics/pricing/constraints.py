@@ -213,17 +213,27 @@ def list_binding_constraints(spec: SessionSpec, prices: FloatArray) -> list[str]
     return labels
 
 
-def find_exposing_couplings(spec: SessionSpec, counts: IntegerArray, contributor_threshold: int) -> list[int]:
+def find_exposing_couplings(
+    spec: SessionSpec,
+    counts: IntegerArray,
+    contributor_threshold: int,
+    full_counts: IntegerArray,
+    light_liar_bound: int,
+) -> list[int]:
     """Return the coupling lanes to withhold because a few members serve only some of their terms.
 
     Members tend to derive a coupling lane's cost from their costs on its terms. Subtracting its sum from
-    the sums of the terms then leaves only the members who do not serve all of them.
+    the sums of the terms then leaves only the members who do not serve all of them. Up to
+    `light_liar_bound` light members can raise or lower each difference of `counts`, but not of `full_counts`.
     """
     exposing = []
     for coupling in spec.objective.couplings if spec.objective else ():
         index = spec.lane_indexes[coupling.lane]
-        excess = sum(abs(counts[spec.lane_indexes[name]] - counts[index]) for name in coupling.terms)
-        if 0 < excess <= (contributor_threshold - 1) * max(len(coupling.terms) - 1, 1):
+        terms = [spec.lane_indexes[name] for name in coupling.terms]
+        excesses, full_excesses = (np.abs(item[terms] - item[index]) for item in (counts, full_counts))
+        certain_excess = max(np.maximum(excesses - light_liar_bound, 0).sum(), full_excesses.sum())
+        has_excess = excesses.any() or full_excesses.any()
+        if has_excess and certain_excess <= (contributor_threshold - 1) * max(len(terms) - 1, 1):
             exposing.append(index)
     return exposing
 

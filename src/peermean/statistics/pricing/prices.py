@@ -16,7 +16,7 @@ from peermean.statistics.pricing.joint_problem import JointProblem, Solution
 from peermean.statistics.pricing.linked_margins import LaneErrors, estimate_linked_margins
 from peermean.statistics.pricing.slope_table import SlopeTable
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
-from peermean.statistics.vector.columns import Columns, Interval, describe_statistic
+from peermean.statistics.vector.columns import Columns, Interval, LiarCounts, describe_statistic
 from peermean.statistics.vector.component import Totals
 
 # Covers floating-point rounding, relative to the magnitude of a lane's range.
@@ -80,7 +80,7 @@ class SummedCost(ABC):
         prices[self._linked] = np.nan if solution is None else solution.prices
         return np.where(self._totals.is_published, prices, np.nan)
 
-    def compute_columns(self, solution: Solution | None, byzantine_bound: int) -> Columns:
+    def compute_columns(self, solution: Solution | None, byzantine_bound: LiarCounts) -> Columns:
         """Return the `price` columns. All are NaN where `compute_prices` is."""
         bounds = self._constraints.min_prices, self._constraints.max_prices
         prices = self.compute_prices(solution)

@@ -17,7 +17,7 @@ from peermean.statistics.protected.honest_bounds import bound_honest_means
 from peermean.statistics.protected.inputs import MAX_PERSISTENT_DEVIATIONS
 from peermean.statistics.protected.knots import add_rows
 from peermean.statistics.protected.sums import MAX_OUTERMOST_SHARE, ClassSums
-from peermean.statistics.spec import FloatArray
+from peermean.statistics.spec import FloatArray, IntegerArray
 from peermean.statistics.vector.columns import LIAR_BOUND_COUNT, Columns, Interval
 
 # Per contributor, relative to the square of the mean.
@@ -45,12 +45,17 @@ def compute_statistic_columns(encoding: ClassEncoding, sums: ClassSums, persiste
 
 
 def compute_columns(
-    encoding: ClassEncoding, sums: ClassSums, persistent_noise: float, member_count: int, byzantine_bound: int
+    encoding: ClassEncoding,
+    sums: ClassSums,
+    persistent_noise: float,
+    member_count: int,
+    byzantine_bound: int,
+    light_liar_counts: IntegerArray,
 ) -> Columns:
-    spec, bounds = encoding.spec, sums.lane_class.bounds
+    spec, bounds, liar_counts = encoding.spec, sums.lane_class.bounds, LIAR_BOUND_COUNT + light_liar_counts
     without_one, without_liars = (
         [sums.remove_members(count, are_highest) for are_highest in (True, False)]
-        for count in (1, LIAR_BOUND_COUNT)
+        for count in (1, liar_counts)
     )
 
     def compute_distances(values: FloatArray, alternatives: list[FloatArray]) -> FloatArray:
@@ -62,12 +67,12 @@ def compute_columns(
         "liar_bound": compute_distances(sums.means, [item.plain_means for item in without_liars]),
     }
     columns["honest_lower"], columns["honest_upper"] = bound_honest_means(
-        encoding, sums, persistent_noise, LIAR_BOUND_COUNT
+        encoding, sums, persistent_noise, liar_counts
     )
     # The fraction by which the noise can have changed a cost.
     amplitudes = (1 + MAX_PERSISTENT_DEVIATIONS * persistent_noise) * (1 + encoding.max_noise_amplitudes) - 1
     columns["lower"], columns["upper"] = _bound_true_means(
-        encoding, sums, amplitudes, member_count, byzantine_bound
+        encoding, sums, amplitudes, member_count, byzantine_bound + light_liar_counts
     )
     if spec.needs_buckets:
         # A member also changes which others are winsorized.
@@ -190,7 +195,11 @@ def _bound_tail_sums(sums: ClassSums) -> FloatArray:
 
 
 def _bound_true_means(
-    encoding: ClassEncoding, sums: ClassSums, amplitudes: FloatArray, member_count: int, byzantine_bound: int
+    encoding: ClassEncoding,
+    sums: ClassSums,
+    amplitudes: FloatArray,
+    member_count: int,
+    byzantine_bound: IntegerArray,
 ) -> Interval:
     """Undo the liars, the rounding, the outermost knots, the noise and the omissions, each at its worst."""
     lane_class, counts, (min_segments, max_segments) = sums.lane_class, sums.counts, sums.segment_bounds

@@ -15,14 +15,14 @@ from peermean.statistics.protected.inputs import MAX_PERSISTENT_DEVIATIONS
 from peermean.statistics.protected.knots import add_rows
 from peermean.statistics.protected.sums import ClassSums
 from peermean.statistics.spec import FloatArray
-from peermean.statistics.vector.columns import Interval
+from peermean.statistics.vector.columns import Interval, LiarCounts
 
 # Bounds the floating-point error of a sum over the largest grid, relative to the magnitudes of its terms.
 _ROUNDING_ERROR = 1e-13
 
 
 def bound_honest_means(
-    encoding: ClassEncoding, sums: ClassSums, persistent_noise: float, liar_count: int
+    encoding: ClassEncoding, sums: ClassSums, persistent_noise: float, liar_count: LiarCounts
 ) -> Interval:
     """Return the bounds in fixed-point units. They hold if at least one contributor is honest."""
     honest_counts = np.maximum(sums.counts - liar_count, 1)

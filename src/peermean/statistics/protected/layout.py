@@ -38,6 +38,7 @@ from peermean.statistics.submission import Submission, limit_submission, list_ch
 from peermean.statistics.vector.columns import LIAR_BOUND_COUNT, Columns, LaneColumns, build_lane_results
 from peermean.statistics.vector.component import Totals
 from peermean.statistics.vector.randomness import LaneRandomness
+from peermean.statistics.vector.threshold import NO_LIGHT_MEMBERS, ContributorThreshold, LightPopulation
 
 # Until a grid has shown the scale of a range with negative costs, steepness is measured at this ratio of it.
 _UNKNOWN_MAGNITUDE_RATIO = 0.25
@@ -53,6 +54,7 @@ class ProtectedLayout(Layout):
         contributor_threshold: int,
         bands: Bands,
         persistent_noise: float,
+        light: LightPopulation = NO_LIGHT_MEMBERS,
     ) -> None:
         self._weight_ranges = list_weight_ranges(spec)
         # Only a grid finds a cap or a unit, and shows how wide a band near 0 must be.
@@ -67,7 +69,6 @@ class ProtectedLayout(Layout):
         )
         self.bands, self.persistent_noise = bands, persistent_noise
         self._member_count = member_count
-        self._contributor_threshold = max(contributor_threshold, 1)
         self.encodings: list[ClassEncoding] = []
         self._vectors: list[ClassVector] = []
         offset = 0
@@ -78,7 +79,8 @@ class ProtectedLayout(Layout):
         circuit = Circuit([block for vector in self._vectors for block in vector.build_blocks()], offset)
         groups = [vector.list_position_groups() for vector in self._vectors]
         position_groups = np.concatenate([*groups, np.full(BLINDING_LENGTH, BLINDING_GROUP)], dtype=np.int32)
-        super().__init__(spec, circuit, position_groups, spec.lane_count, bands.prices)
+        threshold = ContributorThreshold(contributor_threshold, spec.lane_count, member_count, light)
+        super().__init__(spec, circuit, position_groups, spec.lane_count, bands.prices, threshold)
 
     def compute_contribution(
         self, submission: Submission, random_seed: bytes, member_secret: bytes
@@ -93,9 +95,11 @@ class ProtectedLayout(Layout):
         return [item.create_levels(costs[item.lane_class.lanes], weight_share) for item in self.encodings]
 
     def encode_levels(self, levels: Sequence[Levels]) -> Witness:
-        witness = Witness(())
-        for vector, class_levels in zip(self._vectors, levels, strict=True):
+        witness, counter_bits = Witness(()), np.empty(self.spec.lane_count, bool)
+        for encoding, vector, class_levels in zip(self.encodings, self._vectors, levels, strict=True):
             witness.blocks += vector.build_witness_blocks(class_levels)
+            counter_bits[encoding.lane_class.lanes] = vector.compute_counter_bits(class_levels)
+        witness.blocks += self.threshold.build_witness_blocks(counter_bits)
         return witness
 
     def describe_levels(self, levels: Sequence[Levels], is_present: BooleanArray) -> Contribution:
@@ -196,7 +200,9 @@ class ProtectedLayout(Layout):
         return counts
 
     def select_groups(self, partial_sum: FieldVector, opened_groups: BooleanArray) -> BooleanArray:
-        return (self.read_counts(partial_sum) >= self._contributor_threshold) & ~opened_groups
+        return (
+            self.threshold.find_sufficient_lanes(partial_sum, self.read_counts(partial_sum)) & ~opened_groups
+        )
 
     def open_classes(self, total: FieldVector, opened_groups: BooleanArray) -> list[OpenedClass]:
         pairs = zip(self.encodings, self._vectors, strict=True)
@@ -206,10 +212,12 @@ class ProtectedLayout(Layout):
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
     ) -> list[LaneResult]:
         classes = self.open_classes(total, opened_groups)
-        columns: Columns = self._compute_price_columns(total, opened_groups, LIAR_BOUND_COUNT, prices)
+        liar_counts = self.threshold.count_light_liars(total, merge_columns(classes, attrgetter("counts")))
+        columns = self._compute_price_columns(total, opened_groups, LIAR_BOUND_COUNT + liar_counts, prices)
         arguments = self.persistent_noise, self._member_count, byzantine_bound
         columns |= self._merge_figures(
-            classes, lambda item: compute_columns(item.encoding, item.sums, *arguments)
+            classes,
+            lambda item: compute_columns(item.encoding, item.sums, *arguments, liar_counts[item.lanes]),
         )
         outside_counts = merge_columns(classes, lambda item: count_limited_members(item.sums).astype(int))
         return build_lane_results(

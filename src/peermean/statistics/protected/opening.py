@@ -80,6 +80,7 @@ class OpenedClass:
             "invalid_totals": is_opened & ~is_valid,
             "outside_band": is_valid & is_outside,
             "contributors_lost": is_lost & ~is_opened,
+            "too_few_full_members": ~is_opened & (public_counts >= max(encoding.contributor_threshold, 1)),
             "too_few_contributors": ~is_opened,
             "coarse_grid": is_valid & ~is_outside & self._find_coarse_lanes(),
         }

@@ -193,6 +193,11 @@ class ClassVector:
         witness = np.concatenate(rows) * levels.is_counted.astype(np.uint32)
         return [witness[:, lanes] for lanes in self._blocks]
 
+    def compute_counter_bits(self, levels: Levels) -> BooleanArray:
+        """Return the member's part of each lane's counter."""
+        is_inside = (levels.costs > 0) & (levels.costs < sum(self._format.steps))
+        return levels.is_counted & (is_inside | self._format.has_public_count)
+
     def read_public_counts(self, total: FieldVector) -> IntegerArray:
         """Return the counter that decides whether each lane opens."""
         elements = total[self._counters].astype(np.int64)

@@ -11,7 +11,7 @@ from peermean.statistics.pricing.prices import EstimatedCost, QuadraticCost
 from peermean.statistics.protected.opening import OpenedClass, merge_columns
 from peermean.statistics.protected.weighted_margins import estimate_weighted_optimum, read_volumes
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
-from peermean.statistics.vector.columns import Columns, Interval
+from peermean.statistics.vector.columns import Columns, Interval, LiarCounts
 from peermean.statistics.vector.component import Totals
 
 
@@ -27,7 +27,7 @@ class WinsorizedCost(QuadraticCost, EstimatedCost):
         super().__init__(spec, constraints, totals, _WinsorizedAverage(spec, classes))
         self._classes, self._persistent_noise = classes, persistent_noise
 
-    def compute_columns(self, solution: Solution | None, byzantine_bound: int) -> Columns:
+    def compute_columns(self, solution: Solution | None, byzantine_bound: LiarCounts) -> Columns:
         """The volumes' caps depend on the liars' inputs, so no interval for liars is computed."""
         return self._widen_to_price_bounds(super().compute_columns(solution, 0))
 

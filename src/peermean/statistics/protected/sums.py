@@ -235,7 +235,7 @@ class ClassSums:
             return self.tiers[name].shifts
         return self.tiers[name].shifts + _REGROUPING_SHARE * (self.means - self.original_means)
 
-    def remove_members(self, member_count: int, are_highest: bool) -> "ClassSums":
+    def remove_members(self, member_count: int | IntegerArray, are_highest: bool) -> "ClassSums":
         """Return the lowest sums (or else the highest) without up to `member_count` contributors."""
         removed = np.minimum(member_count, self.counts - 1)
         signed = removed if are_highest else -removed

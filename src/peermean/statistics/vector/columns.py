@@ -11,8 +11,11 @@ from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
 
 Interval = tuple[FloatArray, FloatArray]
 Columns = dict[str, FloatArray]
+LiarCounts = int | IntegerArray
+"""One number for all lanes, or one for each."""
 
 LIAR_BOUND_COUNT = 2
+"""The full members for whose lies `liar_bound` and its relatives allow, besides the light ones."""
 
 
 class LaneColumns(NamedTuple):
@@ -29,12 +32,12 @@ def describe_statistic(
     values: FloatArray,
     compute_interval: Callable[[IntegerArray], Interval],
     counts: IntegerArray,
-    byzantine_bound: int,
+    byzantine_bound: LiarCounts,
     has_tolerance: bool = True,
 ) -> Columns:
     """Return the columns of statistic `name`. `compute_interval` takes the number of liars per lane."""
 
-    def compute_bounds(liar_count: int) -> Interval:
+    def compute_bounds(liar_count: LiarCounts) -> Interval:
         return compute_interval(np.minimum(liar_count, counts - 1))
 
     def compute_distance(liar_count: int) -> FloatArray:
