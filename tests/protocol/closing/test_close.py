@@ -8,6 +8,7 @@ from peermean.protocol.entry.frames import LaneMaskNotice, Register
 from peermean.protocol.register.attempts import WriteResult
 from peermean.protocol.register.versions import Rank
 from peermean.protocol.repair.exchange import FetchRequest
+from peermean.protocol.snapshot.certificates import decode_members
 from peermean.protocol.snapshot.frames import SnapshotOffer, SnapshotReport, SnapshotSignature
 from peermean.protocol.snapshot.reporter import list_proposers
 from tests.protocol.closing.network import ClosingNetwork, create_session
@@ -22,7 +23,7 @@ def test_latest_committed_versions_are_summed(member_count, outbound_only_share)
     network.decide_manifest(session_id, dropped_members=[2])
     network.check_total(session_id, corrections + requests[3:])
     certificates = network.wait_for_certificates(session_id)
-    has_input = sum(item.decode_members(network.roster, session_id)[0] for item in certificates)
+    has_input = decode_members(network.roster, session_id, certificates)[0]
     assert has_input.nonzero()[0].tolist() == list(range(1, 8))
     assert network.sum_counter("protocol_violations") == 0
 
@@ -63,7 +64,7 @@ def test_certificate_shows_which_inputs_allow_a_repeat():
     network.simulation.run_until(lambda: results == [WriteResult.COMMITTED])
     network.close_sessions(session_id)
     certificates = network.wait_for_certificates(session_id)
-    allows_repeat = sum(item.decode_members(network.roster, session_id)[1] for item in certificates)
+    allows_repeat = decode_members(network.roster, session_id, certificates)[1]
     assert allows_repeat.nonzero()[0].tolist() == [5]
 
 

@@ -251,4 +251,5 @@ def test_consent_to_a_repeat_is_signed_and_reaches_the_snapshot(allows_repeat):
     writer.certify_attempt(attempt)
     writer.send_request(attempt.entry, holders[:45])
     assert close_session(shard, holders[:36], holders[63]).allows_repeat == allows_repeat
-    assert holders[0].core.get_registers(FIRST).get_table().list_repeat_rows() == [0] * allows_repeat
+    _, repeat_mask = holders[0].core.get_registers(FIRST).get_table().compute_input_masks()
+    assert repeat_mask.nonzero()[0].tolist() == [0] * allows_repeat

@@ -5,7 +5,8 @@ parts, so the byte budget is a number of sharings per account and session.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from itertools import filterfalse
 from typing import Generic, TypeVar
 
 import msgspec
@@ -66,6 +67,9 @@ class SharingStore(Generic[Record, Part]):
 
     def has_part(self, session_id: bytes, sharing_id: SharingId) -> bool:
         return sharing_id in self._sessions.get(session_id, ())
+
+    def find_missing_parts(self, session_id: bytes, sharing_ids: Iterable[SharingId]) -> set[SharingId]:
+        return set(filterfalse(self._sessions.get(session_id, frozenset()).__contains__, sharing_ids))
 
     def has_room(self, header: Header, role: Role) -> bool:
         """Return whether the sharing is stored, or fits its owner's budget in each of its sessions."""

@@ -5,7 +5,7 @@ from enum import IntEnum
 from peermean.protocol.register.budget import ByteBudget
 from peermean.protocol.register.replies import Verdict
 from peermean.protocol.register.shard import RegisterShard
-from peermean.protocol.register.tables import Table
+from peermean.protocol.register.tables import Table, write_row
 from peermean.protocol.register.versions import NO_VERSION, Version
 
 
@@ -49,7 +49,8 @@ class SessionRegisters:
         self._promised: dict[int, Version] = {}
         self._registered: dict[int, Version] = {}
         self._table = Table.create_empty(len(shard.members))
-        self._changed_rows: dict[int, Version] = {}
+        self._rows = bytearray(self._table.data)
+        """Encoded at each registration, so that the close does no work per row."""
 
     def get_promised(self, member: int) -> Version:
         return self._promised.get(member, NO_VERSION)
@@ -62,8 +63,8 @@ class SessionRegisters:
         return [version for version, is_certified in self.retained.get(member, {}).items() if is_certified]
 
     def get_table(self) -> Table:
-        self._table = self._table.replace_rows(self._changed_rows)
-        self._changed_rows = {}
+        if self._rows != self._table.data:
+            self._table = Table(bytes(self._rows))
         return self._table
 
     def judge_prepare(self, member: int, version: Version, byte_count: int) -> Verdict:
@@ -88,7 +89,8 @@ class SessionRegisters:
         self.retained.setdefault(member, {})[version] = is_certified
         self._promised[member] = max(version, self.get_promised(member))
         if is_registered and version > self.get_registered(member):
-            self._registered[member] = self._changed_rows[self._shard.get_row_index(member)] = version
+            self._registered[member] = version
+            write_row(self._rows, self._shard.get_row_index(member), version)
 
     def release_withdrawals(self, member: int) -> list[Version]:
         """Stop retaining the withdrawals that are neither promised nor registered, and return them."""

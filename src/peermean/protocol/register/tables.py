@@ -54,6 +54,11 @@ def compute_tag(version: Version) -> int:
     return 1 + version.number % _TAG_MODULUS
 
 
+def write_row(data: bytearray, row_index: int, version: Version) -> None:
+    """Change a mutable copy of `Table.data`."""
+    _ROW.pack_into(data, row_index * _ROW.size, *msgspec.structs.astuple(version))
+
+
 class Table:
     """An immutable array with one version per member of a shard."""
 
@@ -75,15 +80,18 @@ class Table:
             raise ProtocolViolationError(f"table row {row_index} has rank {rank} and flags {flags}")
         return Version(Rank(rank), key_generation, number, digest, *map(bool, flags))
 
-    def list_input_rows(self) -> list[int]:
-        """Return the indexes of the rows that are neither empty nor withdrawn."""
-        fields = self._rows.view(_ROW_FIELDS)
-        return _list_indexes((fields["number"] > 0) & (fields["is_withdrawal"] == 0))
+    @property
+    def version_digests(self) -> NDArray[np.void]:
+        return self._rows.view(_ROW_FIELDS)["digest"]
 
-    def list_repeat_rows(self) -> list[int]:
-        """Return those of `list_input_rows` whose version has `allows_repeat`."""
+    def compute_input_masks(self) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+        """Return which rows are neither empty nor withdrawn, and which of those have `allows_repeat`."""
         fields = self._rows.view(_ROW_FIELDS)
-        return _list_indexes((fields["allows_repeat"] > 0) & (fields["is_withdrawal"] == 0))
+        has_input = (fields["number"] > 0) & (fields["is_withdrawal"] == 0)
+        return has_input, has_input & (fields["allows_repeat"] > 0)
+
+    def list_input_rows(self) -> list[int]:
+        return _list_indexes(self.compute_input_masks()[0])
 
     def list_withdrawal_rows(self) -> list[int]:
         return _list_indexes(self._rows.view(_ROW_FIELDS)["is_withdrawal"] > 0)
@@ -97,7 +105,7 @@ class Table:
             return self
         data = bytearray(self.data)
         for row_index, version in versions.items():
-            _ROW.pack_into(data, row_index * _ROW.size, *msgspec.structs.astuple(version))
+            write_row(data, row_index, version)
         return Table(bytes(data))
 
     def merge_tables(self, others: Iterable["Table"]) -> "Table":

@@ -68,6 +68,9 @@ class FraudRecovery:
     def is_false(self, session_id: bytes, sharing_id: SharingId) -> bool:
         return (session_id, sharing_id) in self._false_keys
 
+    def list_false_shares(self, session_id: bytes) -> list[SharingId]:
+        return [sharing_id for key, sharing_id in self._false_keys if key == session_id]
+
     def check_share(self, session_id: bytes, sharing_id: SharingId) -> bool:
         """Return whether a stored share is readable. If it is false, record that for `is_false`."""
         if self._entry.shares.read_shares(session_id, sharing_id) is not None:

@@ -5,6 +5,7 @@ mask shard it is, and the lane masks. A peer's inventory is only a hint: each it
 """
 
 from collections import defaultdict
+from collections.abc import Iterable
 
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.crypto.sharing.commitment import Role
@@ -53,11 +54,12 @@ class Inventory:
         for shard_index in self._entry.registers.holders:
             self._compared_holders.pop(FetchKey(Kind.INVENTORY, session_id, shard_index), None)
 
-    def get_mask_version(self, session_id: bytes, owner: int) -> Version:
-        """Return the highest version of `owner` of which this holder has a mask share."""
-        placement = self._roster.placements[owner]
-        versions = self._masks[session_id][placement.mask_shard_index]
-        return versions.get((Role.MASK, placement.home_shard_index, owner), NO_VERSION)
+    def list_mask_versions(
+        self, session_id: bytes, home_shard_index: int, mask_shard_index: int, owners: Iterable[int]
+    ) -> list[Version]:
+        """Return the highest version of each of `owners` of which this holder has a mask share."""
+        versions, role = self._masks[session_id][mask_shard_index], Role.MASK
+        return [versions.get((role, home_shard_index, owner), NO_VERSION) for owner in owners]
 
     def compare_sessions(self) -> None:
         for shard_index in self._entry.registers.holders:

@@ -1,7 +1,7 @@
 """From a sharing's digest to the own share: first its certificate, then the offsets that its signers keep."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence, Set
 from dataclasses import dataclass
 from functools import cache, partial
 from typing import NamedTuple
@@ -25,6 +25,8 @@ from peermean.protocol.entry.store import apply_writes
 from peermean.protocol.register.versions import Entry, verify_entry
 from peermean.protocol.repair.exchange import Exchange, FetchKey, Kind, Provider
 from peermean.protocol.repair.fraud import FraudRecovery
+
+_LANE_MASK_PREFIX = "repair/lane-mask/"
 
 
 class SharingReference(NamedTuple):
@@ -51,6 +53,11 @@ class ShareRepair:
         self._entry = entry
         self._exchange = exchange
         self._requirements: defaultdict[bytes, list[_Requirement]] = defaultdict(list)
+        self._lane_masks: dict[bytes, LaneMask] = {}
+        """Those of the snapshots that this member has signed, by digest."""
+        for data in filter(None, map(services.host.read, services.host.list_keys(_LANE_MASK_PREFIX))):
+            lane_mask = msgspec.msgpack.decode(data, type=LaneMask)
+            self._lane_masks[lane_mask.header.digest] = lane_mask
         self._get_register_shard = cache(
             partial(create_register_shard, services.roster, lineage=services.lineage)
         )
@@ -69,21 +76,24 @@ class ShareRepair:
         self._requirements.pop(session_id, None)
         self.fetcher.cancel_keys(lambda key: key[0] == session_id)
         self.fraud.finish_session(session_id)
-        self._services.host.delete_prefix(_get_lane_mask_key(session_id, b""))
 
     def has_share(self, session_id: bytes, sharing_id: SharingId) -> bool:
         is_stored = self._entry.shares.has_part(session_id, sharing_id)
         return is_stored and not self.fraud.is_false(session_id, sharing_id)
 
+    def find_missing_shares(self, session_id: bytes, sharing_ids: Collection[SharingId]) -> set[SharingId]:
+        """Return those of `sharing_ids` for which `has_share` is false."""
+        missing_ids = self._entry.shares.find_missing_parts(session_id, sharing_ids)
+        return missing_ids.union(filter(sharing_ids.__contains__, self.fraud.list_false_shares(session_id)))
+
     def require_shares(
         self,
         session_id: bytes,
-        references: Iterable[SharingReference],
-        sources: Sequence[Sequence[int]],
+        missing: Sequence[SharingReference],
+        list_sources: Callable[[int], Sequence[int]],
         on_complete: Callable[[], None],
     ) -> None:
-        """Call `on_complete` once all shares are readable. `sources` are the first to ask, by shard index."""
-        missing = [item for item in references if not self.has_share(session_id, item.sharing_id)]
+        """Call `on_complete` once `missing` are readable. `list_sources(shard_index)` are asked first."""
         if not missing:
             on_complete()
             return
@@ -91,7 +101,7 @@ class ShareRepair:
         requirement = _Requirement({item.sharing_id for item in missing}, on_complete)
         self._requirements[session_id].append(requirement)
         for reference in missing:
-            self.fetch_share(session_id, reference, sources[reference.shard_index])
+            self.fetch_share(session_id, reference, list_sources(reference.shard_index))
 
     def fetch_share(self, session_id: bytes, reference: SharingReference, sources: Sequence[int]) -> None:
         """Get the certificate from this disk, `sources` or the certifying shard, and then the share."""
@@ -118,10 +128,21 @@ class ShareRepair:
             verify_entry(self._get_register_shard(shard_index), entry)
         self._fetch_entry_offsets(entry)
 
-    def store_lane_mask(self, session_id: bytes, lane_mask: LaneMask) -> None:
-        """Keep a verified lane mask of a snapshot, for the holders that need its certificate."""
-        key = _get_lane_mask_key(session_id, lane_mask.header.digest)
-        self._services.host.write(key, msgspec.msgpack.encode(lane_mask))
+    def store_lane_masks(self, lane_masks: Iterable[LaneMask]) -> None:
+        """Keep the verified lane masks of a snapshot, for the holders that need their certificates."""
+        for lane_mask in lane_masks:
+            if (digest := lane_mask.header.digest) not in self._lane_masks:
+                self._lane_masks[digest] = lane_mask
+                self._services.host.write(_LANE_MASK_PREFIX + digest.hex(), msgspec.msgpack.encode(lane_mask))
+
+    def retain_lane_masks(self, session_ids: Set[bytes]) -> None:
+        """Delete the stored lane masks that serve none of `session_ids`."""
+        for digest, lane_mask in list(self._lane_masks.items()):
+            if session_ids.isdisjoint(lane_mask.header.scope.session_ids):
+                del self._lane_masks[digest]
+                self._services.host.delete_prefix(_LANE_MASK_PREFIX + digest.hex())
+        if not session_ids:
+            self._services.host.delete_prefix(_LANE_MASK_PREFIX)  # It includes the damaged ones.
 
     def _find_entry(self, key: FetchKey) -> Entry | None:
         if holder := self._entry.registers.holders.get(key.shard_index):
@@ -141,8 +162,8 @@ class ShareRepair:
         return True
 
     def _find_lane_mask(self, key: FetchKey) -> LaneMask | None:
-        if stored := self._services.host.read(_get_lane_mask_key(key.session_id, key.digest)):
-            return msgspec.msgpack.decode(stored, type=LaneMask)
+        if stored := self._lane_masks.get(key.digest):
+            return stored
         selection = self._entry.lane_masks.find_selection(key.session_id, key.shard_index) or ()
         return next((lane_mask for lane_mask in selection if lane_mask.header.digest == key.digest), None)
 
@@ -222,7 +243,3 @@ class ShareRepair:
                 requirement.missing_ids.remove(sharing_id)
                 if not requirement.missing_ids:
                     requirement.on_complete()
-
-
-def _get_lane_mask_key(session_id: bytes, digest: bytes) -> str:
-    return f"repair/lane-mask/{session_id.hex()}/{digest.hex()}"

@@ -1,6 +1,9 @@
 """A group's certificate of one shard's snapshots. Any member verifies it with the roster alone."""
 
+import math
+from collections.abc import Sequence
 from functools import lru_cache
+from operator import attrgetter
 
 import msgspec
 import numpy as np
@@ -12,6 +15,8 @@ from peermean.membership.roster import Roster
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap
 from peermean.protocol.entry.certificates import verify_group_certificate
 from peermean.protocol.register.tables import Table
+
+_Indexes = NDArray[np.intp]
 
 
 class SnapshotSummary(msgspec.Struct, array_like=True, frozen=True):
@@ -35,17 +40,37 @@ class SnapshotCertificate(msgspec.Struct, array_like=True, frozen=True):
 
     def decode_members(self, roster: Roster, session_id: bytes) -> tuple[MemberMask, MemberMask]:
         """Return which members of the roster have an input in the snapshot, and which allow a repeat."""
-        summary, is_member = self.snapshots[session_id], _get_placements(roster)[0] == self.shard_index
-        has_input, allows_repeat = np.zeros_like(is_member), np.zeros_like(is_member)
-        row_count = int(np.count_nonzero(is_member))
-        has_input[is_member] = decode_bitmap(summary.input_bitmap, row_count)
-        allows_repeat[is_member] = decode_bitmap(summary.repeat_bitmap, row_count)
+        summary, (_, members) = (
+            self.snapshots[session_id],
+            _index_rows(roster)[self.shard_index][self.shard_index],
+        )
+        has_input, allows_repeat = np.zeros((2, len(roster.placements)), np.bool_)
+        has_input[members] = decode_bitmap(summary.input_bitmap, len(members))
+        allows_repeat[members] = decode_bitmap(summary.repeat_bitmap, len(members))
         return has_input, allows_repeat
 
+    def list_rows(self, roster: Roster, session_id: bytes, held_shard_index: int) -> _Indexes:
+        """Return the table rows with an input that is shared to `held_shard_index`, or whose mask is."""
+        rows, _ = _index_rows(roster)[self.shard_index][held_shard_index]
+        has_input = np.unpackbits(np.frombuffer(self.snapshots[session_id].input_bitmap, np.uint8))
+        return rows[has_input.view(np.bool_)[rows]]
+
     def list_owners(self, roster: Roster, session_id: bytes, held_shard_index: int) -> list[int]:
-        """Return the members in the snapshot whose input or mask is shared to `held_shard_index`."""
-        bitmap, rows = self.snapshots[session_id].input_bitmap, _get_rows(roster)[self.shard_index]
-        return [member for row, member in rows[held_shard_index] if bitmap[row >> 3] & 0x80 >> (row & 7)]
+        """Return the members of `list_rows`."""
+        _, members = _index_rows(roster)[self.shard_index][self.shard_index]
+        owners: list[int] = members[self.list_rows(roster, session_id, held_shard_index)].tolist()
+        return owners
+
+
+def decode_members(
+    roster: Roster, session_id: bytes, certificates: Sequence[SnapshotCertificate]
+) -> tuple[MemberMask, MemberMask]:
+    """Return which members have an input, and which allow a repeat. Each shard has one of `certificates`."""
+    summaries = [item.snapshots[session_id] for item in sorted(certificates, key=attrgetter("shard_index"))]
+    data = b"".join([item.input_bitmap for item in summaries] + [item.repeat_bitmap for item in summaries])
+    bits = np.unpackbits(np.frombuffer(data, np.uint8)).view(np.bool_).reshape(2, -1)
+    has_input, allows_repeat = bits.take(_index_bits(roster), axis=1)
+    return has_input, allows_repeat
 
 
 def compute_list_digest(version_list: bytes) -> bytes:
@@ -72,37 +97,32 @@ def summarize_snapshot(
     roster: Roster, shard_index: int, table: Table, lane_mask_digests: tuple[bytes, ...]
 ) -> tuple[SnapshotSummary, list[bytes]]:
     """Return the summary of `table`, and its version list for each shard."""
-    home_indexes, mask_indexes = _get_placements(roster)
-    row_mask_indexes = mask_indexes[home_indexes == shard_index].tolist()
-    input_rows = table.list_input_rows()
-    digests: list[list[bytes]] = [[] for _ in roster.shard_assignment.shards]
-    for row_index in input_rows:
-        digest = table.get_version(row_index).digest
-        digests[shard_index].append(digest)
-        digests[row_mask_indexes[row_index]].append(digest)
-    version_lists = list(map(b"".join, digests))
-    has_input, allows_repeat = np.zeros((2, len(row_mask_indexes)), np.bool_)
-    has_input[input_rows] = allows_repeat[table.list_repeat_rows()] = True
+    (has_input, allows_repeat), digests = table.compute_input_masks(), table.version_digests
+    version_lists = [digests[rows[has_input[rows]]].tobytes() for rows, _ in _index_rows(roster)[shard_index]]
     list_digests = tuple(map(compute_list_digest, version_lists))
     bitmaps = encode_bitmap(has_input), encode_bitmap(allows_repeat)
     return SnapshotSummary(*bitmaps, list_digests, lane_mask_digests), version_lists
 
 
 @lru_cache(maxsize=4)
-def _get_placements(roster: Roster) -> NDArray[np.int64]:
-    """Return two rows: each member's home shard index, and its mask shard index."""
-    placements = roster.placements
-    return np.array([(item.home_shard_index, item.mask_shard_index) for item in placements]).T.copy()
+def _index_rows(roster: Roster) -> list[list[tuple[_Indexes, _Indexes]]]:
+    """Return the table rows and their members, by home shard and by a shard that they share to."""
+    placements = [(item.home_shard_index, item.mask_shard_index) for item in roster.placements]
+    shard_indexes, index = range(len(roster.shard_assignment.shards)), []
+    home_indexes, mask_indexes = np.array(placements).T
+    for home_index in shard_indexes:
+        members = np.flatnonzero(home_indexes == home_index)
+        masks = ((mask_indexes[members] == other) | (other == home_index) for other in shard_indexes)
+        index.append([(np.flatnonzero(mask), members[mask]) for mask in masks])
+    return index
 
 
 @lru_cache(maxsize=4)
-def _get_rows(roster: Roster) -> list[list[list[tuple[int, int]]]]:
-    """Return the pairs of a table row and its member, by home shard and by a shard that it shares to."""
-    assignment = roster.shard_assignment
-    rows: list[list[list[tuple[int, int]]]] = [[[] for _ in assignment.shards] for _ in assignment.shards]
-    for member, placement in enumerate(roster.placements):
-        home_rows = rows[placement.home_shard_index]
-        row_index = len(home_rows[placement.home_shard_index])
-        for shard_index in (placement.home_shard_index, placement.mask_shard_index):
-            home_rows[shard_index].append((row_index, member))
-    return rows
+def _index_bits(roster: Roster) -> _Indexes:
+    """Return each member's bit index in the concatenated bitmaps of all shards."""
+    bit_indexes, start = np.zeros(len(roster.placements), np.intp), 0
+    for shard_index, selections in enumerate(_index_rows(roster)):
+        rows, members = selections[shard_index]
+        bit_indexes[members] = start + rows
+        start += 8 * math.ceil(len(rows) / 8)
+    return bit_indexes

@@ -3,14 +3,20 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 
+import msgspec
+
+from peermean.crypto.hashing import compute_digest
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.entry.certificates import list_signers
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.header import LaneMask
-from peermean.protocol.register.versions import NO_VERSION, Version
+from peermean.protocol.register.versions import NO_VERSION
 from peermean.protocol.repair.component import RepairComponent
 from peermean.protocol.repair.exchange import FetchKey, Kind, Provider
 from peermean.protocol.snapshot.certificates import SnapshotCertificate, SnapshotSummary, compute_list_digest
+
+_RECORD_PREFIX = "snapshot/list/"
+"""A session ID and a digest of the lists follow. The value has the snapshot's lists by digest."""
 
 
 class VersionLists:
@@ -20,15 +26,24 @@ class VersionLists:
         self._repair = repair
         self._lists: defaultdict[bytes, dict[bytes, bytes]] = defaultdict(dict)
         """By session and digest."""
-        self._stored_summaries: defaultdict[bytes, set[SnapshotSummary]] = defaultdict(set)
+        self._record_keys: defaultdict[bytes, set[str]] = defaultdict(set)
+        """By session: those of the snapshots that this member has signed."""
+        self._unread_ids: set[bytes] = set()
+        """The sessions whose records of an earlier process are not in `_lists` yet."""
+        for key in self._services.host.list_keys(_RECORD_PREFIX):
+            session_id = bytes.fromhex(key.split("/")[-2])
+            self._record_keys[session_id].add(key)
+            self._unread_ids.add(session_id)
         self._callbacks: dict[FetchKey, list[Callable[[bytes], None]]] = {}
         repair.exchange.add_provider(Kind.VERSION_LIST, Provider(bytes, self._serve_list, self._consume_list))
 
     def finish_session(self, session_id: bytes) -> None:
         self._lists.pop(session_id, None)
-        self._stored_summaries.pop(session_id, None)
+        self._record_keys.pop(session_id, None)
+        self._unread_ids.discard(session_id)
         self._callbacks = {key: item for key, item in self._callbacks.items() if key.session_id != session_id}
-        self._services.host.delete_prefix(_get_list_key(session_id, b""))
+        self._services.host.delete_prefix(_get_record_key(session_id, b""))
+        self._repair.shares.retain_lane_masks(self._record_keys.keys())
 
     def store_snapshot(
         self,
@@ -38,14 +53,13 @@ class VersionLists:
         lane_masks: Sequence[LaneMask],
     ) -> None:
         """Write what a signer of `summary` must be able to serve after a restart."""
-        if summary in self._stored_summaries[session_id]:
-            return
-        for digest, version_list in zip(summary.list_digests, version_lists, strict=True):
-            self._lists[session_id][digest] = version_list
-            self._services.host.write(_get_list_key(session_id, digest), version_list)
-        for lane_mask in lane_masks:
-            self._repair.shares.store_lane_mask(session_id, lane_mask)
-        self._stored_summaries[session_id].add(summary)
+        lists = dict(zip(summary.list_digests, version_lists, strict=True))
+        self._lists[session_id].update(lists)
+        key = _get_record_key(session_id, compute_digest("snapshot lists", summary.list_digests))
+        if key not in self._record_keys[session_id]:
+            self._record_keys[session_id].add(key)
+            self._services.host.write(key, msgspec.msgpack.encode(lists))
+        self._repair.shares.store_lane_masks(lane_masks)
 
     def resolve_list(
         self,
@@ -58,8 +72,7 @@ class VersionLists:
         """Call `on_list` with the snapshot's list for `shard_index`, which this member need not hold."""
         digest, known = certificate.snapshots[session_id].list_digests[shard_index], self._lists[session_id]
         if digest not in known:
-            for versions in self._guess_versions(session_id, certificate, shard_index):
-                version_list = b"".join([version.digest for version in versions])
+            for version_list in self._guess_lists(session_id, certificate, shard_index):
                 if compute_list_digest(version_list) == digest:
                     known[digest] = version_list
                     break
@@ -73,20 +86,31 @@ class VersionLists:
             key, signers + exchange.list_other_holders(shard_index), is_required, fanout=2
         )
 
-    def _guess_versions(
+    def _guess_lists(
         self, session_id: bytes, certificate: SnapshotCertificate, shard_index: int
-    ) -> Iterator[list[Version]]:
-        owners = certificate.list_owners(self._services.roster, session_id, shard_index)
-        if shard_index != certificate.shard_index:
-            yield [self._repair.inventory.get_mask_version(session_id, owner) for owner in owners]
-        if holder := self._holders.get(certificate.shard_index):
+    ) -> Iterator[bytes]:
+        roster, home_index = self._services.roster, certificate.shard_index
+        holder = self._holders.get(home_index)
+        if holder and shard_index == home_index:
+            table = holder.get_registers(session_id).get_table()
+            yield table.version_digests[certificate.list_rows(roster, session_id, shard_index)].tobytes()
+        owners = certificate.list_owners(roster, session_id, shard_index)
+        if shard_index != home_index:
+            versions = self._repair.inventory.list_mask_versions(session_id, home_index, shard_index, owners)
+            yield b"".join([version.digest for version in versions])
+        if holder:
             registers = holder.get_registers(session_id)
-            yield list(map(registers.get_registered, owners))
-            yield [max(registers.list_certified(owner), default=NO_VERSION) for owner in owners]
+            yield b"".join(registers.get_registered(owner).digest for owner in owners)
+            yield b"".join(
+                max(registers.list_certified(owner), default=NO_VERSION).digest for owner in owners
+            )
 
     def _serve_list(self, peer: int, key: FetchKey, argument: bytes) -> bytes | None:
-        version_list = self._lists[key.session_id].get(key.digest)
-        return version_list or self._services.host.read(_get_list_key(key.session_id, key.digest))
+        if key.session_id in self._unread_ids:
+            self._unread_ids.remove(key.session_id)
+            for record in filter(None, map(self._services.host.read, self._record_keys[key.session_id])):
+                self._lists[key.session_id].update(msgspec.msgpack.decode(record, type=dict[bytes, bytes]))
+        return self._lists[key.session_id].get(key.digest)
 
     def _consume_list(self, peer: int, key: FetchKey, version_list: bytes) -> bool:
         if compute_list_digest(version_list) != key.digest:
@@ -97,5 +121,5 @@ class VersionLists:
         return True
 
 
-def _get_list_key(session_id: bytes, digest: bytes) -> str:
-    return f"snapshot/list/{session_id.hex()}/{digest.hex()}"
+def _get_record_key(session_id: bytes, digest: bytes) -> str:
+    return f"{_RECORD_PREFIX}{session_id.hex()}/{digest.hex()}"

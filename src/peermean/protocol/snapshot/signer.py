@@ -1,7 +1,8 @@
 """A holder's check of an offered snapshot. It signs once the entries, lists and lane masks are durable."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from functools import partial
+from operator import countOf
 
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.sharing.parameters import READ_QUORUM
@@ -28,11 +29,15 @@ MAX_REPORT_BYTES = 2**13
 """A report of 64 sessions, with room for its part of an offer's lane masks."""
 JOB_PRIORITY = 0
 
+_SnapshotKey = tuple[bytes, tuple[bytes, ...]]
+"""The digests of a table, and of its lane masks."""
+
 
 class Signer:
     def __init__(self, entry: EntryComponent, tables: ClosedTables, lists: VersionLists) -> None:
         self._services = entry.services
         self._sessions = entry.context.sessions
+        self._lane_masks = entry.lane_masks
         self._tables = tables
         self._lists = lists
         table_bytes = len(Table.create_empty(len(tables.shard.members)).data)
@@ -40,12 +45,15 @@ class Signer:
         self._waiting: defaultdict[bytes, dict[int, SnapshotOffer]] = defaultdict(dict)
         """By the session whose close or table the offer awaits, and by proposer."""
         self._offered: defaultdict[bytes, dict[bytes, int]] = defaultdict(dict)
-        """By session: the first proposer of each snapshot, by the hash of its table and lane masks."""
+        """By session: the first proposer of each snapshot, by the hash of its unverified `_SnapshotKey`."""
+        self._signed: defaultdict[bytes, dict[_SnapshotKey, SnapshotSummary]] = defaultdict(dict)
+        """By session. A second proposer usually offers the same snapshots, which need no second proof."""
         tables.listeners.append(self._resume_offers)
 
     def finish_session(self, session_id: bytes) -> None:
         self._waiting.pop(session_id, None)
         self._offered.pop(session_id, None)
+        self._signed.pop(session_id, None)
 
     def handle_offer(self, proposer: int, offer: SnapshotOffer) -> None:
         sessions = offer.sessions
@@ -63,12 +71,9 @@ class Signer:
             self._sign_if_complete(proposer, offer)
 
     def _charge_proposer(self, proposer: int, offer: SnapshotOffer) -> None:
-        for session_id, session in offer.sessions.items():
-            offered = self._offered[session_id]
-            key = compute_digest(
-                "offered snapshot", session.snapshot.digest, offer.lane_mask_digests[session_id]
-            )
-            if key not in offered and Counter(offered.values())[proposer] == MAX_SNAPSHOTS_PER_PROPOSER:
+        for session_id, snapshot_key in _list_snapshot_keys(offer).items():
+            offered, key = self._offered[session_id], compute_digest("offered snapshot", snapshot_key)
+            if key not in offered and countOf(offered.values(), proposer) == MAX_SNAPSHOTS_PER_PROPOSER:
                 raise ProtocolViolationError(
                     f"member {proposer} offered more than {MAX_SNAPSHOTS_PER_PROPOSER} snapshots of a session"
                 )
@@ -80,27 +85,31 @@ class Signer:
             self._services.job_queue.add_job(JOB_PRIORITY, partial(self._sign_if_complete, proposer, offer))
 
     def _sign_if_complete(self, proposer: int, offer: SnapshotOffer) -> None:
-        tables = self._resolve_tables(proposer, offer)
-        if tables is None:
+        if not offer.sessions.keys() <= self._sessions.keys():
             return
-        services, lane_masks = self._services, self._verify_lane_masks(offer)
-        snapshots: dict[bytes, SnapshotSummary] = {}
-        for session_id, table in tables.items():
-            digests = offer.lane_mask_digests[session_id]
-            summary, version_lists = summarize_snapshot(services.roster, offer.shard_index, table, digests)
-            self._lists.store_snapshot(
-                session_id, summary, version_lists, [lane_masks[key] for key in digests]
-            )
-            snapshots[session_id] = summary
+        services, keys = self._services, _list_snapshot_keys(offer)
+        if not all(key in self._signed[session_id] for session_id, key in keys.items()):
+            if (tables := self._resolve_tables(proposer, offer)) is None:
+                return
+            self._store_snapshots(offer, tables)
+        snapshots = {session_id: self._signed[session_id][key] for session_id, key in keys.items()}
         statement = compute_snapshot_statement(services.roster, offer.shard_index, snapshots)
         frame = SnapshotSignature(offer.shard_index, statement, services.identity.sign(statement))
         services.clock.call_when_durable(partial(services.send_frame, proposer, frame))
 
+    def _store_snapshots(self, offer: SnapshotOffer, tables: dict[bytes, Table]) -> None:
+        roster, lane_masks = self._services.roster, self._verify_lane_masks(offer)
+        for session_id, table in tables.items():
+            digests = offer.lane_mask_digests[session_id]
+            if (table.digest, digests) not in self._signed[session_id]:
+                summary, version_lists = summarize_snapshot(roster, offer.shard_index, table, digests)
+                selection = [lane_masks[digest] for digest in digests]
+                self._lists.store_snapshot(session_id, summary, version_lists, selection)
+                self._signed[session_id][table.digest, digests] = summary
+
     def _resolve_tables(self, proposer: int, offer: SnapshotOffer) -> dict[bytes, Table] | None:
-        """Return the verified snapshots. Otherwise make the offer wait, unless a session has finished."""
+        """Return the verified snapshots. Otherwise make the offer wait."""
         sessions, resolvers = offer.sessions, self._tables.resolvers
-        if not sessions.keys() <= self._sessions.keys():
-            return None
         awaited_ids = [session_id for session_id in sessions if session_id not in resolvers]
         if not awaited_ids:
             selected = {session_id: resolvers[session_id] for session_id in sessions}
@@ -130,5 +139,14 @@ class Signer:
                 if scope.masked_shard_index != offer.shard_index or session_id not in scope.session_ids:
                     raise ProtocolViolationError("a lane mask is for another shard or session")
         for lane_mask in lane_masks.values():
-            verify_lane_mask_certificate(roster, lane_mask)
+            session_id = lane_mask.header.scope.session_ids[0]
+            if lane_mask not in (self._lane_masks.find_selection(session_id, offer.shard_index) or ()):
+                verify_lane_mask_certificate(roster, lane_mask)
         return lane_masks
+
+
+def _list_snapshot_keys(offer: SnapshotOffer) -> dict[bytes, _SnapshotKey]:
+    return {
+        session_id: (session.snapshot.digest, offer.lane_mask_digests[session_id])
+        for session_id, session in offer.sessions.items()
+    }

@@ -1,7 +1,10 @@
 """From certified snapshots to the sharings that a holder must add, and the repair of those that it lacks."""
 
 from collections.abc import Callable, Collection, Sequence
-from functools import partial
+from functools import cache, partial
+from itertools import chain, repeat
+
+import numpy as np
 
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.crypto.sharing.commitment import Role
@@ -13,26 +16,37 @@ from peermean.protocol.repair.shares import SharingReference
 from peermean.protocol.snapshot.certificates import SnapshotCertificate
 from peermean.protocol.snapshot.lists import VersionLists
 
-SharingsCallback = Callable[[tuple[SharingId, ...]], None]
+SharingIds = tuple[SharingId, ...]
+SharingsCallback = Callable[[SharingIds], None]
+MAX_INTERNED_ID_COUNT = 2**15
 
 
 class SummandResolver:
-    """Each `certificates` has one per shard, in order. A callback runs once all its shares are readable."""
+    """Each `certificates` has one per shard, in order. A callback runs once all its shares are readable.
+
+    A burst has sessions times entries sharings, so only a missing or dropped one reaches a loop in Python.
+    """
 
     def __init__(self, repair: RepairComponent, lists: VersionLists) -> None:
         self._repair = repair
         self._lists = lists
+        self._intern_id = cache(SharingId)
+        """One entry usually serves many sessions."""
+
+    def clear_cache(self) -> None:
+        self._intern_id.cache_clear()
 
     def prefetch_shares(self, session_id: bytes, certificate: SnapshotCertificate, shard_index: int) -> None:
         """Use the time of the vote to repair a snapshot that the manifest will probably name."""
 
         def handle_list(version_list: bytes) -> None:
-            references = self._list_references(session_id, certificate, shard_index, version_list, ())
+            sharing_ids = self._decode_list(certificate, shard_index, version_list)
+            missing = self._list_missing_versions(session_id, certificate, shard_index, sharing_ids)
+            lane_mask_ids = _list_packed_lane_masks(session_id, certificate, shard_index)
             if shard_index == LANE_MASK_SHARD_INDEX:
-                references += _list_lane_masks(session_id, certificate, Role.UNPACKED_LANE_MASK)
-            for reference in references:
-                if not self._repair.shares.has_share(session_id, reference.sharing_id):
-                    self._repair.shares.fetch_share(session_id, reference, self._list_sources(certificate))
+                lane_mask_ids += _list_lane_masks(session_id, certificate, Role.UNPACKED_LANE_MASK)
+            for reference in missing + self._list_missing_lane_masks(session_id, certificate, lane_mask_ids):
+                self._repair.shares.fetch_share(session_id, reference, self._list_sources(certificate))
 
         self._lists.resolve_list(session_id, certificate, shard_index, handle_list, is_required=False)
 
@@ -45,69 +59,98 @@ class SummandResolver:
         callback: SharingsCallback,
     ) -> None:
         """Resolve the inputs, masks and packed lane masks of the held shard `shard_index`."""
-        resolved: dict[int, list[SharingReference]] = {}
+        version_lists: dict[int, bytes] = {}
 
-        def handle_list(certificate: SnapshotCertificate, version_list: bytes) -> None:
-            resolved[certificate.shard_index] = self._list_references(
-                session_id, certificate, shard_index, version_list, dropped_members
+        def handle_list(home_index: int, version_list: bytes) -> None:
+            version_lists[home_index] = version_list
+            if len(version_lists) < len(certificates):
+                return
+            summands: list[SharingIds] = []
+            missing: list[SharingReference] = []
+            for item in certificates:
+                sharing_ids = self._decode_list(item, shard_index, version_lists[item.shard_index])
+                references = self._list_missing_versions(session_id, item, shard_index, sharing_ids)
+                missing += [reference for reference in references if reference.owner not in dropped_members]
+                if dropped_members:
+                    owners = item.list_owners(self._repair.services.roster, session_id, shard_index)
+                    pairs = zip(owners, sharing_ids, strict=True)
+                    sharing_ids = tuple(key for owner, key in pairs if owner not in dropped_members)
+                lane_mask_ids = _list_packed_lane_masks(session_id, item, shard_index)
+                missing += self._list_missing_lane_masks(session_id, item, lane_mask_ids)
+                summands += sharing_ids, lane_mask_ids
+            self._require_shares(
+                session_id, certificates, missing, partial(callback, tuple(chain(*summands)))
             )
-            if len(resolved) == len(certificates):
-                references = [reference for index in sorted(resolved) for reference in resolved[index]]
-                self._require_shares(session_id, certificates, references, callback)
 
         for certificate in certificates:
-            self._lists.resolve_list(session_id, certificate, shard_index, partial(handle_list, certificate))
+            on_list = partial(handle_list, certificate.shard_index)
+            self._lists.resolve_list(session_id, certificate, shard_index, on_list)
 
     def require_lane_masks(
         self, session_id: bytes, certificates: Sequence[SnapshotCertificate], callback: SharingsCallback
     ) -> None:
         """Resolve the unpacked lane masks of all shards."""
-        references = [
-            reference
-            for certificate in certificates
-            for reference in _list_lane_masks(session_id, certificate, Role.UNPACKED_LANE_MASK)
-        ]
-        self._require_shares(session_id, certificates, references, callback)
+        sharing_ids: SharingIds = ()
+        missing: list[SharingReference] = []
+        for certificate in certificates:
+            lane_mask_ids = _list_lane_masks(session_id, certificate, Role.UNPACKED_LANE_MASK)
+            missing += self._list_missing_lane_masks(session_id, certificate, lane_mask_ids)
+            sharing_ids += lane_mask_ids
+        self._require_shares(session_id, certificates, missing, partial(callback, sharing_ids))
 
     def _require_shares(
         self,
         session_id: bytes,
         certificates: Sequence[SnapshotCertificate],
-        references: list[SharingReference],
-        callback: SharingsCallback,
+        missing: list[SharingReference],
+        on_complete: Callable[[], None],
     ) -> None:
-        on_complete = partial(callback, tuple(reference.sharing_id for reference in references))
-        sources = list(map(self._list_sources, certificates))
-        self._repair.shares.require_shares(session_id, references, sources, on_complete)
+        self._repair.shares.require_shares(
+            session_id, missing, lambda index: self._list_sources(certificates[index]), on_complete
+        )
 
     def _list_sources(self, certificate: SnapshotCertificate) -> list[int]:
         return self._repair.exchange.rotate_sources(list_signers(certificate.signatures))
 
-    def _list_references(
-        self,
-        session_id: bytes,
-        certificate: SnapshotCertificate,
-        shard_index: int,
-        version_list: bytes,
-        dropped_members: Collection[int],
-    ) -> list[SharingReference]:
+    def _decode_list(
+        self, certificate: SnapshotCertificate, shard_index: int, version_list: bytes
+    ) -> SharingIds:
+        if self._intern_id.cache_info().currsize > MAX_INTERNED_ID_COUNT:
+            self.clear_cache()
         role = Role.INPUT if shard_index == certificate.shard_index else Role.MASK
+        digests = np.frombuffer(version_list, f"V{DIGEST_SIZE}").tolist()
+        return tuple(map(self._intern_id, digests, repeat(role)))
+
+    def _list_missing_versions(
+        self, session_id: bytes, certificate: SnapshotCertificate, shard_index: int, sharing_ids: SharingIds
+    ) -> list[SharingReference]:
+        """`sharing_ids` is the whole list of `certificate` for `shard_index`."""
+        missing_ids = self._repair.shares.find_missing_shares(session_id, sharing_ids)
+        if not missing_ids:
+            return []
         owners = certificate.list_owners(self._repair.services.roster, session_id, shard_index)
-        digests = [
-            version_list[start : start + DIGEST_SIZE] for start in range(0, len(version_list), DIGEST_SIZE)
+        return [
+            SharingReference(sharing_id, certificate.shard_index, owner)
+            for owner, sharing_id in zip(owners, sharing_ids, strict=True)
+            if sharing_id in missing_ids
         ]
-        references = [
-            SharingReference(SharingId(digest, role), certificate.shard_index, owner)
-            for owner, digest in zip(owners, digests, strict=True)
-            if owner not in dropped_members
+
+    def _list_missing_lane_masks(
+        self, session_id: bytes, certificate: SnapshotCertificate, sharing_ids: SharingIds
+    ) -> list[SharingReference]:
+        return [
+            SharingReference(sharing_id, certificate.shard_index)
+            for sharing_id in sharing_ids
+            if not self._repair.shares.has_share(session_id, sharing_id)
         ]
-        if role is Role.INPUT:
-            references += _list_lane_masks(session_id, certificate, Role.PACKED_LANE_MASK)
-        return references
 
 
-def _list_lane_masks(
-    session_id: bytes, certificate: SnapshotCertificate, role: Role
-) -> list[SharingReference]:
-    digests = certificate.snapshots[session_id].lane_mask_digests
-    return [SharingReference(SharingId(digest, role), certificate.shard_index) for digest in digests]
+def _list_lane_masks(session_id: bytes, certificate: SnapshotCertificate, role: Role) -> SharingIds:
+    return tuple(SharingId(digest, role) for digest in certificate.snapshots[session_id].lane_mask_digests)
+
+
+def _list_packed_lane_masks(
+    session_id: bytes, certificate: SnapshotCertificate, shard_index: int
+) -> SharingIds:
+    is_home = shard_index == certificate.shard_index
+    return _list_lane_masks(session_id, certificate, Role.PACKED_LANE_MASK) if is_home else ()
