@@ -100,7 +100,7 @@ class Run:
             "cpu_seconds": cpu_seconds.total(),
             "counters": sum(counters.values(), Counter()),
             "memory_samples": self._memory_samples,
-            "rejections": self._submissions.rejections,
+            "rejections": self._submissions.count_rejections(self._honest_nodes, self._pauses),
             "batch_acknowledgements": self._submissions.list_latencies(
                 self._honest_nodes, self._pauses, False
             ),

@@ -2,7 +2,9 @@
 
 import argparse
 import asyncio
+import json
 import random
+import re
 import time
 from collections import Counter, defaultdict
 from collections.abc import Collection
@@ -20,6 +22,7 @@ RUSH_MEMBER_SHARE = 0.8
 FIRST_SUBMISSION_SHARE = 0.25
 """Of the rush. The other requests are corrections."""
 POLL_SECONDS = 0.1
+_SESSION_ID_PATTERN = re.compile("[0-9a-f]{64}")
 
 
 class RushRequest(NamedTuple):
@@ -33,6 +36,14 @@ class RushRequest(NamedTuple):
 class Acknowledgement(NamedTuple):
     member: int
     is_rush: bool
+    sent_at: float
+    received_at: float
+
+
+class Rejection(NamedTuple):
+    member: int
+    status: int
+    message: str
     sent_at: float
     received_at: float
 
@@ -56,8 +67,8 @@ def plan_rush(options: argparse.Namespace, members: list[int], seed: str) -> lis
 class Submissions:
     def __init__(self, requests: NodeRequests) -> None:
         self.acknowledgements: list[Acknowledgement] = []
-        self.rejections: Counter[int] = Counter()
-        """By HTTP status. A 503 is counted and repeated."""
+        self.rejections: list[Rejection] = []
+        """A request is repeated after each 503."""
         self._requests = requests
         self._locks: defaultdict[tuple[int, str], asyncio.Lock] = defaultdict(asyncio.Lock)
         self._request_counts: Counter[tuple[int, str]] = Counter()
@@ -69,17 +80,13 @@ class Submissions:
             revision = self._request_counts[key]
             self._request_counts[key] += 1
             body, sent_at = revise_market(session.market, revision).get_csv(member), time.time()
-            path = f"/v1/sessions/{session.session_id}/input"
-            while (status := (await self._requests.request(member, "PUT", path, body, (404,)))[0]) == 503:
-                self.rejections[status] += 1
+            while (status := await self._put_input(session, member, body)) == 503:
                 session.revisions[member].add(revision)  # A pending request may count.
                 await asyncio.sleep(RETRY_SECONDS)
             if status == 200:
                 session.submitters.add(member)
                 session.revisions[member] = {revision}
                 self.acknowledgements.append(Acknowledgement(member, is_rush, sent_at, time.time()))
-            else:
-                self.rejections[status] += 1
 
     async def submit_together(
         self,
@@ -111,3 +118,24 @@ class Submissions:
             and item.member in members
             and item.member not in find_paused_nodes(pauses, item.sent_at, item.received_at)
         ]
+
+    def count_rejections(self, honest_members: Collection[int], pauses: list[Pause]) -> Counter[str]:
+        """Count by status and by the node's condition. Only those of running nodes have their message."""
+        counts: Counter[str] = Counter()
+        for item in self.rejections:
+            if item.member not in honest_members:
+                counts[f"{item.status} cheater"] += 1
+            elif item.member in find_paused_nodes(pauses, item.sent_at, item.received_at):
+                counts[f"{item.status} paused"] += 1
+            else:
+                counts[f"{item.status} running: {_SESSION_ID_PATTERN.sub('ID', item.message)}"] += 1
+        return counts
+
+    async def _put_input(self, session: BenchmarkSession, member: int, body: bytes) -> int:
+        """Return the HTTP status, and record a rejection."""
+        path, sent_at = f"/v1/sessions/{session.session_id}/input", time.time()
+        status, content = await self._requests.request(member, "PUT", path, body, (404,))
+        if status != 200:
+            message = json.loads(content)["error"]
+            self.rejections.append(Rejection(member, status, message, sent_at, time.time()))
+        return status
