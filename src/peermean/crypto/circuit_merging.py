@@ -13,19 +13,20 @@ different offsets, keeps its own blocks.
 """
 
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from itertools import accumulate, pairwise
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
 from peermean.crypto.circuit import Circuit, Witness
 from peermean.crypto.constraint_system import PADDING_SOURCE, BlockDefinition
+from peermean.crypto.hashing import compute_digest
 
 
 class _Component(NamedTuple):
-    source_index: int
     blocks: dict[int, BlockDefinition]
     """By index in the source."""
     regions: dict[int, int]
@@ -35,18 +36,23 @@ class _Component(NamedTuple):
     def lane_count(self) -> int:
         return max(block.lane_count for block in self.blocks.values())
 
-    def describe_structure(self, constraint_keys: Mapping[int, int | None]) -> Hashable:
-        """Return everything but the lane counts and the offsets."""
+    def compute_structure_digest(self) -> bytes:
+        """Cover everything but the lane counts and the offsets."""
         offsets = list(self.regions)
-        return tuple(
+        structure = [
             (
                 block.variable_count,
-                constraint_keys[id(block.constraints)],
-                tuple((offsets.index(offset), *output.terms.items()) for offset, output in block.outputs),
-                tuple(block.derived_variables.items()),
+                [list(constraint.terms.items()) for constraint in block.constraints],
+                [(offsets.index(offset), *output.terms.items()) for offset, output in block.outputs],
+                list(block.derived_variables.items()),
             )
             for block in self.blocks.values()
-        )
+        ]
+        return compute_digest("circuit structure", structure)
+
+
+_cached_components: WeakKeyDictionary[Circuit, list[tuple[bytes, _Component]] | None] = WeakKeyDictionary()
+"""The results of `_analyze_source`. A holder merges the same sources for each distinct batch."""
 
 
 class MergedCircuit:
@@ -100,14 +106,14 @@ class MergedCircuit:
         self._add_range(source_index, 0, self._length, source.blinding_offset)
         self._length += self._align_length(source.blinding_offset)
 
-    def _append_components(self, components: list[_Component]) -> None:
-        """Concatenate `components`, which have one structure. A shorter block gets padding lanes."""
-        lane_counts = (self._align_length(component.lane_count) for component in components)
+    def _append_components(self, components: list[tuple[int, _Component]]) -> None:
+        """Concatenate `components` of one structure, each with its source. A shorter block is padded."""
+        lane_counts = (self._align_length(component.lane_count) for _, component in components)
         *starts, lane_count = accumulate(lane_counts, initial=0)
-        first = components[0]
+        _, first = components[0]
         offsets = {offset: self._length + index * lane_count for index, offset in enumerate(first.regions)}
         lane_sources = np.full((len(first.blocks), lane_count), PADDING_SOURCE, np.int16)
-        for (source_index, blocks, regions), start in zip(components, starts, strict=True):
+        for (source_index, (blocks, regions)), start in zip(components, starts, strict=True):
             for rank, (index, block) in enumerate(blocks.items()):
                 self._lane_starts[source_index][index] = (len(self._blocks) + rank, start)
                 lane_sources[rank, start : start + block.lane_count] = source_index
@@ -125,40 +131,30 @@ class MergedCircuit:
 
 def _group_components(
     sources: Sequence[Circuit], is_rearranged: bool
-) -> tuple[list[int], list[list[_Component]]]:
+) -> tuple[list[int], list[list[tuple[int, _Component]]]]:
     """Return the indexes of the sources that keep their blocks, and the others' components by structure."""
     unmerged_indexes = []
-    groups: defaultdict[Hashable, list[_Component]] = defaultdict(list)
-    constraint_keys = _number_constraint_lists(sources) if is_rearranged else {}
+    groups: defaultdict[bytes, list[tuple[int, _Component]]] = defaultdict(list)
     for index, source in enumerate(sources):
-        if is_rearranged and _is_mergeable(source, constraint_keys):
-            for component in _find_components(index, source):
-                groups[component.describe_structure(constraint_keys)].append(component)
+        if is_rearranged and source not in _cached_components:
+            _cached_components[source] = _analyze_source(source)
+        if is_rearranged and (components := _cached_components[source]) is not None:
+            for structure_digest, component in components:
+                groups[structure_digest].append((index, component))
         else:
             unmerged_indexes.append(index)
     return unmerged_indexes, list(groups.values())
 
 
-def _number_constraint_lists(sources: Sequence[Circuit]) -> dict[int, int | None]:
-    """Map the `id` of each block's constraints to a number that equal lists share.
-
-    A list with per-lane constants gets None. Most blocks share their list, so each is read only once.
-    """
-    lists = {id(block.constraints): block.constraints for source in sources for block in source.blocks}
-    numbers: dict[object, int] = {}
-    keys: dict[int, int | None] = dict.fromkeys(lists)
-    for list_id, constraints in lists.items():
-        terms = tuple(tuple(constraint.terms.items()) for constraint in constraints)
-        if all(isinstance(coefficient, int) for items in terms for _, coefficient in items):
-            keys[list_id] = numbers.setdefault(terms, len(numbers))
-    return keys
-
-
-def _is_mergeable(source: Circuit, constraint_keys: Mapping[int, int | None]) -> bool:
+def _analyze_source(source: Circuit) -> list[tuple[bytes, _Component]] | None:
+    """Return each component after its structure digest, or None if `source` must keep its blocks."""
     regions = sorted(_list_regions(source.blocks).items())
-    return all(start + length <= stop for (start, length), (stop, _) in pairwise(regions)) and all(
-        constraint_keys[id(block.constraints)] is not None for block in source.blocks
-    )
+    has_overlap = any(start + length > stop for (start, length), (stop, _) in pairwise(regions))
+    constraints = (constraint for block in source.blocks for constraint in block.constraints)
+    coefficients = (value for constraint in constraints for value in constraint.terms.values())
+    if has_overlap or not all(isinstance(value, int) for value in coefficients):
+        return None
+    return [(component.compute_structure_digest(), component) for component in _find_components(source)]
 
 
 def _list_regions(blocks: Iterable[BlockDefinition]) -> dict[int, int]:
@@ -169,12 +165,12 @@ def _list_regions(blocks: Iterable[BlockDefinition]) -> dict[int, int]:
     return lengths
 
 
-def _find_components(source_index: int, source: Circuit) -> list[_Component]:
+def _find_components(source: Circuit) -> list[_Component]:
     components: list[_Component] = []
     for index, block in enumerate(source.blocks):
         blocks, offsets = {index: block}, {offset for offset, _ in block.outputs}
         for linked in [component for component in components if offsets & component.regions.keys()]:
             blocks = linked.blocks | blocks
         components = [component for component in components if not offsets & component.regions.keys()]
-        components.append(_Component(source_index, blocks, _list_regions(blocks.values())))
+        components.append(_Component(blocks, _list_regions(blocks.values())))
     return components

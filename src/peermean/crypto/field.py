@@ -5,6 +5,7 @@ arguments.
 """
 
 from collections.abc import Iterable, Sequence
+from itertools import accumulate
 
 import numpy as np
 from numpy import uint64
@@ -18,6 +19,7 @@ from peermean.crypto.batch_hashing import (
     decode_key,
 )
 from peermean.crypto.modular import (
+    INPUT_INDEXES,
     INPUT_MATRIX,
     INPUT_VECTOR,
     INTEGER,
@@ -108,8 +110,20 @@ def expand_seed(seed: bytes, length: int) -> FieldVector:
 
 def expand_seeds(seeds: Sequence[bytes], length: int) -> FieldMatrix:
     """Return a row with `expand_seed(seed, length)` for each of `seeds`."""
-    keys = np.frombuffer(b"".join(seeds), _WIRE_TYPE).reshape(len(seeds), KEY_WORD_COUNT)
-    return _sample_rows(keys, length)
+    return expand_segments(seeds, np.arange(len(seeds) + 1) * length).reshape(len(seeds), length)
+
+
+def compute_bounds(lengths: Iterable[int]) -> NDArray[np.intp]:
+    """Return the start of each of consecutive segments with `lengths`, and then the end of the last."""
+    return np.array([0, *accumulate(lengths)], np.intp)
+
+
+def expand_segments(seeds: Sequence[bytes], bounds: NDArray[np.intp]) -> FieldVector:
+    """Return a vector with the expansion of seed i from `bounds[i]` to `bounds[i + 1]`."""
+    keys = np.frombuffer(b"".join(seeds), _WIRE_TYPE).reshape(len(bounds) - 1, KEY_WORD_COUNT)
+    elements = np.empty(bounds[-1] + PACK_SIZE, np.uint32)
+    _sample_segments(elements, bounds, keys)
+    return elements[:-PACK_SIZE]
 
 
 def encode_vector(vector: FieldVector) -> bytes:
@@ -164,9 +178,7 @@ def _sample_elements(elements: FieldVector, length: int, key: FieldVector) -> No
                 filled_count += store_words_below(elements, filled_count, candidates, MODULUS)
 
 
-@compile_kernel(INPUT_MATRIX, INTEGER)
-def _sample_rows(keys: FieldMatrix, length: int) -> FieldMatrix:
-    elements = np.empty(len(keys) * length + PACK_SIZE, np.uint32)
-    for row in range(len(keys)):
-        _sample_elements(elements[row * length :], length, keys[row])
-    return elements[: len(keys) * length].reshape(len(keys), length)
+@compile_kernel(VECTOR, INPUT_INDEXES, INPUT_MATRIX)
+def _sample_segments(elements: FieldVector, bounds: NDArray[np.intp], keys: FieldMatrix) -> None:
+    for index in range(len(keys)):
+        _sample_elements(elements[bounds[index] :], bounds[index + 1] - bounds[index], keys[index])

@@ -15,8 +15,11 @@ The coefficients are a tensor product at every offset and row length: z^(offset 
 z^offset * z^i. The range proof relies on that to fingerprint rows that start at any output position.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 from blake3 import blake3
+from numpy.typing import NDArray
 
 from peermean.crypto.extension import (
     EXTENSION_DEGREE,
@@ -26,9 +29,11 @@ from peermean.crypto.extension import (
 from peermean.crypto.field import FieldMatrix, FieldVector
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.modular import (
+    INPUT_INDEXES,
     INPUT_MATRIX,
     INPUT_VECTOR,
     INTEGER,
+    MATRIX,
     MODULUS,
     MONTGOMERY_RADIX,
     add_elements,
@@ -85,6 +90,25 @@ def precompute_powers(point: FieldVector, typical_length: int) -> FieldMatrix:
 def compute_point_fingerprints(matrix: FieldMatrix, powers: FieldMatrix) -> FieldMatrix:
     """Return the fingerprint of each row of `matrix`, as a row of 4 coordinates."""
     return _evaluate_rows(np.ascontiguousarray(matrix), powers)
+
+
+def compute_segment_fingerprints(
+    matrix: FieldMatrix, bounds: NDArray[np.intp], seeds: Sequence[bytes]
+) -> NDArray[np.uint32]:
+    """Return the fingerprints by row of `matrix`, segment, point of one of `seeds`, and coordinate.
+
+    Segment i has the columns from `bounds[i]` to `bounds[i + 1]`.
+    """
+    digests = b"".join([blake3(seed, key=_POINT_KEY).digest() for seed in seeds])
+    fingerprints = np.empty((len(matrix), len(bounds) - 1, len(seeds), FINGERPRINT_LENGTH), np.uint32)
+    _evaluate_segments(
+        fingerprints.reshape(-1, FINGERPRINT_LENGTH),
+        np.ascontiguousarray(matrix),
+        bounds,
+        np.frombuffer(digests, "<u4").reshape(len(seeds), -1),
+        _choose_row_length(matrix.shape[1] // (len(bounds) - 1)),
+    )
+    return fingerprints
 
 
 def _hash_seed(seed: bytes) -> FieldVector:
@@ -147,3 +171,16 @@ def _evaluate_rows(matrix: FieldMatrix, powers: FieldMatrix) -> FieldMatrix:
     for row_index in range(len(matrix)):
         fingerprints[row_index] = _evaluate_vector(matrix[row_index], powers)
     return fingerprints
+
+
+@compile_kernel(MATRIX, INPUT_MATRIX, INPUT_INDEXES, INPUT_MATRIX, INTEGER)
+def _evaluate_segments(
+    output: FieldMatrix, matrix: FieldMatrix, bounds: NDArray[np.intp], digests: FieldMatrix, row_length: int
+) -> None:
+    segment_count, point_count = len(bounds) - 1, len(digests)
+    for point in range(point_count):
+        powers = _compute_powers(digests[point], row_length)
+        for row in range(len(matrix)):
+            for index in range(segment_count):
+                fingerprint = _evaluate_vector(matrix[row][bounds[index] : bounds[index + 1]], powers)
+                output[(row * segment_count + index) * point_count + point] = fingerprint

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from peermean.crypto.field import (
     FieldMatrix,
     FieldVector,
+    compute_bounds,
     encode_vector,
     expand_seed,
     expand_seeds,
@@ -59,7 +60,9 @@ class Dealer:
         root, self.offsets = commit_offsets(parts, self._prekeys)
         commitment = Commitment(key.public_key, self._stream_indexes, root)
         points = derive_binding_points(context, commitment)
-        fingerprints = np.hstack([compute_binding_fingerprints(basis, points) for basis in self._bases])
+        fingerprints = compute_binding_fingerprints(
+            np.hstack(self._bases), points, compute_bounds(context.column_counts)
+        )
         commitment = replace(commitment, binding_fingerprints=encode_vector(fingerprints))
         self.digest = commitment.compute_digest(context)
         self.commitment = replace(commitment, possession_proof=key.prove_possession(self.digest))

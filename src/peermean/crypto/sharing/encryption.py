@@ -1,14 +1,16 @@
-"""Encryption of mask seeds, offsets and stream seeds between two ephemeral keys.
+"""Authenticated encryption of mask seeds, offsets, stream seeds and shares.
 
-Once both keys are deleted, no key file decrypts a recorded message. The caller authenticates the public keys.
-AES-SIV needs no nonce, so a retry or a restored disk cannot repeat one.
+Once two ephemeral keys are deleted, no key file decrypts their messages. The caller authenticates the public
+keys. AES-SIV needs no nonce. AES-GCM is 8 times as fast, for a caller that can keep its nonces distinct.
 """
 
 from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM, AESSIV
 
 from peermean.crypto.hashing import compute_digest
 from peermean.decoding import ProtocolViolationError
+
+NONCE_SIZE = 12
 
 
 def encrypt_message(shared_secret: bytes, subject: bytes, plaintext: bytes) -> bytes:
@@ -19,6 +21,20 @@ def encrypt_message(shared_secret: bytes, subject: bytes, plaintext: bytes) -> b
 def decrypt_message(shared_secret: bytes, subject: bytes, ciphertext: bytes) -> bytes:
     try:
         return _create_cipher(shared_secret, subject).decrypt(ciphertext, None)
+    except InvalidTag as error:
+        raise ProtocolViolationError("ciphertext has an invalid tag") from error
+
+
+def encrypt_with_nonce(key: bytes, nonce: bytes, plaintext: bytes) -> bytes:
+    """Add 16 bytes. Nobody may obtain two different ciphertexts for one `key` and `nonce`."""
+    return AESGCM(key).encrypt(nonce, plaintext, None)
+
+
+def decrypt_with_nonce(key: bytes, nonce: bytes, ciphertext: bytes) -> bytes:
+    if len(nonce) != NONCE_SIZE:
+        raise ProtocolViolationError(f"nonce has {len(nonce)} bytes, expected {NONCE_SIZE}")
+    try:
+        return AESGCM(key).decrypt(nonce, ciphertext, None)
     except InvalidTag as error:
         raise ProtocolViolationError("ciphertext has an invalid tag") from error
 

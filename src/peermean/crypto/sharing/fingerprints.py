@@ -13,12 +13,14 @@ from functools import cached_property
 from itertools import count
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peermean.crypto.extension import evaluate_extension_polynomial, raise_extension_element
-from peermean.crypto.field import FieldMatrix, FieldVector
+from peermean.crypto.field import FieldMatrix, FieldVector, compute_bounds
 from peermean.crypto.fingerprint import (
     FINGERPRINT_LENGTH,
     compute_point_fingerprints,
+    compute_segment_fingerprints,
     derive_point,
     precompute_powers,
 )
@@ -93,14 +95,13 @@ class Sharing:
 
         The points are public, so this is sound only for a stream plus a committed offset.
         """
-        points = derive_binding_points(self.context, self.commitment)
-        expected = self.interpolate_fingerprint(self._fingerprints, share_index).reshape(
-            -1, BINDING_COLUMN_COUNT
+        expected = self.interpolate_fingerprint(self._fingerprints, share_index)
+        actual = compute_binding_fingerprints(
+            np.concatenate(list(parts.values()))[np.newaxis],
+            derive_binding_points(self.context, self.commitment),
+            compute_bounds(map(len, parts.values())),
         )
-        return all(
-            compute_binding_fingerprints(part[np.newaxis], points).tobytes() == expected[index].tobytes()
-            for index, part in parts.items()
-        )
+        return actual.tobytes() == expected.reshape(-1, BINDING_COLUMN_COUNT)[list(parts)].tobytes()
 
     def decode_joint_fingerprints(self, statement: Statement, data: bytes) -> FieldMatrix:
         """Return a fingerprint for each row of the basis, if `statement` fixes this sharing."""
@@ -114,15 +115,18 @@ class Sharing:
         return interpolate_rows(points, basis_fingerprints, [share_index]).ravel()
 
 
-def derive_binding_points(context: SharingContext, commitment: Commitment) -> list[FieldMatrix]:
-    """Return the precomputed powers of each binding point."""
+def derive_binding_points(context: SharingContext, commitment: Commitment) -> list[bytes]:
+    """Return the seed of each binding point."""
     seed = commitment.compute_point_seed(context)
-    points = [derive_point(seed + bytes([index])) for index in range(BINDING_POINT_COUNT)]
-    return [precompute_powers(point, max(context.column_counts)) for point in points]
+    return [seed + bytes([index]) for index in range(BINDING_POINT_COUNT)]
 
 
-def compute_binding_fingerprints(rows: FieldMatrix, points: list[FieldMatrix]) -> FieldMatrix:
-    return np.concatenate([compute_point_fingerprints(rows, powers) for powers in points], axis=1)
+def compute_binding_fingerprints(
+    rows: FieldMatrix, points: list[bytes], bounds: NDArray[np.intp] | None = None
+) -> FieldMatrix:
+    """Return 8 columns per session. `bounds` separates the sessions' columns, if `rows` has several."""
+    bounds = compute_bounds([rows.shape[1]]) if bounds is None else bounds
+    return compute_segment_fingerprints(rows, bounds, points).reshape(len(rows), -1)
 
 
 def _raise_point(seed: bytes, exponent: int) -> FieldVector:

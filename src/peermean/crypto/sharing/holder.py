@@ -7,10 +7,11 @@ A holder stores the commitment, its seeds and its offset, since `fraud.disclose_
 """
 
 from collections.abc import Collection, Mapping, Sequence
+from itertools import pairwise
 
 import numpy as np
 
-from peermean.crypto.field import FieldVector, add_vectors, expand_seed
+from peermean.crypto.field import FieldVector, add_vectors, compute_bounds, expand_segments
 from peermean.crypto.sharing.fingerprints import Sharing, Statement
 from peermean.crypto.sharing.key_exchange import ExchangeKey
 from peermean.crypto.sharing.layout import BatchCircuit, count_blinding_columns
@@ -74,10 +75,12 @@ def derive_holder_seeds(
 def expand_parts(sharing: Sharing, share_index: int, seeds: Mapping[int, bytes], offset: Offset) -> Share:
     """Return the stream plus the committed offset for each session index in `seeds`, with its blinding."""
     offsets = decode_offset(sharing.context, sharing.commitment, share_index, offset, seeds)
-    streams = {
-        index: expand_seed(seed, sharing.context.column_counts[index]) for index, seed in seeds.items()
-    }
-    return streams | {index: add_vectors(streams[index], values) for index, values in offsets.items()}
+    bounds = compute_bounds(map(sharing.context.column_counts.__getitem__, seeds))
+    elements = expand_segments(list(seeds.values()), bounds)
+    if offsets is not None:
+        elements = add_vectors(elements, offsets)
+    ranges = pairwise(bounds.tolist())
+    return {index: elements[start:stop] for index, (start, stop) in zip(seeds, ranges, strict=True)}
 
 
 def drop_blinding(sharing: Sharing, parts: Share) -> Share:

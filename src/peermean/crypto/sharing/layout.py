@@ -18,8 +18,9 @@ from numpy.typing import NDArray
 
 from peermean.crypto.circuit import BLINDING_LENGTH, Circuit
 from peermean.crypto.circuit_merging import MergedCircuit
-from peermean.crypto.field import FieldMatrix, FieldVector, decode_vector
+from peermean.crypto.field import FieldMatrix, FieldVector, compute_bounds, decode_vector
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
+from peermean.crypto.modular import INPUT_INDEXES, INPUT_MATRIX, INTEGER, MATRIX, compile_kernel
 from peermean.crypto.sharing.parameters import ROW_COUNT
 from peermean.decoding import ProtocolViolationError
 
@@ -76,6 +77,10 @@ class BatchCircuit:
             for regions in self._regions
         ]
         self._joint_ranges[0].append((self.circuit.blinding_offset, self.circuit.output_length))
+        self._range_table = np.array(
+            [(index, *item) for index, ranges in enumerate(self._joint_ranges) for item in ranges], np.intp
+        )
+        """The session index, start and stop of each of `_joint_ranges`."""
 
     def list_source_positions(self, session_index: int) -> NDArray[np.intp]:
         """Return each aligned element's position in the session's own vector, or `PADDING_POSITION`."""
@@ -102,10 +107,27 @@ class BatchCircuit:
 
     def join_parts(self, parts: Sequence[FieldMatrix], row_count: int) -> FieldMatrix:
         """Arrange the columns of every session's part as those of the joint vector."""
+        if len(parts) != len(self.aligned_lengths):
+            raise ValueError(f"got {len(parts)} parts, expected {len(self.aligned_lengths)}")
         joint = np.zeros((len(parts[0]), self.circuit.output_length // row_count), np.uint32)
-        for part, ranges in zip(parts, self._joint_ranges, strict=True):
-            part_stop = 0
-            for start, stop in ranges:
-                part_start, part_stop = part_stop, part_stop + (stop - start) // row_count
-                joint[:, start // row_count : stop // row_count] = part[:, part_start:part_stop]
+        bounds = compute_bounds(part.shape[1] for part in parts)
+        columns = np.ascontiguousarray(np.concatenate(parts, axis=1))
+        _copy_ranges(joint, columns, bounds, self._range_table, row_count)
         return joint
+
+
+@compile_kernel(MATRIX, INPUT_MATRIX, INPUT_INDEXES, INPUT_INDEXES.copy(ndim=2), INTEGER)
+def _copy_ranges(
+    joint: FieldMatrix, parts: FieldMatrix, bounds: NDArray[np.intp], table: NDArray[np.intp], row_count: int
+) -> None:
+    """Fill each range of `table` from the next columns of its session, which `bounds` locates in `parts`."""
+    next_columns = bounds.copy()
+    for session_index, start, stop in table:
+        column, length = next_columns[session_index], (stop - start) // row_count
+        if column + length > bounds[session_index + 1]:
+            raise ValueError("a part is shorter than the aligned vector of its session")
+        next_columns[session_index] += length
+        for row in range(len(joint)):
+            source, target = parts[row, column:], joint[row, start // row_count :]
+            for index in range(length):
+                target[index] = source[index]

@@ -29,7 +29,7 @@ def sum_shares(added: Sequence[FieldVector], subtracted: Sequence[FieldVector] =
     total = np.zeros(len((added or subtracted)[0]), np.uint32)
     for sign, shares in ((1, added), (-1, subtracted)):
         for share in shares:
-            _accumulate_share(total, share, sign)
+            accumulate_share(total, share, sign)
     return total
 
 
@@ -76,7 +76,8 @@ class ShareDecoder:
 
 
 @compile_kernel(VECTOR, INPUT_VECTOR, INTEGER)
-def _accumulate_share(total: FieldVector, share: FieldVector, sign: int) -> None:
+def accumulate_share(total: FieldVector, share: FieldVector, sign: int) -> None:
+    """Add `share` to `total` in place, or subtract it if `sign` is negative."""
     if len(share) != len(total):
         raise ValueError("all shares must have the same length")
     for index in range(len(total)):

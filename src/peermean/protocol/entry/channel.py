@@ -1,8 +1,10 @@
 """Frames under ephemeral keys, so that no key file decrypts a recorded offset or seed.
 
-A process has one X25519 key, only in memory. The link authenticates the public keys.
+A process has one X25519 key, only in memory. The link authenticates the public keys. Each direction has
+its own cipher key, and the nonce counts all encrypted frames of the sender's key.
 """
 
+import itertools
 import operator
 from collections import Counter
 from functools import reduce
@@ -10,7 +12,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from peermean.crypto.sharing.encryption import decrypt_message, encrypt_message
+from peermean.crypto.hashing import compute_digest
+from peermean.crypto.sharing.encryption import NONCE_SIZE, decrypt_with_nonce, encrypt_with_nonce
 from peermean.crypto.sharing.key_exchange import KEY_SIZE, ExchangeKey
 from peermean.decoding import decode_peer_data
 from peermean.protocol.components.component import FrameHandler, FrameHandlers
@@ -24,7 +27,8 @@ QUEUE_TIMEOUT_SECONDS = 30.0
 
 class _PeerKey(NamedTuple):
     state: ChannelState
-    shared_secret: bytes
+    send_key: bytes
+    receive_key: bytes
 
 
 class _Queue(NamedTuple):
@@ -38,6 +42,7 @@ class EncryptedChannel:
         """Per peer. While its count is unchanged, no frame to or from it is lost, so none is sent again."""
         self._services = services
         self._key = ExchangeKey(services.host.generate_random_bytes(KEY_SIZE))
+        self._frame_numbers = itertools.count()
         self._link_loss_counts: Counter[int] = Counter()
         self._peer_keys: dict[int, _PeerKey] = {}
         self._queues: dict[int, _Queue] = {}
@@ -62,9 +67,10 @@ class EncryptedChannel:
     def send_encrypted(self, peer: int, frame: BaseFrame) -> None:
         """Send `frame` at most once, as soon as the key of `peer` is known."""
         if peer_key := self._peer_keys.get(peer):
-            ciphertext = encrypt_message(peer_key.shared_secret, self._key.public_key, encode(frame))
+            nonce = next(self._frame_numbers).to_bytes(NONCE_SIZE)
+            ciphertext = encrypt_with_nonce(peer_key.send_key, nonce, encode(frame))
             self._services.counters[f"encrypted_bytes_{type(frame).__name__}"] += len(ciphertext)
-            envelope = Encrypted(self._get_own_state(peer), peer_key.state.public_key, ciphertext)
+            envelope = Encrypted(self._get_own_state(peer), peer_key.state.public_key, nonce, ciphertext)
             self._services.send_frame(peer, envelope)
         else:
             if peer in self._queues and len(self._queues[peer].frames) == MAX_QUEUED_FRAMES_PER_PEER:
@@ -78,11 +84,11 @@ class EncryptedChannel:
         self._learn_key(peer, offer.sender_state)
 
     def handle_encrypted(self, peer: int, envelope: Encrypted) -> None:
-        shared_secret = self._learn_key(peer, envelope.sender_state)
+        peer_key = self._learn_key(peer, envelope.sender_state)
         if envelope.recipient_key != self._key.public_key:
             self.offer_key(peer)  # The frame was for an earlier process.
             return
-        plaintext = decrypt_message(shared_secret, envelope.sender_state.public_key, envelope.ciphertext)
+        plaintext = decrypt_with_nonce(peer_key.receive_key, envelope.nonce, envelope.ciphertext)
         frame = decode_peer_data(plaintext, self._decoder, "encrypted frame")
         self._handlers[type(frame)](peer, frame)
 
@@ -100,13 +106,15 @@ class EncryptedChannel:
     def _get_own_state(self, peer: int) -> ChannelState:
         return ChannelState(self._key.public_key, self._link_loss_counts[peer])
 
-    def _learn_key(self, peer: int, state: ChannelState) -> bytes:
-        """Return the secret shared with `state.public_key`."""
+    def _learn_key(self, peer: int, state: ChannelState) -> _PeerKey:
         known = self._peer_keys.get(peer)
         if known is None or known.state != state:
-            self._peer_keys[peer] = _PeerKey(state, self._key.compute_shared_secret(state.public_key))
+            secret = self._key.compute_shared_secret(state.public_key)
+            senders = self._key.public_key, state.public_key
+            send_key, receive_key = (compute_digest("entry channel", secret, key) for key in senders)
+            self._peer_keys[peer] = _PeerKey(state, send_key, receive_key)
             self.loss_counts[peer] += known is not None
             if queue := self._queues.pop(peer, None):
                 for frame in queue.frames:
                     self.send_encrypted(peer, frame)
-        return self._peer_keys[peer].shared_secret
+        return self._peer_keys[peer]

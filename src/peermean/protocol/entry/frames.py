@@ -30,6 +30,7 @@ class KeyOffer(BaseFrame, tag=200, frozen=True):
 class Encrypted(BaseFrame, tag=201, frozen=True):
     sender_state: ChannelState
     recipient_key: bytes
+    nonce: bytes
     ciphertext: bytes
 
 

@@ -8,9 +8,11 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 
+import numpy as np
+
 from peermean.crypto.field import FieldVector
 from peermean.crypto.sharing.commitment import Role
-from peermean.crypto.sharing.opening import sum_shares
+from peermean.crypto.sharing.opening import accumulate_share, sum_shares
 from peermean.protocol.entry.header import SharingId
 
 Shares = dict[int, FieldVector]
@@ -34,10 +36,12 @@ class RunningSums:
     def add_shares(self, session_id: bytes, shard_index: int, sharing_id: SharingId, shares: Shares) -> None:
         """`shares` must equal what `read_shares` returns for `sharing_id`."""
         key = shard_index, sharing_id.role is Role.UNPACKED_LANE_MASK
-        running = self._sums[session_id].setdefault(key, _RunningSum())
-        has_same_indexes = not running.shares or running.shares.keys() == shares.keys()
-        if has_same_indexes and sharing_id not in running.sharing_ids:
-            running.shares = _add_terms(running.shares, [(shares, sharing_id.role is Role.MASK)])
+        if (running := self._sums[session_id].get(key)) is None:
+            zeros = {index: np.zeros(len(share), np.uint32) for index, share in shares.items()}
+            running = self._sums[session_id][key] = _RunningSum(shares=zeros)
+        if running.shares.keys() == shares.keys() and sharing_id not in running.sharing_ids:
+            for index, share in shares.items():
+                accumulate_share(running.shares[index], share, -1 if sharing_id.role is Role.MASK else 1)
             running.sharing_ids.add(sharing_id)
 
     def delete_session(self, session_id: bytes) -> None:
