@@ -109,9 +109,7 @@ def test_session_ends_after_a_joint_start_with_one_lost_disk_and_two_of_nine_abs
     assert simulation.get_status(0, session.id) in ("done", "refused")
 
 
-@pytest.mark.parametrize(
-    "is_cancelled", [True, pytest.param(False, marks=expect_failure("too few holders report"))]
-)
+@pytest.mark.parametrize("is_cancelled", [True, False])
 def test_session_ends_after_most_members_lose_their_disks_in_turn(session, is_cancelled):
     simulation, node = session.simulation, session.simulation.nodes[0]
     for member in range(4, 12):

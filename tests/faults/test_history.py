@@ -6,6 +6,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
+from peermean.protocol.chain.refusals import LOST_SESSION_REASON
 from peermean.protocol.chain.slot import REPEAT_REASON
 from peermean.testing.freight import MAX_VOLUME, generate_market
 from peermean.testing.history import History
@@ -113,6 +114,16 @@ def test_refusal_of_a_done_session_is_reported():
     check_result(history, create_result())
     history.record_status(2, SESSION_ID, "refused", "too few inputs")
     assert list_failed_checks(history) == ["agreement", "refusal"]
+
+
+@pytest.mark.parametrize(("lost_disk_count", "expected_checks"), [(2, ["refusal"]), (5, [])])
+def test_refusal_as_lost_needs_lost_disks(lost_disk_count, expected_checks):
+    history = create_history()
+    for member in MEMBERS[:lost_disk_count]:
+        history.record_disk_loss(member)
+    for member in MEMBERS:
+        history.record_status(member, SESSION_ID, "refused", LOST_SESSION_REASON)
+    assert list_failed_checks(history) == expected_checks
 
 
 def test_final_status_may_be_withdrawn_only_with_the_disk():

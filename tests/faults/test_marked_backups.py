@@ -44,17 +44,16 @@ def create_mark_cases(reason):
 
 @pytest.mark.parametrize("mark", create_mark_cases("a joint restore of plain copies revives the input"))
 def test_joint_restore_revives_no_withdrawn_input(mark):
-    """No holder can tell what it has lost, so the organizer must announce the session again."""
+    """No holder can tell what it has lost, so the session is refused, and its period is free again."""
     simulation = Simulation(len(MEMBERS), seed=1)
-    session, organizer = FreightSession(simulation, dense=True), simulation.nodes[0]
+    session = FreightSession(simulation, dense=True)
     simulation.run_for(1)
     disks = [node.disk | mark for node in simulation.nodes]
     simulation.withdraw(MEMBER, session.id)
     restore_all(simulation, disks)
     session.close()
     simulation.run_for(20)
-    assert simulation.get_status(0, session.id) == "delayed"
-    organizer.execute(organizer.host, lambda: organizer.engine.owner.cancel_session(session.id))
+    assert simulation.get_status(0, session.id) == "refused"
     simulation.wait_until_final(session.id, MEMBERS)
     session = FreightSession(simulation, dense=True)
     session.close()

@@ -3,6 +3,7 @@
 import pytest
 
 from peermean.errors import ConflictError
+from peermean.protocol.chain.refusals import LOST_SESSION_REASON
 from peermean.store_keys import RESTORED_KEY
 from peermean.testing.checked_network import CheckedNetwork
 from tests.protocol.engine.support import MEMBER, MEMBER_COUNT, MEMBERS, get_frame_name, get_input_state
@@ -49,14 +50,8 @@ def test_jointly_restored_holders_omit_no_input_of_a_later_session(is_survivor_o
         simulation.restart(member)
     simulation.restart(survivor)
     simulation.run_for(30)
-    network.close_session(session_id)
-    simulation.run_for(30)
-    status = network.get_status(survivor, session_id)
-    assert status.status == "delayed"
-    assert "must cancel" in status.reason
-
-    network.client.cancel_session(session_id)
-    simulation.wait_until_final(session_id, MEMBERS)
+    for member in MEMBERS:
+        assert network.get_status(member, session_id).reason == LOST_SESSION_REASON
     session_id = network.open_session()
     network.close_session(session_id)
     assert network.wait_for_result(session_id) == MEMBERS

@@ -19,7 +19,7 @@ the outcome (`contribution_checks`).
 | `request` | A member's latest acknowledged request is an input, and no session of the period counts it |
 | `differencing` | Without an override, a member is counted twice for one period or with the same data |
 | `release` | A lock remains after its session was refused or excluded the member |
-| `refusal` | A session is refused although enough honest members kept an acknowledged input |
+| `refusal` | A session is refused although it has enough acknowledged inputs and intact holders |
 | `cancellation` | A session is cancelled without a request, or has a result after a timely cancellation |
 | `protection` | A protected result lacks bands, is a second one without noise, or misuses its history |
 | `delay` | A `delayed` or `refused` status has no reason |
@@ -36,7 +36,8 @@ from typing import Any
 
 import numpy as np
 
-from peermean.protocol.chain.refusals import CANCELLATION_REASON
+from peermean.crypto.sharing.parameters import READ_QUORUM
+from peermean.protocol.chain.refusals import CANCELLATION_REASON, LOST_SESSION_REASON
 from peermean.protocol.chain.slot import REPEAT_REASON
 from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.protocol.sessions.registry import compute_period_digest
@@ -106,9 +107,16 @@ def _check_refusal(history: History, session: SessionHistory) -> Iterator[Failur
     # A protected session needs more inputs in a large alliance.
     history_input_count = policy.session_policy.min_history_share / 2 * history.roster.member_count
     required_count = max(policy.minimum_inputs, (session.spec.mode == "protected") * history_input_count)
-    for status, reason in session.answers:
-        if status == "refused" and input_count >= required_count and reason.decode() != CANCELLATION_REASON:
-            yield "refusal", f"refused with {input_count} acknowledged inputs: {reason.decode()}"
+    intact_members = [member for member in history.honest_members if not history.disk_generations[member]]
+    index_count = min(
+        shard.count_share_indexes(intact_members) for shard in history.roster.shard_assignment.shards
+    )
+    for reason in (body.decode() for status, body in session.answers if status == "refused"):
+        if reason == LOST_SESSION_REASON:
+            if index_count >= READ_QUORUM:
+                yield "refusal", f"refused as lost, although each shard has {index_count} intact indexes"
+        elif input_count >= required_count and reason != CANCELLATION_REASON:
+            yield "refusal", f"refused with {input_count} acknowledged inputs: {reason}"
 
 
 def _check_cancellation(history: History, session: SessionHistory) -> Iterator[Failure]:

@@ -203,6 +203,7 @@ class AmendmentRules:
             return None
         ended_ids = {
             *agenda.closed_ids,
+            *agenda.lost_ids,
             *items.refused_ids,
             *(item.session_id for item in agenda.cancellations),
         }

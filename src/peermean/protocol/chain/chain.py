@@ -10,6 +10,7 @@ from functools import partial
 import msgspec
 
 from peermean.decoding import decode_peer_data
+from peermean.protocol.chain.abstentions import Abstentions
 from peermean.protocol.chain.admission import AdmissionRequests
 from peermean.protocol.chain.admitted_sessions import AdmittedSessions
 from peermean.protocol.chain.checkpoint import Checkpoint
@@ -96,6 +97,9 @@ class Chain:
         parts = PartLoader(services.roster, registry, histories)
         self.sessions = AdmittedSessions(services, registry, parts, self.pipeline, self.queue_update)
         self.pool = CertificatePool(services, self.sessions, self._handle_certificate)
+        self.abstentions = Abstentions(
+            services, self.sessions, self.pool, self.pipeline.entry.registers.holders, self.queue_update
+        )
         self.inputs = InputRequests(
             services,
             registry,
@@ -359,6 +363,7 @@ class Chain:
             self._registry,
             self.sessions,
             self.pool,
+            self.abstentions,
             self._counted_members,
             self.others,
             self.admission_requests,

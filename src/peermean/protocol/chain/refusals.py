@@ -1,4 +1,4 @@
-"""Why a slot ends a session without a result: a cancellation, or too few inputs."""
+"""Why a slot ends a session without a result: a cancellation, lost disks, or too few inputs."""
 
 import math
 
@@ -8,6 +8,10 @@ from peermean.statistics.spec import SessionSpec
 
 CANCELLATION_REASON = "cancelled by its organizer"
 HALF_OPENED_REASON = "an upgrade interrupted it, and its sums may have been opened; announce another period"
+LOST_SESSION_REASON = (
+    "too many holders have lost or restored their disks, so its inputs must be submitted to a new session; "
+    "if it was still open, its organizer's node announces one"
+)
 MIN_HISTORY_INPUT_RATIO = 0.5
 """A protected session needs this fraction of the inputs that any history has had."""
 

@@ -6,6 +6,7 @@
 |                | and the conditions of `admission`                     |                                 |
 | Cancellation   | Not consumed; the organizer's signature               | Consumed as refused             |
 | Closed session | Admitted earlier; a certified snapshot of every shard | Consumed, as opened or refused  |
+| Lost session   | Admitted earlier; `abstentions` rule out a snapshot   | Consumed as refused             |
 
 `amendment_rules` has the other items.
 A snapshot is final, so a session with too few inputs is refused at once. The sessions of one period count
@@ -23,6 +24,7 @@ from msgspec.structs import replace
 from peermean.decoding import ProtocolViolationError
 from peermean.membership.amendments import DecidedChange
 from peermean.membership.roster import Roster
+from peermean.protocol.chain.abstentions import Abstentions
 from peermean.protocol.chain.admission import AdmissionRequests, OpenSessions
 from peermean.protocol.chain.admitted_sessions import AdmittedSessions
 from peermean.protocol.chain.amendment_rules import AmendmentRules, decode_expelled
@@ -30,7 +32,7 @@ from peermean.protocol.chain.counted_members import CountedMembers
 from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.chain.other_chains import OtherChains
 from peermean.protocol.chain.pool import CertificatePool
-from peermean.protocol.chain.refusals import describe_cancellation
+from peermean.protocol.chain.refusals import LOST_SESSION_REASON, describe_cancellation
 from peermean.protocol.chain.transitions import SessionStage
 from peermean.protocol.chain.values import Admission, Agenda, Opening, RepeatConsent, SlotValue
 from peermean.protocol.core.participant import Participant
@@ -55,6 +57,7 @@ class SlotRules:
         registry: Registry,
         sessions: AdmittedSessions,
         pool: CertificatePool,
+        abstentions: Abstentions,
         counted_members: CountedMembers,
         others: OtherChains,
         requests: AdmissionRequests,
@@ -69,6 +72,7 @@ class SlotRules:
         self._registry = registry
         self._sessions = sessions
         self._pool = pool
+        self._abstentions = abstentions
         self._counted_members = counted_members
         self._requests = requests
         self._eligibility = eligibility
@@ -103,11 +107,13 @@ class SlotRules:
         return [item.session_id for item in self._eligibility.list_cancellations(self.admissions)]
 
     def build_agenda(self, ready_ids: Sequence[bytes], is_retry: bool = False) -> Agenda:
-        participants, cancellations, closed_ids, other_records = [], [], [], []
+        participants, cancellations, closed_ids, lost_ids, other_records = [], [], [], [], []
         session_ids = [key for key in ready_ids if key != ROSTER_CHANGE_ID]
         for record in map(self._registry.read_required_record, session_ids):
             if record.signed_cancellation is not None:
                 cancellations.append(record.signed_cancellation)
+            elif self._is_lost(record.session_id):
+                lost_ids.append(record.session_id)
             elif self.amendments.has_item(record) and not self._may_open(record):
                 other_records.append(record)
             elif record.session_id in self.admissions:
@@ -118,7 +124,7 @@ class SlotRules:
         agenda = Agenda(tuple(participants), tuple(cancellations), tuple(closed_ids), tuple(certificates))
         items = self.amendments.build_items(agenda, other_records, ROSTER_CHANGE_ID in ready_ids, is_retry)
         requests = filter(None, (self._requests.requests.get(item.session_id) for item in participants))
-        return replace(agenda, roster_items=items, requests=tuple(requests))
+        return replace(agenda, roster_items=items, requests=tuple(requests), lost_ids=tuple(lost_ids))
 
     def list_exempt_sessions(self, agenda: Agenda) -> tuple[bytes, ...]:
         return self._sessions.list_exempt_sessions(agenda.participants)
@@ -144,6 +150,8 @@ class SlotRules:
             return None
         if not self._eligibility.are_cancellations_allowed(self._roster, agenda.cancellations):
             return None
+        if not all(map(self._is_lost, agenda.lost_ids)):
+            return None
         verdicts = self._judge_closed_sessions(agenda)
         if verdicts is None:
             return None
@@ -152,6 +160,7 @@ class SlotRules:
         if succession is None:
             return None
         refusals |= {key: self.amendments.describe_refusal(key) for key in items.refused_ids}
+        refusals |= dict.fromkeys(agenda.lost_ids, LOST_SESSION_REASON)
         refusals |= {item.session_id: describe_cancellation(item) for item in agenda.cancellations}
         consumed_ids = [*(opening.admission.session_id for opening in openings), *refusals]
         checkpoint = self._eligibility.checkpoint.consume_sessions(
@@ -216,7 +225,9 @@ class SlotRules:
         yield from self.list_cancelled_sessions()
         for session_id, record in self._registry.unfinished.items():
             if record.signed_cancellation is None and (
-                (session_id in self.admissions and self._may_open(record)) or self.amendments.has_item(record)
+                (session_id in self.admissions and self._may_open(record))
+                or self._is_lost(session_id)
+                or self.amendments.has_item(record)
             ):
                 yield session_id
         for record in self._select_due_sessions(self._list_admissible_sessions(), self._requests.requests):
@@ -254,6 +265,14 @@ class SlotRules:
 
     def _may_open(self, record: SessionRecord) -> bool:
         return self._pool.is_complete(record.session_id) and self._find_counted_mask(record) is not None
+
+    def _is_lost(self, session_id: bytes) -> bool:
+        admission = self.admissions.get(session_id)
+        return (
+            admission is not None
+            and self._abstentions.is_session_lost(session_id, admission.slot_number)
+            and session_id in self._registry.unfinished
+        )
 
     def _check_structure(self, agenda: Agenda) -> None:
         session_ids, used_certificates = agenda.session_ids, set[int]()

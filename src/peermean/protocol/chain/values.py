@@ -51,7 +51,7 @@ class RosterItems(msgspec.Struct, array_like=True, frozen=True):
 
 
 class Agenda(msgspec.Struct, array_like=True, frozen=True):
-    """The coordinator's choices. A session is in at most one of the first three fields."""
+    """The coordinator's choices. A session occurs at most once in `session_ids`."""
 
     participants: Annotated[tuple[Participant, ...], _AGENDA_LIMIT] = ()
     """The sessions to admit."""
@@ -64,6 +64,8 @@ class Agenda(msgspec.Struct, array_like=True, frozen=True):
     roster_items: RosterItems = RosterItems()
     requests: Annotated[tuple[AdmissionRequest, ...], _AGENDA_LIMIT] = ()
     """For the open `participants` whose topic has an admitted, unfinished session."""
+    lost_ids: Annotated[tuple[bytes, ...], _AGENDA_LIMIT] = ()
+    """The admitted sessions to refuse, because too many holders abstain."""
 
     @property
     def session_ids(self) -> list[bytes]:
@@ -73,6 +75,7 @@ class Agenda(msgspec.Struct, array_like=True, frozen=True):
             *admitted_ids,
             *(item.session_id for item in self.cancellations),
             *self.closed_ids,
+            *self.lost_ids,
             *other_ids,
         ]
 

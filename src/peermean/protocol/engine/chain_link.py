@@ -1,7 +1,7 @@
 """Carries out what a chain's amendments imply, and answers the member's other chains.
 
 It installs each decided version, keeps the summary of a superseded chain current, has this member's
-overtaken sessions announced again, and retires the chain after its last session.
+overtaken and lost sessions announced again, and retires the chain after its last session.
 """
 
 from contextlib import suppress
@@ -14,6 +14,7 @@ from peermean.membership.amendments import apply_decision
 from peermean.membership.decisions import RosterDecision
 from peermean.protocol.chain.amendment_rules import OVERTAKEN_REASON
 from peermean.protocol.chain.chain import Chain
+from peermean.protocol.chain.refusals import LOST_SESSION_REASON
 from peermean.protocol.chain.values import SlotValue
 from peermean.protocol.components.component import Component
 from peermean.protocol.consensus.decision import Decision
@@ -24,12 +25,12 @@ from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.engine.summarizer import Summarizer
 from peermean.protocol.entry.prekey_store import SECRET_PREFIX
-from peermean.protocol.lineage.lineage import ClosedSession
+from peermean.protocol.lineage.lineage import ClosedSession, LinkedChain
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.statistics.spec import SessionSpec
 
 _OVERTAKEN_PREFIX = "overtaken/"
-"""The ID of an own session follows. The value is empty until the session is announced again."""
+"""The ID of an own overtaken or lost session follows. The value is empty until it is announced again."""
 _RETIRED_KEY = "retired"
 
 
@@ -78,8 +79,9 @@ class ChainLink(Component):
                 self._chain.head.agreement.rules.amendments.is_overtaken, self._list_own_records()
             ):
                 self._add_overtaken_session(record)
+        if self._overtaken_ids:
             self._repeat_announcements()
-            self._retire_if_ended()
+        self._retire_if_ended()
 
     def request_renewal(self) -> None:
         self._chain.others.renewals.request_renewal()
@@ -138,9 +140,9 @@ class ChainLink(Component):
 
     def _handle_session_finished(self, session_id: bytes) -> None:
         self._summarizer.handle_session_finished(session_id)
-        if self._lineage.find_next_chain_version(self._roster.version):
+        if self.services.own_index in self._roster.organizers:
             record = self._registry.read_required_record(session_id)
-            if record.refusal == OVERTAKEN_REASON and record.is_owner_announcement:
+            if record.refusal in (OVERTAKEN_REASON, LOST_SESSION_REASON) and record.is_owner_announcement:
                 self._add_overtaken_session(record)
         self._lineage.update_chains()
 
@@ -187,14 +189,15 @@ class ChainLink(Component):
     def _repeat_announcements(self) -> None:
         """A session that its organizer has closed or cancelled meanwhile is not announced again."""
         host = self.services.host
-        later_chains = [chain for _, chain in self._lineage.iterate_later_chains(self._roster.version)]
-        for session_id in list(self._overtaken_ids) if later_chains else ():
+        chains: list[LinkedChain] = [self] if self._chain.succession.seal is None else []
+        chains += (chain for _, chain in self._lineage.iterate_later_chains(self._roster.version))
+        for session_id in list(self._overtaken_ids) if chains else ():
             record = self._registry.read_required_record(session_id)
             has_ended = (
                 record.is_closed
                 or record.signed_cancellation
                 or record.is_past_deadline(host.get_unix_seconds())
             )
-            if has_ended or later_chains[-1].repeat_announcement(self._registry.get_spec(record)):
+            if has_ended or chains[-1].repeat_announcement(self._registry.get_spec(record)):
                 host.write(_OVERTAKEN_PREFIX + session_id.hex(), b"1")
                 self._overtaken_ids.remove(session_id)

@@ -182,10 +182,7 @@ class StatusBuilder:
     def _describe_missing_snapshots(self, session_id: bytes) -> str | None:
         if missing_count := len(self._chain.pool.list_missing_shards(session_id)):
             shard_count = len(self._roster.shard_assignment.shards)
-            return (
-                f"no quorum: too few holders have reported in {missing_count} of {shard_count} shards; "
-                "if they have lost or restored their disks, the organizer must cancel the session"
-            )
+            return f"no quorum: too few holders have reported in {missing_count} of {shard_count} shards"
         return None
 
 

@@ -1,0 +1,156 @@
+"""Floods the holders' abstentions, so that a slot can refuse a session that no quorum will ever report.
+
+A holder with a lost or old disk never reports in the sessions that it may have joined (model rule 20), so
+these holders add up while a session is open. The session is *lost* once the others of one shard hold fewer
+than `READ_QUORUM` indexes. False notices gain cheaters nothing: they need as many lost disks as it takes to
+stall the session by not reporting.
+
+A member keeps each holder's highest notice. Notices are not stored, because a holder signs its own again.
+"""
+
+import math
+from collections.abc import Mapping
+
+import msgspec
+
+from peermean.crypto.hashing import compute_digest
+from peermean.crypto.sharing.parameters import READ_QUORUM
+from peermean.crypto.signatures import verify_signature
+from peermean.decoding import ProtocolViolationError
+from peermean.protocol.chain.admitted_sessions import AdmittedSessions
+from peermean.protocol.chain.pool import CertificatePool
+from peermean.protocol.chain.transitions import SessionStage
+from peermean.protocol.components.component import Component, FrameHandlers
+from peermean.protocol.core.frames import BaseFrame
+from peermean.protocol.core.step import Callback
+from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
+from peermean.protocol.register.holder import Holder
+from peermean.protocol.register.session_registers import TableState
+from peermean.protocol.services import Services
+
+_UNDECIDED_STAGES = SessionStage.OPEN, SessionStage.CLOSING, SessionStage.FROZEN
+
+
+class Abstention(msgspec.Struct, array_like=True, frozen=True):
+    slot_number: int
+    """The holder abstains in every unfinished session that was admitted up to this slot."""
+    signature: bytes
+
+
+class AbstentionNotices(BaseFrame, tag=235, frozen=True):
+    abstentions: dict[int, Abstention]
+    """By holder."""
+
+
+class Abstentions(Component):
+    """`holders` are this member's registers, by shard. `on_change` is called if a session may be lost."""
+
+    def __init__(
+        self,
+        services: Services,
+        sessions: AdmittedSessions,
+        pool: CertificatePool,
+        holders: Mapping[int, Holder],
+        on_change: Callback,
+    ) -> None:
+        super().__init__(services)
+        self._sessions = sessions
+        self._pool = pool
+        self._own_holders = holders
+        self._on_change = on_change
+        self._shards = services.roster.shard_assignment.shards
+        self._abstentions: dict[int, Abstention] = {}
+        self._lost_slot_numbers: dict[int, int] = {}
+        """Per shard index, the last admission slot whose sessions lack a read quorum."""
+        self._unsent_holders = {neighbor: set[int]() for neighbor in services.neighbors}
+        self._muted_peers: set[int] = set()
+        """Those that have sent an invalid notice since the last exchange."""
+        self._exchange_at_seconds = -math.inf
+
+    def get_frame_handlers(self) -> FrameHandlers:
+        return {AbstentionNotices: self._handle_notices}
+
+    def is_session_lost(self, session_id: bytes, admission_slot_number: int) -> bool:
+        """A shard that has certified its snapshot needs no further report."""
+        return any(
+            admission_slot_number <= slot_number and shard_index in self._pool.list_missing_shards(session_id)
+            for shard_index, slot_number in self._lost_slot_numbers.items()
+        )
+
+    def handle_link_loss(self, peer: int) -> None:
+        if peer in self._unsent_holders:
+            self._unsent_holders[peer] = set(self._abstentions)
+
+    def handle_peer_change(self, peer: int) -> None:
+        if self.services.failure_detector.peers[peer].is_down:
+            self.handle_link_loss(peer)
+
+    def handle_round(self) -> None:
+        """One exchange per idle round bounds the traffic that a cheating holder can cause."""
+        if (now_seconds := self.services.host.get_monotonic_seconds()) < self._exchange_at_seconds:
+            return
+        self._exchange_at_seconds = now_seconds + IDLE_ROUND_SECONDS / 2
+        self._muted_peers.clear()
+        self._sign_own_abstention()
+        for neighbor, holders in self._unsent_holders.items():
+            state = self.services.failure_detector.peers[neighbor]
+            if holders and state.is_connected and not state.is_down:
+                abstentions = {holder: self._abstentions[holder] for holder in sorted(holders)}
+                self.services.send_frame(neighbor, AbstentionNotices(abstentions))
+                holders.clear()
+
+    def _sign_own_abstention(self) -> None:
+        """After a joint restore a holder still reports the tables that its backup had frozen."""
+        abstained_numbers, first_intact_number = set(), math.inf
+        for session_id in self._sessions.list_sessions(*_UNDECIDED_STAGES) if self._own_holders else ():
+            slot_number = self._sessions.states[session_id].admission.slot_number
+            tables = (holder.get_registers(session_id) for holder in self._own_holders.values())
+            if all(table.state is TableState.ABSTAINING for table in tables):
+                abstained_numbers.add(slot_number)
+            else:
+                first_intact_number = min(first_intact_number, slot_number)
+        slot_number = max(
+            (number for number in abstained_numbers if number < first_intact_number), default=-1
+        )
+        own_index = self.services.own_index
+        if slot_number > self._get_slot_number(own_index):
+            signature = self.services.identity.sign(self._compute_statement(slot_number))
+            self._add_abstentions({own_index: Abstention(slot_number, signature)})
+
+    def _handle_notices(self, peer: int, frame: AbstentionNotices) -> None:
+        if peer not in self._unsent_holders:
+            raise ProtocolViolationError(f"member {peer} forwards abstentions but is not a neighbor")
+        if peer in self._muted_peers:
+            return
+        self._muted_peers.add(peer)
+        abstentions = {
+            holder: item
+            for holder, item in frame.abstentions.items()
+            if item.slot_number > self._get_slot_number(holder)
+        }
+        for holder, item in abstentions.items():
+            if not any(holder in shard.share_indexes for shard in self._shards) or not verify_signature(
+                self.services.roster.members[holder].signing_key,
+                self._compute_statement(item.slot_number),
+                item.signature,
+            ):
+                raise ProtocolViolationError(f"the abstention of member {holder} is not signed by a holder")
+        self._muted_peers.remove(peer)
+        if abstentions:
+            self._add_abstentions(abstentions)
+
+    def _add_abstentions(self, abstentions: Mapping[int, Abstention]) -> None:
+        self._abstentions |= abstentions
+        for holders in self._unsent_holders.values():
+            holders.update(abstentions)
+        for shard_index, shard in enumerate(self._shards):
+            slot_number = sorted(map(self._get_slot_number, shard.holders))[READ_QUORUM - 1]
+            if slot_number > self._lost_slot_numbers.get(shard_index, -1):
+                self._lost_slot_numbers[shard_index] = slot_number
+                self._on_change()
+
+    def _get_slot_number(self, holder: int) -> int:
+        return self._abstentions[holder].slot_number if holder in self._abstentions else -1
+
+    def _compute_statement(self, slot_number: int) -> bytes:
+        return compute_digest("holder abstention", self.services.roster.roster_id, slot_number)
