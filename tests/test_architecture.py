@@ -41,6 +41,7 @@ PURE_LIBRARIES = {"blake3", "clarabel", "cryptography", "msgspec", "numba", "num
 PURE_PACKAGES = {
     "crypto",
     "decoding",
+    "recent_usage",
     "errors",
     "frozen",
     "membership",

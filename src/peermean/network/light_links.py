@@ -10,11 +10,12 @@ from collections.abc import Callable, Iterable
 
 from peermean.network.framing import HELLO_FRAME, Payload, get_payload_size
 from peermean.network.link import Link
+from peermean.recent_usage import RecentUsage
 
 MAX_CONNECTION_COUNT = 256
 """A quarter of the listener's handshakes, so light members cannot displace those of full members."""
 MIN_LIFETIME_SECONDS = 5.0
-"""At that count, a new connection replaces the oldest one if that has had this long."""
+"""At that count, a member replaces the one that was connected the longest lately, if by this much longer."""
 MAX_INBOUND_FRAME_BYTES = 2**18
 MAX_UNSENT_BYTES = 4 * 2**20
 BYTES_PER_SECOND = 2 * 2**20
@@ -26,23 +27,36 @@ class LightLinks:
     def __init__(self) -> None:
         self.on_frame: Callable[[str, bytes], None] = lambda name, frame: None
         self.connections: dict[str, _LightConnection] = {}
-        """By name, oldest first."""
+        self._connected_seconds = RecentUsage()
+        """By name, of the connections that have ended. So a member gains nothing by dialing again."""
 
     def adopt_link(self, name: str, link: Link) -> None:
-        if previous := self.connections.pop(name, None):
-            previous.link.abort("the light member has connected again")
+        if name in self.connections:
+            self.remove_connection(name).abort("the light member has connected again")
         if len(self.connections) >= MAX_CONNECTION_COUNT:
-            oldest_name, oldest = next(iter(self.connections.items()))
-            if time.monotonic() - oldest.opened_at_seconds < MIN_LIFETIME_SECONDS:
+            busiest_name = max(self.connections, key=self._compute_usage_seconds)
+            excess_seconds = self._compute_usage_seconds(busiest_name) - self._compute_usage_seconds(name)
+            if excess_seconds < MIN_LIFETIME_SECONDS:
                 link.abort("too many light members are connected")
                 return
-            self.connections.pop(oldest_name).link.abort("its time has ended")
+            self.remove_connection(busiest_name).abort("its time has ended")
         link.owner = self.connections[name] = _LightConnection(self, name, link)
 
     def send_frames(self, name: str, frames: Iterable[Payload]) -> None:
         """Drop `frames` unless `name` is connected."""
         if connection := self.connections.get(name):
             connection.send_frames(list(frames))
+
+    def remove_connection(self, name: str) -> Link:
+        """Charge `name` for its connection, and return the link, which the caller closes."""
+        connection, now_seconds = self.connections.pop(name), time.monotonic()
+        self._connected_seconds.add_amount(name, now_seconds - connection.opened_at_seconds, now_seconds)
+        return connection.link
+
+    def _compute_usage_seconds(self, name: str) -> float:
+        connection, now_seconds = self.connections.get(name), time.monotonic()
+        open_seconds = now_seconds - connection.opened_at_seconds if connection else 0.0
+        return self._connected_seconds.get_amount(name, now_seconds) + open_seconds
 
 
 class _LightConnection:
@@ -69,7 +83,7 @@ class _LightConnection:
 
     def handle_close(self, link: Link) -> None:
         if self._links.connections.get(self._name) is self:
-            del self._links.connections[self._name]
+            self._links.remove_connection(self._name)
         self._listener.handle_close(link)
 
     def handle_frame(self, frame: bytes) -> None:

@@ -7,6 +7,7 @@ learns only about the sessions of the versions that list it.
 import asyncio
 import time
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 
@@ -20,6 +21,7 @@ from peermean.node.runtime.batches import decode_batch, get_roster_tag
 from peermean.node.runtime.engines import EngineGroup
 from peermean.protocol.core.frames import encode
 from peermean.protocol.light.proofs import build_admission_proof
+from peermean.recent_usage import RecentUsage
 
 MAX_PENDING_QUERY_COUNT = 4
 """Per member. Further ones are dropped."""
@@ -37,23 +39,26 @@ class LightGateway:
         self._links = engines.transport.light_links
         self._links.on_frame = self._receive_batch
         self._pending: dict[str, list[light.Request]] = {}
-        """The member whose turn is next comes first."""
+        self._processor_seconds = RecentUsage()
         self._request_event = asyncio.Event()
 
     async def run(self) -> None:
-        """Answer the members in turn, until cancelled."""
+        """Answer the member whose recent queries have taken the least time first, until cancelled."""
         refill_at_seconds = 0.0
         while True:
             while not self._pending:
                 self._request_event.clear()
                 await self._request_event.wait()
-            name = next(iter(self._pending))
+            name = min(
+                self._pending, key=partial(self._processor_seconds.get_amount, now_seconds=time.monotonic())
+            )
             request, *others = self._pending.pop(name)
             if others:
                 self._pending[name] = others
             started_at_seconds = time.thread_time()
             await self._answer_request(name, request)
             cost_seconds = (time.thread_time() - started_at_seconds) / MAX_PROCESSOR_SHARE
+            self._processor_seconds.add_amount(name, cost_seconds, time.monotonic())
             refill_at_seconds = max(refill_at_seconds, time.monotonic()) + cost_seconds
             await asyncio.sleep(max(refill_at_seconds - time.monotonic() - BURST_SECONDS, 0))
 

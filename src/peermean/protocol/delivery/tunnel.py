@@ -32,6 +32,7 @@ from peermean.protocol.core.host import Host
 from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, MIN_UPLINK_BYTES_PER_SECOND
 from peermean.protocol.delivery.fragments import MAX_ASSEMBLED_BYTES, split_frame
 from peermean.protocol.liveness.clock import Clock
+from peermean.recent_usage import RecentUsage
 
 MAX_SEGMENT_BYTES = 2**17
 SEGMENT_OVERHEAD_BYTES = 2**9
@@ -46,6 +47,8 @@ BURST_SECONDS = 2.0
 """A relay drops what exceeds these quotas, or a cheater could fill the relay's link to any destination."""
 LIGHT_SEGMENT_OVERHEAD_BYTES = 2**11
 """A gateway's quota for the segments of all light members to one node stays below the limits of that link."""
+LIGHT_USAGE_BYTES = 2 * 2**20
+"""A light member with this much recent traffic may fill 3/4 of a shared quota's burst, and any one half."""
 MAX_QUEUED_BYTES_TO_LIGHT = 4 * 2**20
 NONCE_SIZE = 8
 
@@ -130,6 +133,8 @@ class Tunnel:
         self._destination_refill_times: defaultdict[int, float] = defaultdict(float)
         self._light_refill_times: defaultdict[int, float] = defaultdict(float)
         """Per destination, for the segments of all light members."""
+        self._light_usage = RecentUsage()
+        """The offered bytes, by light member and direction, so that no holder can raise what it has sent."""
 
     @property
     def is_active(self) -> bool:
@@ -312,12 +317,28 @@ class Tunnel:
             byte_count += LIGHT_SEGMENT_OVERHEAD_BYTES
             destination_quota = self._light_refill_times, frame.destination, SOURCE_BYTES_PER_SECOND
         source_quota = self._source_refill_times, frame.source, SOURCE_BYTES_PER_SECOND
+        shared_burst_seconds = self._charge_light_member(frame, byte_count, now_seconds)
         for refill_times, member, rate in (source_quota, destination_quota):
             refill_time = max(refill_times[member], now_seconds) + byte_count / rate
-            if refill_time > now_seconds + BURST_SECONDS:
+            burst_seconds = BURST_SECONDS if self._roster.is_light(member) else shared_burst_seconds
+            if refill_time > now_seconds + burst_seconds:
                 return
             refill_times[member] = refill_time
         self._host.send_frame(frame.destination, encode(frame))
+
+    def _charge_light_member(self, frame: Tunneled, byte_count: int, now_seconds: float) -> float:
+        """Return the part of a full member's burst that `frame` may fill, in seconds.
+
+        It shrinks with the recent traffic of the light end. A flood therefore leaves room for every member
+        with less traffic, and gets none of the refill until that member is served.
+        """
+        light_end = max(frame.source, frame.destination)
+        if not self._roster.is_light(light_end):
+            return BURST_SECONDS
+        key = light_end, light_end == frame.source
+        self._light_usage.add_amount(key, byte_count, now_seconds)
+        usage_ratio = self._light_usage.get_amount(key, now_seconds) / LIGHT_USAGE_BYTES
+        return BURST_SECONDS * (1 + 1 / (1 + usage_ratio)) / 2
 
     def _send_message(self, relay: int, peer: int, message: _Segment | _Acknowledgement) -> None:
         subject = self._compute_subject(self._own_index, peer)
