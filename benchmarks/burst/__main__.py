@@ -5,6 +5,7 @@
     python -m benchmarks.burst --runs 40,40:workload=calm,40:rate=4         # options for single runs
     python -m benchmarks.burst --runs 40,40:fail=region:fail-after=0        # a quarter stops at the close
     python -m benchmarks.burst --runs 40,40:spread=10                       # closes spread over 10 s
+    python -m benchmarks.burst --light-members 9000 --runs 10,10:joins=100:departures=100,10
 
 Nodes pause from the announcement on. Each member submits all its files at once, and a deadline rush of late
 submissions and corrections follows until the close. The last acknowledged file of each member must count.
@@ -33,32 +34,48 @@ from msgspec.structs import replace
 from benchmarks.burst.api import MAX_CONNECTIONS_PER_NODE, NodeRequests, read_cpu_seconds
 from benchmarks.burst.checks import ResultChecker
 from benchmarks.burst.faults import Cheaters
-from benchmarks.burst.options import parse_options, parse_run
+from benchmarks.burst.light import LightMembers
+from benchmarks.burst.options import list_runs, parse_options
 from benchmarks.burst.report import build_report, format_report
 from benchmarks.burst.run import Run
 from benchmarks.burst.tracing import enable_tracing
 from benchmarks.burst.workload import BenchmarkSession, Workload
 from benchmarks.rendezvous import Rendezvous
-from peermean.cluster.plan import ClusterPlan, create_plan
+from peermean.cluster.plan import LOOPBACK_HOST, ClusterPlan, create_plan
 from peermean.cluster.processes import Cluster, create_cluster
 
 WARMUP_OPTIONS = {"name": "warm-up", "lead": 1.0, "rush_rate": 0, "rate": 0, "spread": 0, "fail": None}
+WARMUP_OPTIONS |= {"joins": 0, "departures": 0}
 
 
 def create_benchmark_plan(options: argparse.Namespace) -> ClusterPlan:
     cheater_count = round(options.cheater_share * options.nodes)
     cheaters = Counter(itertools.islice(itertools.cycle(options.strategies.split(",")), cheater_count))
+    own_host = options.hosts[options.host_index]
     plan = create_plan(
-        options.nodes, options.degree, cheaters, options.seed, options.hosts, first_port=options.first_port
+        options.nodes,
+        options.degree,
+        cheaters,
+        options.seed,
+        options.hosts,
+        # Several hosts on one machine have different loopback addresses, and the same ports.
+        api_host=own_host if own_host.startswith("127.") else LOOPBACK_HOST,
+        first_port=options.first_port,
+        organizer_count=options.organizers,
+        light_member_count=options.light_members,
     )
-    return replace(plan, organizer_count=options.organizers)
+    return replace(plan, shares_rosters=not any(run.joins or run.departures for run in list_runs(options)))
 
 
 async def measure_runs(
-    options: argparse.Namespace, plan: ClusterPlan, cluster: Cluster, checker: ResultChecker
+    options: argparse.Namespace,
+    plan: ClusterPlan,
+    cluster: Cluster,
+    light: LightMembers,
+    checker: ResultChecker,
 ) -> list[str]:
     """Return the failed checks, which only host 0 learns."""
-    runs = [parse_run(text, options) for text in options.runs.split(",")]
+    runs = list_runs(options)
     rendezvous = Rendezvous(plan.hosts, options.host_index, plan.first_port - 1)
     await rendezvous.connect()
     started_at = time.monotonic()
@@ -67,14 +84,14 @@ async def measure_runs(
     if options.host_index == 0:
         print(json.dumps({"startup_seconds": round(time.monotonic() - started_at, 1)}), flush=True)
     cheaters = Cheaters(plan, cluster, {} if options.honest_runs else plan.strategies)
-    workload, failures = Workload(plan), []
+    workload, failures = Workload(plan, sum(run.joins for run in runs)), []
 
     async def measure_run(run: argparse.Namespace, sessions: list[BenchmarkSession]) -> None:
         started_at = time.monotonic()
         nodes = dict(zip(plan.get_indexes(options.host_index), cluster.nodes, strict=True))
         connector = aiohttp.TCPConnector(limit=0, limit_per_host=MAX_CONNECTIONS_PER_NODE)
         async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as http:
-            requests = NodeRequests(nodes, http)
+            requests = NodeRequests(nodes, light, http)
             figures = await Run(run, plan, cheaters.strategies, requests, rendezvous, sessions).measure(
                 checker
             )
@@ -117,14 +134,18 @@ def main() -> None:
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     plan = create_benchmark_plan(options)
-    with ResultChecker(plan) as checker, tempfile.TemporaryDirectory(dir=options.directory) as directory:
+    with (
+        tempfile.TemporaryDirectory(dir=options.directory) as directory,
+        ResultChecker(plan) as checker,
+        LightMembers(plan, options, Path(directory).absolute()) as light,
+    ):
         signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
         enable_tracing(Path(directory).absolute() / "traces")
         cluster = create_cluster(
             Path(directory), replace(plan, cheaters={}) if options.honest_runs else plan, options.host_index
         )
         try:
-            failures = asyncio.run(measure_runs(options, plan, cluster, checker))
+            failures = asyncio.run(measure_runs(options, plan, cluster, light, checker))
         finally:
             cluster.stop()
             _print_logged_errors(cluster)

@@ -10,6 +10,7 @@ import aiohttp
 import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
+from benchmarks.burst.light import LightMembers
 from peermean.cluster.nodes import ClusterNode
 
 RETRY_SECONDS = 0.2
@@ -24,8 +25,11 @@ def read_cpu_seconds(nodes: Mapping[int, ClusterNode]) -> Counter[int]:
 
 
 class NodeRequests:
-    def __init__(self, nodes: Mapping[int, ClusterNode], http: aiohttp.ClientSession) -> None:
+    def __init__(
+        self, nodes: Mapping[int, ClusterNode], light: LightMembers, http: aiohttp.ClientSession
+    ) -> None:
         self.nodes = nodes
+        self.light = light
         self._http = http
         self.submission_slots = {index: asyncio.Semaphore(MAX_SUBMISSIONS_PER_NODE) for index in nodes}
 
@@ -60,6 +64,17 @@ class NodeRequests:
         if status != 200:
             raise RuntimeError(f"{method} {path} on node {index} returned {status}: {content!r}")
         return content
+
+    async def submit_file(self, index: int, session_id: str, body: bytes) -> tuple[int, str]:
+        """Return the status and any error's text, once the node or the light member knows the session."""
+        if index in self.nodes:
+            status, content = await self.request(
+                index, "PUT", f"/v1/sessions/{session_id}/input", body, (404,)
+            )
+            return status, "" if status == 200 else json.loads(content)["error"]
+        while (reply := await self.light.submit_file(index, session_id, body))[0] == 404:
+            await asyncio.sleep(RETRY_SECONDS)
+        return reply
 
     async def wait_until_final(self, index: int, session_id: str) -> dict[str, Any]:
         while True:

@@ -6,12 +6,14 @@ import multiprocessing
 import os
 from concurrent.futures import ProcessPoolExecutor
 
+import msgspec
 import numpy as np
 
 from benchmarks.burst.workload import revise_market
 from peermean.cluster.checks import find_session_failures
 from peermean.cluster.plan import ClusterPlan
 from peermean.crypto.hashing import compute_digest
+from peermean.membership.roster import Roster, RosterDocument
 from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.statistics.results import SessionResult
 from peermean.statistics.submission import Submission
@@ -30,12 +32,11 @@ _plan: ClusterPlan
 
 
 class ResultChecker(ProcessPoolExecutor):
-    """Create it before any thread or socket: the workers are forked, to inherit the roster and kernels."""
+    """Create it before any thread or socket: the workers are forked, to inherit the kernels."""
 
     def __init__(self, plan: ClusterPlan) -> None:
         worker_count = min(os.cpu_count() or 1, MAX_WORKER_COUNT)
         super().__init__(worker_count, multiprocessing.get_context("fork"), _set_plan, (plan,))
-        _ = plan.roster
         self.submit(int).result()
 
     async def list_failures(
@@ -43,6 +44,7 @@ class ResultChecker(ProcessPoolExecutor):
         market: Market,
         result: SessionResult,
         outcome: bytes,
+        roster_file: bytes,
         strategies: dict[int, str],
         revisions: dict[int, list[int]],
     ) -> list[str]:
@@ -50,7 +52,7 @@ class ResultChecker(ProcessPoolExecutor):
         failures: list[str] = []
         for combination in itertools.islice(itertools.product(*revisions.values()), MAX_COMBINATION_COUNT):
             selected = dict(zip(revisions, combination, strict=True))
-            future = self.submit(_list_failures, market, result, outcome, strategies, selected)
+            future = self.submit(_list_failures, market, result, outcome, roster_file, strategies, selected)
             if not (failures := await asyncio.wrap_future(future)):
                 break
         return failures
@@ -71,15 +73,22 @@ def _list_failures(
     market: Market,
     result: SessionResult,
     outcome: bytes,
+    roster_file: bytes,
     strategies: dict[int, str],
     revisions: dict[int, int],
 ) -> list[str]:
-    def get_submission(member: int) -> Submission:
-        return revise_market(market, revisions.get(member, 0)).get_submission(member)
+    """`strategies` and `revisions` have the plan's indexes, which differ from those of a later roster."""
+    roster = Roster(msgspec.json.decode(roster_file, type=RosterDocument))
+    members = [_plan.get_any_index(member.name) for member in roster.all_members]
 
-    failures = find_session_failures(_plan, outcome, result, get_submission, strategies=strategies)
+    def get_submission(index: int) -> Submission:
+        return revise_market(market, revisions.get(members[index], 0)).get_submission(members[index])
+
+    identities = dict(enumerate(map(_plan.get_any_identity, members)))
+    cheaters = {index: strategies[member] for index, member in enumerate(members) if member in strategies}
+    failures = find_session_failures(_plan, outcome, result, get_submission, roster, identities, cheaters)
     descriptions = [description for _, description in failures]
-    counted = map(_plan.roster.get_index, result.counted)
+    counted = map(_plan.get_any_index, result.counted)
     counts = market.compute_expected(
         index for index in counted if strategies.get(index) != "max-input"
     ).counts

@@ -3,6 +3,7 @@
 import argparse
 import copy
 import json
+import os
 from pathlib import Path
 
 from benchmarks.burst.workload import WORKLOADS
@@ -16,6 +17,9 @@ def parse_options(description: str) -> argparse.Namespace:
     )
     add = parser.add_argument_group("cluster").add_argument
     add("--nodes", type=int, default=1000)
+    add("--light-members", type=int, default=0, help="each submits to each session, one request at a time")
+    add("--light-cheater-share", type=float, default=0.02)
+    add("--light-workers", type=int, default=2 * os.cpu_count(), help="concurrent light members per host")
     add("--degree", type=int, default=8)
     add("--runs", default="40,40,40,40,1", help="sessions per run; in the first run, every topic is new")
     add("--organizers", type=int, default=3)
@@ -29,6 +33,15 @@ def parse_options(description: str) -> argparse.Namespace:
     add("--idle-seconds", type=float, default=30.0, help="after the last run, to measure the idle CPU time")
     add("--directory", type=Path, help="parent of the nodes' temporary directory")
     return parser.parse_args()
+
+
+def list_runs(options: argparse.Namespace) -> list[argparse.Namespace]:
+    runs = [parse_run(text, options) for text in options.runs.split(",")]
+    for index, run in enumerate(runs):
+        run.earlier_joins = sum(earlier.joins for earlier in runs[:index])
+        if run.rate and options.light_members:
+            raise SystemExit("a run with a rate has no light members")
+    return runs
 
 
 def parse_run(text: str, defaults: argparse.Namespace) -> argparse.Namespace:
@@ -64,5 +77,8 @@ def _create_run_parser() -> argparse.ArgumentParser:
     add("--fail-share", type=float, default=0.25, help="share of the nodes in the region: the last hosts")
     add("--fail-after", type=float, default=3.0, help="seconds after the first close; may be negative")
     add("--fail-seconds", type=float, default=60.0, help="duration, unless the live nodes finish earlier")
+    add("--joins", type=int, default=0, help="light members that join while the sessions are open")
+    add("--departures", type=int, default=0, help="light members that are suspended or expelled meanwhile")
+    add("--changes-per-proposal", type=int, default=10, help="the last proposal is approved at the close")
     add("--timeout", type=float, default=300.0, help="seconds to wait for results")
     return parser

@@ -1,13 +1,21 @@
 """The figures of one run, combined over the hosts."""
 
 from collections import Counter
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 
 from benchmarks.burst.timeline import PERCENTILES, build_timeline, build_traffic
 
-NODE_FIGURES = ("megabytes_sent", "megabytes_received", "megabytes_written", "links", "cpu_seconds")
+NODE_FIGURES = (
+    "megabytes_sent",
+    "megabytes_received",
+    "megabytes_written",
+    "megabytes_resident",
+    "links",
+    "cpu_seconds",
+)
 GROUP_SIZE = 100
 MIN_SHOWN_SHARES = {"kilobytes": 0.003, "frames": 0.03}
 
@@ -81,6 +89,8 @@ def build_report(host_figures: list[dict[str, Any]], node_count: int) -> dict[st
         ],
         "session_medians": [round(float(np.median(values)), 1) for values in latencies],
         "busiest_node": {name: _describe_busiest(list_rows("nodes"), name) for name in NODE_FIGURES},
+        "roles": _describe_roles(list_rows("nodes")),
+        "light": _describe_light_members([figures["light"] for figures in host_figures]),
         "timeline": build_timeline(list_rows("phases")),
         "traffic": build_traffic(list_rows("traffic"), len(list_rows("nodes")) * len(sessions)),
         "counters": {name: round(total / pair_count, 3) for name, total in sorted(counters.items()) if total},
@@ -104,6 +114,8 @@ def format_report(report: dict[str, Any]) -> str:
         + ", ".join(
             f"{name} {item['max']} ({item['median']})" for name, item in report["busiest_node"].items()
         ),
+        *(f"Median (max) of each {role}: {text}" for role, text in _format_roles(report["roles"])),
+        f"Light members: {report['light']}",
         f"Times are the percentiles {PERCENTILES}, in seconds from the first close.",
     ]
     if report["sessions"] > GROUP_SIZE:
@@ -128,6 +140,33 @@ def _summarize_latencies(seconds: list[float]) -> dict[str, float]:
 
 def _format_times(seconds: list[float]) -> str:
     return "/".join(f"{value:.2f}" for value in seconds)
+
+
+def _describe_light_members(host_figures: list[dict[str, Any]]) -> dict[str, Any]:
+    requests = [item for figures in host_figures for item in figures["requests"]]
+    return {
+        "request_count": len(requests),
+        "cpu_seconds": round(sum(seconds for seconds, _ in requests) / max(len(requests), 1), 3),
+        "errors": dict(Counter(error for _, error in requests if error)),
+    } | {
+        key: _summarize_latencies([value for figures in host_figures for value in figures[key]])
+        for key in ("acknowledgement_seconds", "result_seconds", "amendment_seconds")
+    }
+
+
+def _describe_roles(nodes: list[dict[str, Any]]) -> dict[str, dict[str, dict[str, float]]]:
+    return {
+        role: {
+            name: _describe_busiest([node for node in nodes if node["role"] == role], name)
+            for name in NODE_FIGURES
+        }
+        for role in sorted({node["role"] for node in nodes})
+    }
+
+
+def _format_roles(roles: dict[str, dict[str, dict[str, float]]]) -> Iterator[tuple[str, str]]:
+    for role, figures in roles.items():
+        yield role, ", ".join(f"{name} {item['median']} ({item['max']})" for name, item in figures.items())
 
 
 def _describe_busiest(nodes: list[dict[str, float]], name: str) -> dict[str, float]:

@@ -5,6 +5,7 @@ import asyncio
 import hashlib
 import itertools
 import math
+import random
 import time
 from collections import Counter
 from typing import Any
@@ -16,12 +17,14 @@ from benchmarks.burst.api import NodeRequests, read_cpu_seconds
 from benchmarks.burst.checks import ResultChecker, compute_outcome_digest
 from benchmarks.burst.faults import choose_failed_nodes, plan_failures
 from benchmarks.burst.pauses import Pause, apply_pauses, find_paused_nodes, plan_pauses
-from benchmarks.burst.submissions import RushRequest, Submissions, plan_rush
+from benchmarks.burst.submissions import RushRequest, Submissions, plan_light_rush, plan_rush
 from benchmarks.burst.timeline import merge_traces
 from benchmarks.burst.tracing import TraceSettings, collect_traces
+from benchmarks.burst.turnover import Turnover
 from benchmarks.burst.workload import BenchmarkSession
 from benchmarks.rendezvous import Rendezvous
 from peermean.cluster.plan import ClusterPlan
+from peermean.membership.roster import Roster
 from peermean.statistics.results import SessionResult
 
 SUBMISSION_LEAD_SECONDS = 15.0
@@ -32,6 +35,8 @@ RENDERED_RESULTS_PER_NODE = 40
 """In a longer run, each host's nodes take turns in rendering the results. Every outcome is still compared."""
 MIN_RESOLUTION_SECONDS = 0.05
 MAX_INTERVAL_COUNT = 200
+LAST_APPROVAL_LEAD_SECONDS = 1.0
+"""The last roster proposal is approved this long before the first close, so that their slots compete."""
 
 
 class Run:
@@ -57,6 +62,13 @@ class Run:
         self._statuses: dict[tuple[int, int], dict[str, Any]] = {}
         self._memory_samples: list[float] = []
         self._submissions = Submissions(requests)
+        self._light = requests.light
+        self._turnover = Turnover(options, plan, requests.light, rendezvous)
+        self._light_members = {
+            item for item in self._light.list_honest_members() if self._light.is_local(item)
+        }
+        """The honest ones of this host, before the run's changes."""
+        self._light_result_seconds: list[float] = []
         self._revisions: list[dict[int, list[int]]] = []
         """Per session, those of the members of all hosts."""
         self._download_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
@@ -73,6 +85,7 @@ class Run:
         )
         counters_before = await requests.read_counters()
         cpu_before = read_cpu_seconds(requests.nodes)
+        self._light.records = []
         figures = await self._run_sessions(duration_seconds)
         try:
             await asyncio.gather(*map(self._wait_for_node, self._honest_nodes))
@@ -85,9 +98,21 @@ class Run:
         await self._gather_revisions()
         traces = await collect_traces(self._honest_nodes, TraceSettings())
         figures |= merge_traces(traces, self._pauses, self._sessions[0].closed_at, resolution_seconds)
+        figures["light"] = {
+            "requests": self._light.records,
+            "acknowledgement_seconds": [
+                item.received_at - item.sent_at
+                for item in self._submissions.acknowledgements
+                if item.member in self._light_members
+            ],
+            "result_seconds": self._light_result_seconds,
+            "amendment_seconds": self._turnover.durations_seconds,
+        }
         figures["nodes"] = [
             {
                 "index": index,
+                "role": _get_role(self._plan.roster, index),
+                "megabytes_resident": psutil.Process(requests.nodes[index].pid).memory_info().rss / 1e6,
                 "megabytes_sent": counters[index]["peermean_peer_bytes_sent_total"] / 1e6,
                 "megabytes_received": counters[index]["peermean_peer_bytes_received_total"] / 1e6,
                 "megabytes_written": counters[index]["peermean_store_bytes_written_total"] / 1e6,
@@ -117,6 +142,7 @@ class Run:
         members = [index for index in range(self._plan.node_count) if index not in self._strategies]
         candidates = sorted({*members} - {*range(self._plan.organizer_count), *failed_nodes})
         rush = [] if options.rate else plan_rush(options, members, sessions[0].session_id)
+        rush += plan_light_rush(options, self._light.list_honest_members(), sessions[0].session_id)
         background = [asyncio.create_task(self._sample_memory())]
 
         def start_pauses(pauses: list[Pause]) -> None:
@@ -137,8 +163,13 @@ class Run:
             if not options.rate:
                 for session in sessions:
                     await self._announce(session)
+                await self._gather_session_ids()
                 started_at = await self._synchronize_hosts()
-                await self._submit_together(rush, tasks)
+                await asyncio.gather(
+                    self._submit_together(rush, tasks),
+                    self._turnover.apply_changes(self._requests, self._honest_nodes),
+                )
+            proposal_id = await self._turnover.propose_last_change(self._requests)
             submitted_at = await self._synchronize_hosts()
             lead_seconds = ANNOUNCEMENT_LEAD_SECONDS if options.rate else options.lead
             for number, session in enumerate(sessions):
@@ -149,6 +180,12 @@ class Run:
             start_pauses(plan_failures(options, failed_nodes, sessions[0].closed_at))
             for request in rush:
                 tasks.create_task(self._send_rush_request(request))
+            approved_at = sessions[0].closed_at - LAST_APPROVAL_LEAD_SECONDS
+            tasks.create_task(
+                self._turnover.approve_last_change(
+                    self._requests, self._honest_nodes, proposal_id, approved_at
+                )
+            )
             figures = await self._measure_close()
             stopped_at = time.time()
             for task in background:
@@ -173,19 +210,42 @@ class Run:
                 created = await self._requests.request_json(
                     session.organizer, "POST", "/v1/sessions", session.document
                 )
-            if created["id"] != session.session_id:
+            if self._options.rate and created["id"] != session.session_id:
                 raise RuntimeError(f"session {session.session_id} was announced as {created['id']}")
+            session.session_id = created["id"]
+
+    async def _gather_session_ids(self) -> None:
+        """After a change of the roster, only its organizer knows a session's ID."""
+        rows = [
+            (number, session.session_id)
+            for number, session in enumerate(self._sessions)
+            if session.organizer in self._requests.nodes
+        ]
+        for number, session_id in itertools.chain(*await self._rendezvous.gather(rows)):
+            self._sessions[number].session_id = session_id
 
     async def _submit_together(self, rush: list[RushRequest], tasks: asyncio.TaskGroup) -> None:
         deferred = {(request.member, request.session_number) for request in rush if request.is_first}
-        files = {
-            index: [item for number, item in enumerate(self._sessions) if (index, number) not in deferred]
-            for index in self._list_submitters()
-        }
-        await self._submissions.submit_together(files, self._pauses, self._strategies, tasks)
+
+        def list_files(members: list[int]) -> dict[int, list[BenchmarkSession]]:
+            return {
+                index: [item for number, item in enumerate(self._sessions) if (index, number) not in deferred]
+                for index in members
+            }
+
+        # Those that leave come first, so that most of them have acknowledged inputs by then.
+        light_members = sorted(
+            self._light.list_local_members(), key=self._turnover.departed.__contains__, reverse=True
+        )
+        await asyncio.gather(
+            self._submissions.submit_together(
+                list_files(self._list_submitters()), self._pauses, self._strategies, tasks
+            ),
+            self._submissions.submit_in_turn(list_files(light_members), self._options.light_workers, tasks),
+        )
 
     async def _send_rush_request(self, request: RushRequest) -> None:
-        if request.member in self._requests.nodes:
+        if request.member in self._requests.nodes or request.member in self._light_members:
             session = self._sessions[request.session_number]
             await asyncio.sleep(session.closed_at - request.seconds_before_close - time.time())
             await self._submissions.submit_file(session, request.member, is_rush=True)
@@ -282,6 +342,15 @@ class Run:
             await asyncio.gather(*(self._requests.request_bytes(index, "GET", path) for index in indexes))
         )
 
+    async def _compare_light_result(self, result: SessionResult) -> list[str]:
+        """Return a failure unless a light member derives `result` from the outcome that it has fetched."""
+        if not (members := sorted(self._light_members.difference(self._turnover.departed))):
+            return []
+        member, started_at = random.Random(result.id).choice(members), time.time()
+        reply = await self._light.fetch_result(member, result.id)
+        self._light_result_seconds.append(time.time() - started_at)
+        return [] if reply == result else [f"light member {member} has another result: {str(reply)[:200]}"]
+
     async def _summarize(self, number: int, checker: ResultChecker) -> dict[str, Any]:
         """Every host compares the outcomes and results of its nodes, and one checks the figures."""
         session = self._sessions[number]
@@ -304,18 +373,28 @@ class Run:
         pass_count, failures = 0, []
         for body in bodies:
             result = msgspec.json.decode(body, type=SessionResult)
-            counted.update(map(self._plan.roster.get_index, result.counted))
+            counted.update(map(self._plan.get_any_index, result.counted))
             exclusions = result.excluded
             if number % len(self._plan.hosts) == self._options.host_index:
-                outcome = min(outcomes)
+                path = f"/v1/roster?version={statuses[done_nodes[0]]['roster_version']}"
+                roster_file = await self._requests.request_bytes(done_nodes[0], "GET", path)
+                failures += await self._compare_light_result(result)
                 failures += await checker.list_failures(
-                    session.market, result, outcome, self._strategies, self._revisions[number]
+                    session.market,
+                    result,
+                    min(outcomes),
+                    roster_file,
+                    self._strategies | self._light.strategies,
+                    self._revisions[number],
                 )
                 pass_count = result.protections.pass_count
-        submitters = session.submitters.intersection(statuses)
+        light_submitters = (session.submitters & self._light_members) - self._turnover.list_expelled(True)
+        submitters = session.submitters.intersection(statuses) | light_submitters
+        if expelled := sorted(counted & self._turnover.list_expelled(False)):
+            failures.append(f"the expelled members {expelled} are counted")
         if uncounted := sorted(submitters - counted):
             failures.append(f"the acknowledged inputs of members {uncounted} are not counted")
-        live_submitters = submitters.intersection(live_nodes)
+        live_submitters = submitters.intersection(live_nodes) | light_submitters
         return {
             "latencies": [statuses[index]["finished_at"] - session.closed_at for index in live_nodes],
             "outcome_digests": list(set(map(compute_outcome_digest, outcomes))),
@@ -330,9 +409,19 @@ class Run:
             "live_count": len(live_submitters),
             "counted_live_count": len(live_submitters & counted),
             "live_exclusions": [
-                exclusions.get(self._plan.get_name(index), "refused") for index in live_submitters - counted
+                exclusions.get(self._plan.get_any_name(index), "refused")
+                for index in live_submitters - counted
             ],
         }
+
+
+def _get_role(roster: Roster, index: int) -> str:
+    """Every holder is also an issuer and a gateway of light members."""
+    if index in roster.organizers:
+        return "organizer"
+    if index in roster.shard_assignment.lane_mask_shard.share_indexes:
+        return "lane-mask holder"
+    return "holder" if roster.shard_assignment.list_held_shard_indexes(index) else "other"
 
 
 def _read_host_cpu_seconds() -> float:

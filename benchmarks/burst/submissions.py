@@ -2,12 +2,12 @@
 
 import argparse
 import asyncio
-import json
 import random
 import re
 import time
 from collections import Counter, defaultdict
 from collections.abc import Collection
+from contextlib import nullcontext
 from typing import NamedTuple
 
 from benchmarks.burst.api import RETRY_SECONDS, NodeRequests
@@ -64,6 +64,13 @@ def plan_rush(options: argparse.Namespace, members: list[int], seed: str) -> lis
     ]
 
 
+def plan_light_rush(options: argparse.Namespace, members: list[int], seed: str) -> list[RushRequest]:
+    """Return as many requests as `plan_rush`, each of another one of the light `members`."""
+    requests = plan_rush(options, members, seed) if members else []
+    senders = random.Random(seed).sample(members, min(len(requests), len(members)))
+    return [request._replace(member=member) for request, member in zip(requests, senders, strict=False)]
+
+
 class Submissions:
     def __init__(self, requests: NodeRequests) -> None:
         self.acknowledgements: list[Acknowledgement] = []
@@ -109,6 +116,20 @@ class Submissions:
 
         await asyncio.gather(*map(submit_files, files))
 
+    async def submit_in_turn(
+        self, files: dict[int, list[BenchmarkSession]], worker_count: int, tasks: asyncio.TaskGroup
+    ) -> None:
+        """Let `worker_count` light members at a time send their `files` in turn. Wait for no cheater."""
+        slots, cheaters = asyncio.Semaphore(worker_count), self._requests.light.strategies
+
+        async def submit_files(member: int) -> None:
+            async with nullcontext() if member in cheaters else slots:
+                for session in files[member]:
+                    await self.submit_file(session, member)
+
+        requests = {member: tasks.create_task(submit_files(member)) for member in files}
+        await asyncio.gather(*(request for member, request in requests.items() if member not in cheaters))
+
     def list_latencies(self, members: Collection[int], pauses: list[Pause], is_rush: bool) -> list[float]:
         """Return the seconds to each acknowledgement of `members`, unless its node was paused meanwhile."""
         return [
@@ -133,9 +154,8 @@ class Submissions:
 
     async def _put_input(self, session: BenchmarkSession, member: int, body: bytes) -> int:
         """Return the HTTP status, and record a rejection."""
-        path, sent_at = f"/v1/sessions/{session.session_id}/input", time.time()
-        status, content = await self._requests.request(member, "PUT", path, body, (404,))
+        sent_at = time.time()
+        status, message = await self._requests.submit_file(member, session.session_id, body)
         if status != 200:
-            message = json.loads(content)["error"]
             self.rejections.append(Rejection(member, status, message, sent_at, time.time()))
         return status

@@ -62,8 +62,9 @@ class _TopicKey(NamedTuple):
 class Workload:
     """Runs continue the same topics. Exact sessions refuse similar data, so each gets a new market."""
 
-    def __init__(self, plan: ClusterPlan) -> None:
+    def __init__(self, plan: ClusterPlan, join_count: int = 0) -> None:
         self._plan = plan
+        self._member_count = plan.node_count + plan.light_member_count + join_count
         self._topics: dict[_TopicKey, tuple[str, Market]] = {}
         self._sequences: Counter[int] = Counter()
 
@@ -81,14 +82,14 @@ class Workload:
     def _create_session(
         self, key: _TopicKey, kind: SessionKind, options: argparse.Namespace
     ) -> BenchmarkSession:
-        """Every host computes the ID that the announcement will have."""
+        """Every host computes the ID that the announcement will have, unless the roster has changed."""
         plan, period = self._plan, self._sequences.total()
         if kind.is_new:
             self._topics.pop(key, None)
         topic, market = self._topics.get(key, (f"benchmark-{period}", None))
         if market is None or options.session_fields.get("mode") == "exact":
             market = generate_market(
-                plan.node_count, key.lane_count, plan.seed * 100_000 + period, key.is_dense
+                self._member_count, key.lane_count, plan.seed * 100_000 + period, key.is_dense
             )
         else:
             market = _advance_market(market, kind)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from benchmarks.burst.checks import compute_outcome_digest
 from benchmarks.burst.options import parse_run
 from benchmarks.burst.workload import Workload
-from peermean.cluster.plan import create_plan
+from peermean.cluster.plan import allocate_ports, create_plan
 from peermean.protocol.core.frames import encode
 from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.testing.scenario import FreightSession
@@ -68,6 +68,31 @@ def test_runs_report_a_timeline_and_the_traffic_by_type(tmp_path):
     assert kilobytes == pytest.approx(1000 * first["megabytes_sent"], rel=0.25)
     assert not any(name.rpartition("/")[2].isdecimal() for name in first["traffic"])
     assert first["busiest_node"]["links"]["max"] >= 8
+
+
+def test_light_members_of_two_hosts_submit_cheat_join_and_leave(tmp_path):
+    options = [
+        *["--nodes=12", "--light-members=16", "--light-cheater-share=0.06", "--light-workers=2"],
+        *["--lanes=50", "--lead=2", "--paused-share=0", "--cheater-share=0", "--rush-rate=0.1"],
+        *["--settle=0", "--idle-seconds=0", "--runs=1:joins=4:departures=4:changes-per-proposal=4,1"],
+        *["--hosts=127.0.0.1,127.0.0.2", f"--first-port={allocate_ports(25) + 1}", f"--directory={tmp_path}"],
+    ]
+    hosts = [
+        subprocess.Popen(
+            [sys.executable, "-m", "benchmarks.burst", *options, f"--host-index={host_index}"],
+            cwd=Path(__file__).parents[2],
+            stdout=subprocess.PIPE,
+        )
+        for host_index in range(2)
+    ]
+    outputs = [host.communicate()[0] for host in hosts]
+    assert [host.returncode for host in hosts] == [0, 0]
+    _, first, second = map(json.loads, outputs[0].splitlines())
+    assert first["light"]["amendment_seconds"]["max"] > 0
+    # The second run has 15 honest light members again, and a download of the result.
+    assert second["light"]["request_count"] >= 16
+    assert first["submitters_counted_share"] == second["submitters_counted_share"] == 1
+    assert second["roles"]["organizer"]["cpu_seconds"]["max"] > 0
 
 
 def test_outcome_digest_covers_the_totals_but_not_the_certificate():

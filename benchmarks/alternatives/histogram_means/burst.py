@@ -35,7 +35,7 @@ def create_plan(spec, member_count, *arguments):
     return plan
 
 
-def list_bound_failures(market, result, outcome, strategies, revisions):
+def list_bound_failures(market, result, outcome, roster_file, strategies, revisions):
     """Replace the checks of the bands: each bound must enclose the mean of the counted members' costs."""
     expected = market.compute_expected(map(checks._plan.roster.get_index, result.counted))
     means = expected.sums / np.maximum(expected.counts, 1) / 100

@@ -89,7 +89,8 @@ def _run_child(node: ClusterNode, engine_class: type["Engine"], rosters: RosterW
         with node.log_file.open("ab") as log_file:
             os.dup2(log_file.fileno(), sys.stdout.fileno())
             os.dup2(log_file.fileno(), sys.stderr.fileno())
-        run_node(load_config(Path(node.config_file)), engine_class, rosters)
+        config = load_config(Path(node.config_file))
+        run_node(config, engine_class, rosters if rosters.path.samefile(config.roster_directory) else None)
         exit_code = 0
     except PeermeanError as error:
         logger.error("node cannot run", extra={"error": str(error)})

@@ -41,11 +41,23 @@ class ClusterPlan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     organizer_count: int = 1
     """The first nodes are the organizers. Only the last can cheat, with one of `ORGANIZER_STRATEGIES`."""
     light_member_count: int = 0
+    shares_rosters: bool = True
+    """Whether a host's nodes have one roster directory. Otherwise each must learn of a version by itself."""
 
-    def get_light_identity(self, index: int) -> Identity:
-        return Identity.from_seed(
-            f"light-{index:04}", compute_digest("cluster light key", str(self.seed), index)
-        )
+    def get_any_name(self, index: int) -> str:
+        """The light members follow the nodes, as in the first roster. Those that join later follow them."""
+        return self.get_name(index) if index < self.node_count else f"light-{index - self.node_count:04}"
+
+    def get_any_index(self, name: str) -> int:
+        """Invert `get_any_name`."""
+        kind, number = name.split("-")
+        return int(number) + (self.node_count if kind == "light" else 0)
+
+    def get_any_identity(self, index: int) -> Identity:
+        if index < self.node_count:
+            return self.get_identity(index)
+        seed = compute_digest("cluster light key", str(self.seed), index - self.node_count)
+        return Identity.from_seed(self.get_any_name(index), seed)
 
     def get_name(self, index: int) -> str:
         return f"member-{index:04}"
@@ -83,7 +95,7 @@ class ClusterPlan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
             [f"{self.get_host(index)}:{self.get_peer_port(index)}" for index in indexes],
             Policy(degree=self.degree, organizers=tuple(map(self.get_name, range(self.organizer_count)))),
             str(self.seed).encode(),
-            [self.get_light_identity(index) for index in range(self.light_member_count)],
+            [self.get_any_identity(self.node_count + index) for index in range(self.light_member_count)],
         )
 
     @cached_property

@@ -74,7 +74,7 @@ def create_cluster(directory: Path, plan: ClusterPlan, host_index: int = 0) -> "
     nodes = [_describe_node(directory, plan, index) for index in plan.get_indexes(host_index)]
     install_roster(directory / "rosters", plan.roster)
     with ThreadPoolExecutor(_WRITER_THREAD_COUNT) as executor:
-        list(executor.map(partial(_write_node_files, plan), plan.get_indexes(host_index), nodes))
+        list(executor.map(partial(_write_node_files, directory, plan), plan.get_indexes(host_index), nodes))
         light_indexes = range(host_index, plan.light_member_count, len(plan.hosts))
         light_members = list(executor.map(partial(_create_light_member, directory, plan), light_indexes))
     save_nodes(directory, nodes, light_members)
@@ -94,10 +94,10 @@ def _describe_node(directory: Path, plan: ClusterPlan, index: int) -> ClusterNod
     )
 
 
-def _write_node_files(plan: ClusterPlan, index: int, node: ClusterNode) -> None:
+def _write_node_files(directory: Path, plan: ClusterPlan, index: int, node: ClusterNode) -> None:
     config = NodeConfig(
         key_file=Path("member.key"),
-        roster_directory=Path("../../rosters"),
+        roster_directory=Path("../../rosters" if plan.shares_rosters else "rosters"),
         state_directory=Path("state"),
         listen_address=f"{plan.get_host(index)}:{plan.get_peer_port(index)}",
         api_address=f"{plan.api_host}:{plan.get_api_port(index)}",
@@ -107,14 +107,21 @@ def _write_node_files(plan: ClusterPlan, index: int, node: ClusterNode) -> None:
     initialize_state_directory(Path(node.state_directory))
     plan.get_identity(index).save(config_file.parent / config.key_file)
     save_config(config, config_file)
+    if not plan.shares_rosters:
+        _link_first_roster(directory, config_file.parent)
 
 
 def _create_light_member(directory: Path, plan: ClusterPlan, index: int) -> ClusterLightMember:
-    identity = plan.get_light_identity(index)
+    identity = plan.get_any_identity(plan.node_count + index)
     member_directory = directory / "light" / identity.name
     create_light_member(member_directory, identity)
-    get_roster_path(member_directory / "rosters", 1).hardlink_to(get_roster_path(directory / "rosters", 1))
+    _link_first_roster(directory, member_directory)
     return ClusterLightMember(identity.name, str(member_directory / CONFIG_FILE_NAME))
+
+
+def _link_first_roster(directory: Path, member_directory: Path) -> None:
+    (member_directory / "rosters").mkdir(exist_ok=True)
+    get_roster_path(member_directory / "rosters", 1).hardlink_to(get_roster_path(directory / "rosters", 1))
 
 
 class Cluster:
