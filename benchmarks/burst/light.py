@@ -9,7 +9,6 @@ import asyncio
 import itertools
 import multiprocessing
 import random
-import re
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
@@ -46,8 +45,8 @@ class LightMembers(ProcessPoolExecutor):
         cheater_count = round(options.light_cheater_share * plan.light_member_count)
         cheaters = random.Random(plan.seed).sample(self.active_members, cheater_count)
         self.strategies = dict(zip(cheaters, itertools.cycle(LIGHT_STRATEGIES), strict=False))
-        self.records: list[tuple[float, str]] = []
-        """Per request of an honest member, its CPU time and its error's text, without IDs and numbers."""
+        self.cpu_seconds: list[float] = []
+        """Per request of an honest member."""
         self._plan = plan
         self._host_index = options.host_index
         self._directory = directory
@@ -89,8 +88,7 @@ class LightMembers(ProcessPoolExecutor):
         )
         status, reply, cpu_seconds = await asyncio.wrap_future(future)
         if member not in self.strategies:
-            error = "" if status == HTTPStatus.OK else re.sub(r"\w*\d\w*", "N", reply)
-            self.records.append((cpu_seconds, error))
+            self.cpu_seconds.append(cpu_seconds)
         return status, reply
 
     def _get_config_file(self, member: int) -> Path:

@@ -143,14 +143,9 @@ def _format_times(seconds: list[float]) -> str:
 
 
 def _describe_light_members(host_figures: list[dict[str, Any]]) -> dict[str, Any]:
-    requests = [item for figures in host_figures for item in figures["requests"]]
-    return {
-        "request_count": len(requests),
-        "cpu_seconds": round(sum(seconds for seconds, _ in requests) / max(len(requests), 1), 3),
-        "errors": dict(Counter(error for _, error in requests if error)),
-    } | {
+    return {"request_count": sum(len(figures["cpu_seconds"]) for figures in host_figures)} | {
         key: _summarize_latencies([value for figures in host_figures for value in figures[key]])
-        for key in ("acknowledgement_seconds", "result_seconds", "amendment_seconds")
+        for key in host_figures[0]
     }
 
 

@@ -85,7 +85,7 @@ class Run:
         )
         counters_before = await requests.read_counters()
         cpu_before = read_cpu_seconds(requests.nodes)
-        self._light.records = []
+        self._light.cpu_seconds = []
         figures = await self._run_sessions(duration_seconds)
         try:
             await asyncio.gather(*map(self._wait_for_node, self._honest_nodes))
@@ -99,7 +99,7 @@ class Run:
         traces = await collect_traces(self._honest_nodes, TraceSettings())
         figures |= merge_traces(traces, self._pauses, self._sessions[0].closed_at, resolution_seconds)
         figures["light"] = {
-            "requests": self._light.records,
+            "cpu_seconds": self._light.cpu_seconds,
             "acknowledgement_seconds": [
                 item.received_at - item.sent_at
                 for item in self._submissions.acknowledgements
@@ -125,7 +125,9 @@ class Run:
             "cpu_seconds": cpu_seconds.total(),
             "counters": sum(counters.values(), Counter()),
             "memory_samples": self._memory_samples,
-            "rejections": self._submissions.count_rejections(self._honest_nodes, self._pauses),
+            "rejections": self._submissions.count_rejections(
+                {*self._honest_nodes, *self._light_members}, self._pauses
+            ),
             "batch_acknowledgements": self._submissions.list_latencies(
                 self._honest_nodes, self._pauses, False
             ),
