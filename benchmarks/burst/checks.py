@@ -21,6 +21,7 @@ from peermean.testing.freight import Market
 
 MAX_WORKER_COUNT = 8
 COMMON_LANE_CARRIER_COUNT = 8
+"""Of full members, because a lane of light members alone may be withheld."""
 MAX_WITHHELD_SHARE = 0.03
 MAX_COMBINATION_COUNT = 16
 """Of the revisions of members whose last request was neither acknowledged nor refused."""
@@ -90,7 +91,7 @@ def _list_failures(
     descriptions = [description for _, description in failures]
     counted = map(_plan.get_any_index, result.counted)
     counts = market.compute_expected(
-        index for index in counted if strategies.get(index) != "max-input"
+        index for index in counted if index < _plan.node_count and strategies.get(index) != "max-input"
     ).counts
     is_withheld = np.array([not any(getattr(lane, name) for name in _FIGURES) for lane in result.lanes])
     is_common = counts >= COMMON_LANE_CARRIER_COUNT

@@ -19,9 +19,10 @@ from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
 from peermean.statistics.submission import Submission
 from peermean.statistics.vector.randomness import derive_persistent_offsets
+from peermean.statistics.vector.threshold import MIN_LIGHT_INPUT_FACTOR
 from peermean.testing.contributions import LaneContributions, check_contributions, split_contributions
 from peermean.testing.lane_checks import Failure, find_published_lanes
-from peermean.testing.levels import is_publishable
+from peermean.testing.levels import estimate_levels, is_publishable
 from peermean.testing.reference import SOLVER_TOLERANCE, compute_linked_prices
 
 _MARGIN_UNITS = 1e-6
@@ -105,6 +106,10 @@ def check_figures(
     by_lane = split_contributions(opened.layout, opened.part.totals, contributions)
     yield from check_contributions(spec, lanes, by_lane)
     is_expected = np.array([_is_publishable(lane, roster.policy.contributor_threshold) for lane in by_lane])
+    if light_input_count := sum(map(roster.is_light, opened.counted)):
+        is_expected &= _find_lanes_beyond_light_liars(
+            roster, by_lane, contributions[:-light_input_count], light_input_count
+        )
     may_be_withheld = spec.mode == "exact" and spec.objective is not None and bool(spec.objective.couplings)
     for index in np.flatnonzero(is_published & ~is_expected)[:1]:
         yield (
@@ -115,6 +120,29 @@ def check_figures(
         yield "exactness", f"a lane with {len(by_lane[index].costs)} contributors is withheld: {lanes[index]}"
     if spec.objective is not None and spec.objective.constraints:
         yield from _check_linked_prices(opened, lanes, by_lane, is_published)
+
+
+def _find_lanes_beyond_light_liars(
+    roster: Roster,
+    lanes: Sequence[LaneContributions],
+    full_contributions: Sequence[Contribution],
+    light_input_count: int,
+) -> BooleanArray:
+    """Return the lanes that reach the threshold without the light members that may lie."""
+    threshold, liar_count = (
+        roster.policy.contributor_threshold,
+        min(roster.light_liar_bound, light_input_count),
+    )
+    full_counts = np.sum([item.present & (item.counts > 0) for item in full_contributions], axis=0)
+    has_full_counters = light_input_count >= MIN_LIGHT_INPUT_FACTOR * threshold
+    is_sufficient = np.zeros(len(lanes), np.bool_)
+    for index, lane in enumerate(lanes):
+        bits = np.ones(len(lane.costs), np.bool_)
+        if lane.format is not None and not lane.format.has_public_count:
+            bits = ~np.isin(estimate_levels(lane.format, lane.levels), (0, sum(lane.format.steps)))
+        full_count = bits[: full_counts[index]].sum() * has_full_counters  # The full members come first.
+        is_sufficient[index] = max(full_count, bits.sum() - liar_count) >= threshold
+    return is_sufficient
 
 
 def _is_publishable(lane: LaneContributions, threshold: int) -> bool:
