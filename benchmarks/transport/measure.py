@@ -48,6 +48,8 @@ class Star:
         for index in range(SPOKE_COUNT + 1):
             identity = Identity.generate(f"{'spoke' if index else 'target'}-{index}")
             transport = self.transport_class(identity, "127.0.0.1:0", self.receive_frame, lambda _: None)
+            if self.transports and isinstance(transport, Transport):  # As the links of one node do.
+                transport._environment.tls_buffers = self.transports[0]._environment.tls_buffers
             await transport.start()
             self.transports.append(transport)
             self.members.append(identity.describe_member(f"127.0.0.1:{transport.listen_port}"))

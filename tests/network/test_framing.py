@@ -29,7 +29,7 @@ def test_frames_survive_any_segmentation(seed):
     assert (decoded, decoder.buffered_size) == (frames, 0)
 
 
-@pytest.mark.parametrize("header", [MAX_FRAME_SIZE + 1, PING_FRAME << 28 | 1, CLOSE_FRAME << 28 | 9, 8 << 28])
+@pytest.mark.parametrize("header", [MAX_FRAME_SIZE + 1, PING_FRAME << 28 | 1, CLOSE_FRAME << 28 | 9, 9 << 28])
 def test_invalid_header_is_rejected_before_its_payload(header):
     with pytest.raises(FramingError):
         FrameDecoder().decode_frames(HEADER.pack(header))

@@ -120,3 +120,31 @@ async def test_dial_that_a_relay_swallows_is_repeated(network):
     relay.silence_connections()
     relay.silences_new_connections = False
     await deliver_frame(alice, bob, b"frame")
+
+
+@run_with_network
+async def test_request_and_its_reply_cause_no_ping(network):
+    alice, bob = await network.start_pair(silence_timeout_seconds=2)
+    await deliver_frame(alice, bob, b"connect")
+    await deliver_frame(bob, alice, b"connected")
+    await deliver_frame(alice, bob, b"request")
+    await deliver_frame(bob, alice, b"reply")
+    await wait_until(lambda: not alice.transport._environment.active_peers)
+    await deliver_frame(alice, bob, b"second request")
+    await deliver_frame(bob, alice, b"second reply")
+    byte_counts = alice.transport.bytes_sent, bob.transport.bytes_sent
+    await wait_until(lambda: not any(item.transport._environment.active_peers for item in (alice, bob)))
+    assert (alice.transport.bytes_sent, bob.transport.bytes_sent) == byte_counts
+
+
+@run_with_network
+async def test_loss_of_a_reply_is_found_by_the_end_that_awaits_it(network):
+    alice, bob = await network.start_pair(**SHORT_SILENCE)
+    relay = add_relay(network, bob)
+    introduce_endpoints([alice, bob])
+    await deliver_frame(alice, bob, b"connect")
+    await wait_until(lambda: not alice.transport._environment.active_peers)
+    await deliver_frame(alice, bob, b"request")
+    relay.silence_connections()
+    await deliver_frame(bob, alice, b"reply")
+    assert alice.transport.counters.replaced_links == 1

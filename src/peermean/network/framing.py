@@ -23,12 +23,15 @@ CONFLICT_REPLY_FRAME = 6
 """Shows that the sender is still running, so that the other incarnation is no restart."""
 REFUSAL_FRAME = 7
 """Replaces the hello of an acceptor that is linked to another running incarnation of the dialer."""
+ANSWER_FRAME = 8
+"""A data frame that needs no answer, because its receiver is waiting for one and would notice its loss."""
 INCARNATION_SIZE = 8
 
 HEADER = struct.Struct(">I")
 _LENGTH_BITS = 28
 _MAX_PAYLOAD_SIZES = {
     DATA_FRAME: MAX_FRAME_SIZE,
+    ANSWER_FRAME: MAX_FRAME_SIZE,
     CLOSE_FRAME: 8,
     HELLO_FRAME: INCARNATION_SIZE,
     **dict.fromkeys((PING_FRAME, PONG_FRAME, CONFLICT_FRAME, CONFLICT_REPLY_FRAME, REFUSAL_FRAME), 0),
@@ -44,8 +47,12 @@ class FramingError(Exception):
     """The peer sent an unknown frame type or an oversized frame."""
 
 
+def encode_header(frame_type: int, payload_size: int) -> bytes:
+    return HEADER.pack(frame_type << _LENGTH_BITS | payload_size)
+
+
 def encode_frame(frame_type: int, payload: bytes = b"") -> bytes:
-    return HEADER.pack(frame_type << _LENGTH_BITS | len(payload)) + payload
+    return encode_header(frame_type, len(payload)) + payload
 
 
 def get_payload_size(payload: Payload) -> int:

@@ -30,13 +30,14 @@ class TransportLimits:
     """For the TLS handshake, and for the close handshake."""
     silence_timeout_seconds: float = 4.0
     """A link that receives nothing for this long after a write is silent. It is pinged at half the time."""
-    keepalive_seconds: float = 60.0
+    keepalive_seconds: float = 300.0
     """A link that receives nothing for this long is pinged."""
     handshake_grace_seconds: float = 3.0
     """At `max_inbound_handshakes`, an inbound handshake older than this makes room for a new one."""
     queue_timeout_seconds: float = 30.0
     """Frames for a peer that stays unreachable for this long are dropped and reported as lost."""
-    idle_timeout_seconds: float = 120.0
+    idle_timeout_seconds: float = 3600.0
+    """A link that is not permanent is closed after this long without a data frame."""
     unresponsive_timeout_seconds: int = 45
     """The kernel closes a connection whose peer acknowledges neither data nor keepalives for this long."""
     min_backoff_seconds: float = 0.1

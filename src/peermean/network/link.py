@@ -11,6 +11,7 @@ ends count these and the parts of an incomplete frame as activity of the peer.
 
 A relay or firewall can keep a connection open and forward nothing, which TCP does not notice. So every write
 needs an answer, if only to a ping. The owner's periodic checks count the silence, so a pause adds nothing.
+The answer itself needs none if its receiver can dial again, so a request and its reply cause no ping.
 """
 
 import asyncio
@@ -23,9 +24,9 @@ from dataclasses import dataclass
 from typing import Protocol, cast
 
 from peermean.network.framing import (
+    ANSWER_FRAME,
     CLOSE_FRAME,
     DATA_FRAME,
-    HEADER,
     HELLO_FRAME,
     PING_FRAME,
     PONG_FRAME,
@@ -34,14 +35,12 @@ from peermean.network.framing import (
     FramingError,
     Payload,
     encode_frame,
+    encode_header,
     get_payload_size,
 )
 from peermean.network.limits import TransportLimits
+from peermean.network.tls_session import MAX_RECORD_SIZE, TlsSession
 
-MAX_RECORD_SIZE = 16_384
-"""Data passes through the memory buffers record by record, because they never shrink."""
-MAX_ENCRYPTED_RECORD_SIZE = MAX_RECORD_SIZE + 22
-"""With its header, content type and authentication tag, and without padding."""
 WRITE_SIZE = 2**17
 """The plaintext per system call. Larger frames are encrypted as the socket accepts them."""
 BULK_SIZE = 2 * MAX_RECORD_SIZE
@@ -89,11 +88,9 @@ class Link(asyncio.Protocol):
         self,
         owner: LinkOwner,
         counters: TransportCounters,
-        context: ssl.SSLContext,
-        server_name: str | None,
+        session: TlsSession,
         limits: TransportLimits,
     ) -> None:
-        """`server_name` is None on the accepting side."""
         self.owner = owner
         self.is_established = False
         self.peer_incarnation: bytes | None = None
@@ -108,15 +105,15 @@ class Link(asyncio.Protocol):
         self._counters = counters
         self._limits = limits
         self._is_answer_expected = True
-        self._idle_seconds = 0.0
-        self._incoming = ssl.MemoryBIO()
-        self._outgoing = ssl.MemoryBIO()
-        self.tls = context.wrap_bio(self._incoming, self._outgoing, server_name is None, server_name)
+        self._is_answer_owed = False
+        """Whether a data frame that needs an answer has arrived since the last write."""
+        self._session = session
+        self.tls = session.connection
         self._socket: asyncio.Transport | None = None
         self._is_aborted = False
         self._is_socket_full = False
         self._unsent_parts: deque[bytes | memoryview] = deque()
-        self._written_at_seconds = self.last_activity_seconds
+        self._written_at_seconds = self._read_at_seconds = self.last_activity_seconds
         self._unanswered_size = 0
         """The bytes received since the last write."""
         self._sent_count = 0
@@ -136,6 +133,11 @@ class Link(asyncio.Protocol):
         return self.silent_seconds >= self._limits.silence_timeout_seconds
 
     @property
+    def is_settled(self) -> bool:
+        """Whether the link waits for nothing: no answer, rest of a frame or close frame."""
+        return not (self._is_answer_expected or self.is_closing or self.decoder.buffered_size)
+
+    @property
     def is_lossless(self) -> bool:
         """Whether the peer's close frame acknowledged every data frame that was sent."""
         return self._acknowledged_count == self._sent_count
@@ -151,24 +153,17 @@ class Link(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._counters.bytes_received += len(data)
-        self.silent_seconds = self._idle_seconds = 0.0
+        self.silent_seconds, self._read_at_seconds = 0.0, time.monotonic()
         self._is_answer_expected = False
         try:
-            records: list[bytes] = []
-            view = memoryview(data)
-            for offset in range(0, len(data) or 1, MAX_ENCRYPTED_RECORD_SIZE):
-                end = offset + MAX_ENCRYPTED_RECORD_SIZE
-                self._incoming.write(view[offset:end])
-                if not self.is_established:
-                    self._continue_handshake()
-                if self.is_established and not self._is_aborted:
-                    # An incomplete record costs an exception, so it is read only at the end of `data`.
-                    self._decrypt_records(records, MAX_ENCRYPTED_RECORD_SIZE if end < len(data) else 1)
-            if self.is_established:
-                self._deliver_frames(records, len(data))
+            ciphertext = data if self.is_established else self._continue_handshake(data)
+            if self.is_established and not self._is_aborted:
+                self._deliver_frames(self._session.decrypt_records(ciphertext), len(data))
         except (ssl.SSLError, FramingError) as error:
-            self._write_ciphertext(self._outgoing.read())  # The TLS alert tells the peer why.
+            self._write_plaintext(b"")  # The TLS alert tells the peer why.
             self.abort(str(error))
+        if self._session.unsent_records:
+            self._write_plaintext(b"")
 
     def pause_writing(self) -> None:
         self._is_socket_full = True
@@ -186,13 +181,24 @@ class Link(asyncio.Protocol):
 
     def send_frames(self, frames: Sequence[Payload]) -> None:
         for frame in frames:
-            self._unsent_parts.append(HEADER.pack(get_payload_size(frame)))
+            self._unsent_parts.append(encode_header(DATA_FRAME, get_payload_size(frame)))
             self._unsent_parts.extend(frame if isinstance(frame, tuple) else (frame,))
         self._sent_count += len(frames)
         self._counters.frames_sent += len(frames)
         self._is_answer_expected = True
         self.last_activity_seconds = time.monotonic()
         self._write_unsent_parts()
+
+    def send_small_frame(self, frame: bytes, can_peer_dial: bool) -> None:
+        """Like `send_frames`, on a writable link, for a `frame` that fits one TLS record with its header."""
+        now_seconds = self.last_activity_seconds = time.monotonic()
+        # An earlier write may have crossed the request and ended the peer's wait, so the read must be recent.
+        is_recent = now_seconds - self._read_at_seconds < self._limits.silence_timeout_seconds / 2
+        frame_type = ANSWER_FRAME if self._is_answer_owed and is_recent and can_peer_dial else DATA_FRAME
+        self._is_answer_expected |= frame_type == DATA_FRAME
+        self._sent_count += 1
+        self._counters.frames_sent += 1
+        self._write_plaintext(encode_frame(frame_type, frame))
 
     def send_control_frame(self, frame_type: int, payload: bytes = b"") -> None:
         if self.is_writable:
@@ -210,14 +216,8 @@ class Link(asyncio.Protocol):
             self.silent_seconds += elapsed_seconds
             if previous_seconds < self._limits.silence_timeout_seconds / 2 <= self.silent_seconds:
                 self.request_answer()
-        elif not self.count_idle_time(elapsed_seconds):
+        elif time.monotonic() - self._read_at_seconds >= self._limits.keepalive_seconds:
             self.request_answer()
-
-    def count_idle_time(self, elapsed_seconds: float) -> bool:
-        """Add `elapsed_seconds` to the time without a read, and return whether nothing is expected or due."""
-        self._idle_seconds += elapsed_seconds
-        is_busy = self._is_answer_expected or self.is_closing
-        return not is_busy and self._idle_seconds < self._limits.keepalive_seconds
 
     def set_reading(self, is_reading: bool) -> None:
         if self._socket is not None and not self._socket.is_closing():
@@ -238,28 +238,16 @@ class Link(asyncio.Protocol):
         if self._socket is not None:
             self._socket.abort()
 
-    def _continue_handshake(self) -> None:
-        try:
-            self.tls.do_handshake()
-        except ssl.SSLWantReadError:
-            pass
-        else:
-            self.is_established = not self._is_aborted
-            if self.is_established:
-                self.owner.handle_handshake(self)
-        self._write_ciphertext(self._outgoing.read())
-
-    def _decrypt_records(self, records: list[bytes], min_pending_size: int) -> None:
-        try:
-            while self._incoming.pending >= min_pending_size and (record := self.tls.read(MAX_RECORD_SIZE)):
-                records.append(record)
-        except ssl.SSLWantReadError:
-            return
-        if self._incoming.pending >= min_pending_size:
-            raise FramingError("data after the TLS close_notify alert")
+    def _continue_handshake(self, data: bytes) -> bytes:
+        """Return the part of `data` that follows the handshake."""
+        remainder = self._session.continue_handshake(data)
+        if remainder is not None and not self._is_aborted:
+            self.is_established = True
+            self.owner.handle_handshake(self)
+        return remainder or b""
 
     def _deliver_frames(self, records: list[bytes], byte_count: int) -> None:
-        now_seconds, previous_count = time.monotonic(), self._received_count
+        now_seconds, previous_count = self._read_at_seconds, self._received_count
         was_confirmed = self.peer_incarnation is not None
         frames = self.decoder.decode_frames(*records)
         for frame_type, payload in frames:
@@ -267,7 +255,8 @@ class Link(asyncio.Protocol):
                 return
             if self.peer_incarnation is None:
                 self._handle_first_frame(frame_type, payload)
-            elif frame_type == DATA_FRAME:
+            elif frame_type in (DATA_FRAME, ANSWER_FRAME):
+                self._is_answer_owed |= frame_type == DATA_FRAME
                 self._received_count += 1
                 self._counters.frames_received += 1
                 if not self.is_closing:
@@ -313,18 +302,14 @@ class Link(asyncio.Protocol):
                     part = view[:free_size]
                 parts.append(part)
                 free_size -= len(part)
-            self._write_plaintext(memoryview(parts[0] if len(parts) == 1 else b"".join(parts)))
+            self._write_plaintext(parts[0] if len(parts) == 1 else b"".join(parts))
 
-    def _write_plaintext(self, plaintext: memoryview) -> None:
-        self._written_at_seconds, self._unanswered_size = time.monotonic(), 0
-        records = []
+    def _write_plaintext(self, plaintext: bytes | memoryview) -> None:
+        self._written_at_seconds, self._unanswered_size, self._is_answer_owed = time.monotonic(), 0, False
         try:
-            for offset in range(0, len(plaintext), MAX_RECORD_SIZE):
-                self.tls.write(plaintext[offset : offset + MAX_RECORD_SIZE])
-                records.append(self._outgoing.read())
+            self._write_ciphertext(self._session.encrypt_data(plaintext))
         except ssl.SSLError as error:
             self.abort(str(error))
-        self._write_ciphertext(b"".join(records))
 
     def _write_ciphertext(self, ciphertext: bytes) -> None:
         if ciphertext and self._socket is not None and not self._socket.is_closing():

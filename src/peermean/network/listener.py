@@ -12,6 +12,7 @@ from peermean.network.link import Link
 from peermean.network.peer import PeerEnvironment
 from peermean.network.rate_limiter import HandshakeLimiter
 from peermean.network.tls import GUEST_PROTOCOL, LINK_PROTOCOL, PROBE_PROTOCOL, Authenticator
+from peermean.network.tls_session import TlsSession
 
 ACCEPT_BACKLOG = 4096
 
@@ -114,7 +115,8 @@ class Listener:
             environment.counters.failed_handshakes += 1
             transport.close()
             return
-        link = Link(self, environment.counters, self._authenticator.context, None, self._limits)
+        session = TlsSession(self._authenticator.context, None, environment.tls_buffers)
+        link = Link(self, environment.counters, session, self._limits)
         self._pending_links[link], self._remote_hosts[link] = now_seconds, host
         environment.links.add(link)
         transport.set_protocol(link)

@@ -13,7 +13,7 @@ import random
 import ssl
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from peermean.addresses import is_ip_address, parse_address
@@ -33,6 +33,7 @@ from peermean.network.limits import MAX_FRAME_SIZE, TransportLimits
 from peermean.network.link import WRITE_SIZE, Link, TransportCounters
 from peermean.network.rate_limiter import RateLimiter
 from peermean.network.tls import LINK_PROTOCOL, VERSION_MISMATCH_MESSAGE, get_certificate
+from peermean.network.tls_session import MAX_RECORD_SIZE, TlsBuffers, TlsSession, create_tls_buffers
 
 HANDSHAKE_FRAME_COUNT = 100
 """A handshake is charged to the peer's rate like this many frames."""
@@ -64,6 +65,10 @@ class PeerEnvironment:
     counters: TransportCounters = field(default_factory=TransportCounters)
     links: set[Link] = field(default_factory=set)
     """Every link with a socket or about to get one, established or not."""
+    active_peers: set["Peer"] = field(default_factory=set)
+    """Includes every peer that is not settled. The maintenance visits the others only rarely."""
+    tls_buffers: TlsBuffers = field(default_factory=create_tls_buffers)
+    is_outbound_only: bool = True
     max_connections: int = 0
     incompatible_names: set[str] = field(default_factory=set)
     """The members whose latest handshake showed another protocol version."""
@@ -121,23 +126,25 @@ class Peer:
     def is_silent(self) -> bool:
         return bool(self.links) and all(link.is_silent for link in self.links)
 
-    def enqueue_frame(self, frame: Payload) -> None:
-        size = get_payload_size(frame)
-        if size > MAX_FRAME_SIZE:
-            raise ValueError(f"the frame has {size} bytes, more than MAX_FRAME_SIZE ({MAX_FRAME_SIZE})")
-        size += HEADER.size
-        if self._is_overflowing or (
-            self._queue and self._queued_bytes + size > self._limits.max_queued_bytes
-        ):
-            # The loss is reported after the queue has drained: retransmissions would overflow it again.
-            self._is_overflowing = True
-            self._environment.counters.frames_dropped += 1
-        else:
-            self._queue.append(frame)
-            self._queued_bytes += size
+    @property
+    def is_settled(self) -> bool:
+        """Whether only the keepalive and the idle timeout apply until the next read, write or dial."""
+        is_busy = self._queue or self._dial_task or self._throttle_timer
+        return not is_busy and all(link.is_settled for link in self.links)
+
+    def send_frames(self, frames: Sequence[Payload]) -> None:
+        """Write a single small frame at once if nothing precedes it. Queue any other until `flush`."""
+        if len(frames) == 1 and self.links and not self._queue and self.links[0].is_writable:
+            frame = frames[0]
+            if isinstance(frame, bytes) and len(frame) <= MAX_RECORD_SIZE - HEADER.size:
+                self.links[0].send_small_frame(frame, not self._environment.is_outbound_only)
+                return
+        for frame in frames:
+            self._enqueue_frame(frame)
 
     def flush(self) -> None:
         """Write queued frames until the link applies backpressure, or dial if there is no link."""
+        self._environment.active_peers.add(self)
         if not self.links:
             self.start_dial()
             return
@@ -179,12 +186,6 @@ class Peer:
             self._waiting_since_seconds = None
             self._report_loss()
 
-    def count_idle_time(self, elapsed_seconds: float) -> bool:
-        """Return True if the peer has one permanent, unused link, which then needs no other check."""
-        links = self.links
-        is_settled = self.is_persistent and len(links) == 1 and not (self._dial_task or self._throttle_timer)
-        return is_settled and links[0].count_idle_time(elapsed_seconds)
-
     def check_links(self, elapsed_seconds: float) -> None:
         """Count `elapsed_seconds` of silence, and replace the links that have become silent."""
         self._check_dial_attempt(elapsed_seconds)
@@ -207,6 +208,7 @@ class Peer:
 
     def start_dial(self, delay_seconds: float = 0.0) -> None:
         if self._dial_task is None and self._needs_dial():
+            self._environment.active_peers.add(self)
             self._dial_task = asyncio.get_running_loop().create_task(self._dial_until_linked(delay_seconds))
 
     def adopt_inbound_link(self, link: Link) -> None:
@@ -231,6 +233,7 @@ class Peer:
     def close(self) -> None:
         """Abort all activity for good, without callbacks."""
         self._is_closed = True
+        self._queue.clear()
         self.abort_links("closed locally")
         if self._dial_task is not None:
             self._dial_task.cancel()
@@ -266,6 +269,7 @@ class Peer:
         self._environment.on_frame(self._name, frame)
 
     def handle_read(self, frame_count: int, byte_count: int, is_progress_only: bool) -> None:
+        self._environment.active_peers.add(self)
         self.charge_work(frame_count + self.uncharged_frame_count, byte_count + self.uncharged_byte_count)
         self.uncharged_frame_count = self.uncharged_byte_count = 0
         if is_progress_only:
@@ -292,6 +296,21 @@ class Peer:
             self._backoff_seconds = max(self._backoff_seconds, self._limits.min_backoff_seconds)
             self._report_loss()
         self.flush()
+
+    def _enqueue_frame(self, frame: Payload) -> None:
+        size = get_payload_size(frame)
+        if size > MAX_FRAME_SIZE:
+            raise ValueError(f"the frame has {size} bytes, more than MAX_FRAME_SIZE ({MAX_FRAME_SIZE})")
+        size += HEADER.size
+        if self._is_overflowing or (
+            self._queue and self._queued_bytes + size > self._limits.max_queued_bytes
+        ):
+            # The loss is reported after the queue has drained: retransmissions would overflow it again.
+            self._is_overflowing = True
+            self._environment.counters.frames_dropped += 1
+        else:
+            self._queue.append(frame)
+            self._queued_bytes += size
 
     def _refuse_second_incarnation(self, link: Link) -> bool:
         """Abort `link` and return True if another incarnation is linked. That one must then answer."""
@@ -376,9 +395,8 @@ class Peer:
         if not self.is_pinned and len(environment.links) >= environment.max_connections:
             self._record_error(f"max_connections ({environment.max_connections}) is reached")
             return
-        link = Link(
-            self, environment.counters, environment.client_context, environment.subject_name, self._limits
-        )
+        session = TlsSession(environment.client_context, environment.subject_name, environment.tls_buffers)
+        link = Link(self, environment.counters, session, self._limits)
         environment.links.add(link)
         self._dial_result = loop.create_future()
         host, port = parse_address(self.member.address)

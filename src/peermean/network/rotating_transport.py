@@ -5,7 +5,7 @@ the retired one if they are late, and the pending one if this member is.
 """
 
 import asyncio
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Sequence
 
 from peermean.membership.identity import Identity
 from peermean.membership.member import LightMember
@@ -60,7 +60,7 @@ class RotatingTransport(Transport):
             self._other_transport.start_dialing()
         self._other_transport.set_members(members, self._pinned_names)
 
-    def send_frames(self, name: str, frames: Iterable[Payload]) -> None:
+    def send_frames(self, name: str, frames: Sequence[Payload]) -> None:
         if name in self.light_links.connections:
             self.light_links.send_frames(name, frames)
             return

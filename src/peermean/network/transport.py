@@ -13,7 +13,7 @@ import asyncio
 import math
 import secrets
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 
@@ -33,6 +33,8 @@ from peermean.network.rate_limiter import RateLimiter
 from peermean.network.tls import Authenticator, create_client_context
 
 SHUTDOWN_TIMEOUT_SECONDS = 0.5
+SWEEP_INTERVAL_SHARE = 0.2
+"""Of the keepalive or the idle timeout. Only that often does the maintenance visit the settled peers."""
 
 
 class Transport:
@@ -78,7 +80,7 @@ class Transport:
         self._peers: dict[str, Peer] = {}
         self._is_running = False
         self._checked_replacement_count = 0
-        self._all_pinged_at_seconds = -math.inf
+        self._all_pinged_at_seconds = self._swept_at_seconds = -math.inf
         self._maintenance_timer: asyncio.TimerHandle | None = None
 
     @property
@@ -166,14 +168,13 @@ class Transport:
         while self._environment.links and time.monotonic() < deadline_seconds:
             await asyncio.sleep(0.001)
 
-    def send_frames(self, name: str, frames: Iterable[Payload]) -> None:
+    def send_frames(self, name: str, frames: Sequence[Payload]) -> None:
         """Write `frames` together as soon as a link accepts them. Drop them if `name` is not admitted."""
         peer = self._peers.get(name) or self._create_peer(name)
         if peer is None:
-            self.counters.frames_dropped += len(list(frames))
+            self.counters.frames_dropped += len(frames)
             return
-        for frame in frames:
-            peer.enqueue_frame(frame)
+        peer.send_frames(frames)
         if self._is_running:
             peer.flush()
 
@@ -198,6 +199,7 @@ class Transport:
     def _update_persistent_peers(self) -> None:
         own_record = self._members.get(self._name)
         is_outbound_only = self._listen_address is None or (own_record is not None and not own_record.address)
+        self._environment.is_outbound_only = is_outbound_only
         for name, member in self._members.items():
             is_pinned = name in self._pinned_names
             is_required = is_pinned or is_outbound_only or member.address is None
@@ -216,24 +218,31 @@ class Transport:
             self._limits.maintenance_interval_seconds, self._run_maintenance
         )
         self._listener.expire_handshakes(now_seconds)
-        elapsed_seconds = self._limits.maintenance_interval_seconds
-        peers = {
-            name: peer for name, peer in self._peers.items() if not peer.count_idle_time(elapsed_seconds)
-        }
-        for name, peer in peers.items():
-            peer.expire_queue(now_seconds)
-            peer.check_links(elapsed_seconds)
-            for link in peer.links:
-                if (
-                    link.is_closing
-                    and now_seconds - link.last_activity_seconds > self._limits.handshake_timeout_seconds
-                ):
-                    link.abort("close handshake timeout")
-            if peer.is_unused:
-                del self._peers[name]
-        self._evict_idle_links(peers.values(), now_seconds)
-        self._limit_partial_frames()
+        limits, active_peers = self._limits, self._environment.active_peers
+        sweep_seconds = SWEEP_INTERVAL_SHARE * min(limits.keepalive_seconds, limits.idle_timeout_seconds)
+        if now_seconds - self._swept_at_seconds >= sweep_seconds or self._count_excess_links() > 0:
+            self._swept_at_seconds = now_seconds
+            active_peers.update(self._peers.values())
+            self._evict_idle_links(now_seconds)
+        for peer in list(active_peers):
+            self._check_peer(peer, now_seconds)
+        self._limit_partial_frames(active_peers)
         self._ping_after_replacement(now_seconds)
+
+    def _check_peer(self, peer: Peer, now_seconds: float) -> None:
+        peer.expire_queue(now_seconds)
+        peer.check_links(self._limits.maintenance_interval_seconds)
+        for link in peer.links:
+            idle_seconds = now_seconds - link.last_activity_seconds
+            if link.is_closing and idle_seconds > self._limits.handshake_timeout_seconds:
+                link.abort("close handshake timeout")
+        if peer.is_settled:
+            self._environment.active_peers.discard(peer)
+        if peer.is_unused and self._peers.get(peer.member.name) is peer:
+            del self._peers[peer.member.name]
+
+    def _count_excess_links(self) -> int:
+        return self.connection_count - self._environment.max_connections * 3 // 4
 
     def _ping_after_replacement(self, now_seconds: float) -> None:
         """Ping every link, because whatever has silenced one may have silenced the unused ones too."""
@@ -241,22 +250,23 @@ class Transport:
         if is_due and self.counters.replaced_links > self._checked_replacement_count:
             self._checked_replacement_count = self.counters.replaced_links
             self._all_pinged_at_seconds = now_seconds
+            self._environment.active_peers.update(self._peers.values())
             for peer in self._peers.values():
                 for link in peer.links:
                     link.request_answer()
 
-    def _evict_idle_links(self, peers: Iterable[Peer], now_seconds: float) -> None:
-        links = [link for peer in peers if peer.is_evictable for link in peer.links]
+    def _evict_idle_links(self, now_seconds: float) -> None:
+        links = [link for peer in self._peers.values() if peer.is_evictable for link in peer.links]
         links.sort(key=lambda link: link.last_activity_seconds)
-        excess_count = self.connection_count - self._environment.max_connections * 3 // 4
+        excess_count = self._count_excess_links()
         for index, link in enumerate(links):
             is_idle = now_seconds - link.last_activity_seconds > self._limits.idle_timeout_seconds
             if not is_idle and index >= excess_count:
                 return
             link.start_close()
 
-    def _limit_partial_frames(self) -> None:
-        links = [link for peer in self._peers.values() if not peer.is_pinned for link in peer.links]
+    def _limit_partial_frames(self, peers: Iterable[Peer]) -> None:
+        links = [link for peer in peers if not peer.is_pinned for link in peer.links]
         excess_bytes = (
             sum(link.decoder.buffered_size for link in links) - self._limits.max_partial_frame_bytes
         )

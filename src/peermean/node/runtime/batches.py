@@ -10,7 +10,7 @@ frame to its peer, or for `MIN_ROUND_TRIP_SECONDS` (journal/speed-lone-session.m
 import asyncio
 import struct
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Sequence
 from typing import Annotated, cast
 
 import msgspec
@@ -62,7 +62,7 @@ class Batcher:
     def __init__(
         self,
         roster: Roster,
-        send_batches: Callable[[str, Iterable[Payload]], None],
+        send_batches: Callable[[str, Sequence[Payload]], None],
         request_flush: Callable[[], object],
     ) -> None:
         self.sent_byte_counts: Counter[int] = Counter()
@@ -108,14 +108,16 @@ class Batcher:
         for peer in list(self._deferred_frames):
             self._open_batch(peer)
 
-    def _encode_batches(self, frames: list[bytes]) -> Iterator[Payload]:
+    def _encode_batches(self, frames: list[bytes]) -> list[Payload]:
+        batches = []
         start = size = 0
         for index, frame in enumerate(frames):
             size += len(frame)
             if (size > MAX_BATCH_BYTES and index > start) or index - start == MAX_BATCH_FRAME_COUNT:
-                yield self._encode_batch(frames[start:index])
+                batches.append(self._encode_batch(frames[start:index]))
                 start, size = index, len(frame)
-        yield self._encode_batch(frames[start:])
+        batches.append(self._encode_batch(frames[start:]))
+        return batches
 
     def _encode_batch(self, frames: list[bytes]) -> Payload:
         if len(frames[0]) <= MAX_BATCH_BYTES:
