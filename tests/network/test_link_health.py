@@ -148,3 +148,33 @@ async def test_loss_of_a_reply_is_found_by_the_end_that_awaits_it(network):
     relay.silence_connections()
     await deliver_frame(bob, alice, b"reply")
     assert alice.transport.counters.replaced_links == 1
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+@run_with_network
+async def test_end_that_starts_later_dials_the_standby_link(network, is_reversed):
+    endpoints = [await network.start_endpoint(name) for name in ("alice", "bob")]
+    first, second = reversed(endpoints) if is_reversed else endpoints
+    members = [endpoint.member for endpoint in endpoints]
+    first.transport.set_members(members, [], standby_names=[second.name])
+    await wait_until(lambda: first.transport.counters.failed_handshakes)
+    await asyncio.sleep(0.5)  # Ten of the longest backoffs.
+    assert first.transport.counters.failed_handshakes <= 4  # Two each for `start` and `set_members`.
+    second.transport.set_members(members, [], standby_names=[first.name])
+    await wait_until(lambda: first.transport.is_connected(second.name))
+
+
+@run_with_network
+async def test_dials_to_a_silent_peer_become_rarer_and_still_find_it(network):
+    alice, bob = await network.start_pair(silence_timeout_seconds=0.04)
+    relay = add_relay(network, bob)
+    introduce_endpoints([alice, bob])
+    await deliver_frame(alice, bob, b"first")
+    relay.silences_new_connections = True
+    relay.silence_connections()
+    link, failed_count = alice.transport._peers["bob"].links[0], alice.transport.counters.failed_handshakes
+    alice.transport.send_frames("bob", [b"lost"])
+    await wait_until(lambda: link.silent_seconds > 2)
+    assert 2 <= alice.transport.counters.failed_handshakes - failed_count <= 5
+    relay.silences_new_connections = False
+    await deliver_frame(alice, bob, b"second")

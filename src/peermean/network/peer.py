@@ -4,7 +4,7 @@ A peer has at most one outbound and one inbound link. Simultaneous dials therefo
 end sends on the link that it established first, until that link closes, and receives on both.
 
 A silent link may only lead to a paused peer. It is therefore closed only once the peer answers on another
-connection, so a pause loses no frames.
+connection, so a pause loses no frames. Those dials become rarer as the silence lasts, except to a pinned peer.
 """
 
 import asyncio
@@ -41,6 +41,7 @@ MIN_THROTTLE_SECONDS = 0.05
 """A shorter pause would let a flooding peer wake this node for every few frames."""
 SLOW_DIAL_SILENCE_FACTOR = 2
 """For a name lookup, and for a handshake, which a starved peer answers late."""
+MAX_SILENT_REDIAL_SECONDS = 60.0
 UNDIALABLE_SILENCE_FACTOR = 2
 """A silent link to a peer without an address is closed after this many timeouts, so that the peer dials."""
 
@@ -107,6 +108,9 @@ class Peer:
         self._dial_task: asyncio.Task[None] | None = None
         self._dial_result: asyncio.Future[None] | None = None
         self._backoff_seconds = 0.0
+        self._is_standby_dial_due = False
+        self._redial_silence_seconds = 0.0
+        """The silence of the first link at which the next dial is due."""
         self._is_closed = False
         self._throttle_timer: asyncio.TimerHandle | None = None
 
@@ -197,6 +201,7 @@ class Peer:
                 link.count_silence(elapsed_seconds)
                 has_silent_link |= link.is_silent
         if not has_silent_link:
+            self._redial_silence_seconds = 0.0
             return
         if self._is_contested or not self.is_silent:
             self._abort_silent_links()
@@ -210,6 +215,17 @@ class Peer:
         if self._dial_task is None and self._needs_dial():
             self._environment.active_peers.add(self)
             self._dial_task = asyncio.get_running_loop().create_task(self._dial_until_linked(delay_seconds))
+
+    def dial_standby_link(self) -> None:
+        """Make one attempt if the peer has no link."""
+        self._is_standby_dial_due = not self.links
+        self.start_dial()
+
+    def ping_links(self) -> None:
+        self._environment.active_peers.add(self)
+        self._redial_silence_seconds = 0.0
+        for link in self.links:
+            link.request_answer()
 
     def adopt_inbound_link(self, link: Link) -> None:
         """Take over `link`. The peer dials only without a working one, so others are suspect."""
@@ -341,7 +357,7 @@ class Peer:
         self._environment.counters.handshakes += 1
         self._environment.incompatible_names.discard(self._name)
         self.links.append(link)
-        self._waiting_since_seconds = None
+        self._waiting_since_seconds, self._is_standby_dial_due = None, False
         self.charge_work(HANDSHAKE_FRAME_COUNT, 0)
         self.flush()
 
@@ -363,8 +379,10 @@ class Peer:
 
     def _needs_dial(self) -> bool:
         is_dialable = self.member.address is not None and not self._is_closed
-        is_needed = self.is_redialed or bool(self._queue)
-        return is_dialable and (self.is_silent if self.links else is_needed)
+        if self.links:
+            is_due = self.is_pinned or self.links[0].silent_seconds >= self._redial_silence_seconds
+            return is_dialable and is_due and self.is_silent
+        return is_dialable and (self.is_redialed or self._is_standby_dial_due or bool(self._queue))
 
     async def _dial_until_linked(self, delay_seconds: float) -> None:
         try:
@@ -382,6 +400,10 @@ class Peer:
                 else:
                     async with self._environment.dial_slots:
                         await self._dial_once()
+                self._is_standby_dial_due = False
+                if self.is_silent:
+                    seconds = self.links[0].silent_seconds
+                    self._redial_silence_seconds = seconds + min(seconds, MAX_SILENT_REDIAL_SECONDS)
                 if not self._needs_dial():
                     return
                 delay_seconds = started_at_seconds - time.monotonic()  # The attempt counts as backoff.

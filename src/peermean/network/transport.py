@@ -4,8 +4,9 @@ Frames to one peer arrive in order and at most once. Whenever one may have been 
 order is not guaranteed across such a loss. `on_progress` reports a peer that is active while a long transfer
 delays its frames. No callback is called from within a method of `Transport`.
 
-Links to pinned peers (the neighbors) and to standby peers (their neighbors, which a failover needs at once)
-are permanent. Other links are dialed on demand and closed when idle.
+Links to pinned peers (the neighbors) and to standby peers (those of an entry, a summation or a failover) are
+permanent. Both ends dial a standby link once at their start, and one end again at each sweep, so a stopped
+peer costs little. Other links are dialed on demand and closed when idle.
 A member without an address cannot be dialed, so it keeps a link to every member that has one.
 """
 
@@ -33,6 +34,8 @@ from peermean.network.rate_limiter import RateLimiter
 from peermean.network.tls import Authenticator, create_client_context
 
 SHUTDOWN_TIMEOUT_SECONDS = 0.5
+LATE_DIAL_BACKOFF_FACTOR = 3
+"""The end with the greater name dials a standby link this many of the longest backoffs after its start."""
 SWEEP_INTERVAL_SHARE = 0.2
 """Of the keepalive or the idle timeout. Only that often does the maintenance visit the settled peers."""
 
@@ -151,6 +154,7 @@ class Transport:
     def start_dialing(self) -> None:
         """Start without listening."""
         self._is_running = True
+        self._swept_at_seconds = time.monotonic()
         self._update_persistent_peers()
         self._run_maintenance()
 
@@ -200,6 +204,7 @@ class Transport:
         own_record = self._members.get(self._name)
         is_outbound_only = self._listen_address is None or (own_record is not None and not own_record.address)
         self._environment.is_outbound_only = is_outbound_only
+        short_delay_seconds = 2 * self._limits.min_backoff_seconds
         for name, member in self._members.items():
             is_pinned = name in self._pinned_names
             is_required = is_pinned or is_outbound_only or member.address is None
@@ -207,10 +212,19 @@ class Transport:
             peer = self._peers.get(name) or (self._create_peer(name) if is_persistent else None)
             if peer is not None:
                 peer.is_pinned, peer.is_persistent = is_pinned, is_persistent
+                peer.is_redialed = is_required
                 # The end with the greater name waits, which usually saves the second connection.
-                is_first = is_outbound_only or self._name < name
-                peer.is_redialed = is_required or (is_persistent and is_first)
-                peer.start_dial(0.0 if is_first and is_required else 2 * self._limits.min_backoff_seconds)
+                peer.start_dial(0.0 if is_outbound_only or self._name < name else short_delay_seconds)
+        loop = asyncio.get_running_loop()
+        loop.call_later(short_delay_seconds, self._dial_standby_peers, False)
+        loop.call_later(
+            LATE_DIAL_BACKOFF_FACTOR * self._limits.max_backoff_seconds, self._dial_standby_peers, True
+        )
+
+    def _dial_standby_peers(self, includes_smaller_names: bool) -> None:
+        for name in self._standby_names & self._peers.keys():
+            if includes_smaller_names or self._name < name:
+                self._peers[name].dial_standby_link()
 
     def _run_maintenance(self) -> None:
         now_seconds = time.monotonic()
@@ -224,6 +238,7 @@ class Transport:
             self._swept_at_seconds = now_seconds
             active_peers.update(self._peers.values())
             self._evict_idle_links(now_seconds)
+            self._dial_standby_peers(includes_smaller_names=False)
         for peer in list(active_peers):
             self._check_peer(peer, now_seconds)
         self._limit_partial_frames(active_peers)
@@ -250,10 +265,8 @@ class Transport:
         if is_due and self.counters.replaced_links > self._checked_replacement_count:
             self._checked_replacement_count = self.counters.replaced_links
             self._all_pinged_at_seconds = now_seconds
-            self._environment.active_peers.update(self._peers.values())
             for peer in self._peers.values():
-                for link in peer.links:
-                    link.request_answer()
+                peer.ping_links()
 
     def _evict_idle_links(self, now_seconds: float) -> None:
         links = [link for peer in self._peers.values() if peer.is_evictable for link in peer.links]

@@ -87,8 +87,22 @@ class Admission:
         return (roster.members[peer].name for peer in roster.neighbors[roster.get_index(self._identity.name)])
 
     def _list_standing_names(self, roster: Roster) -> Iterator[str]:
-        """Return the other members to which a summation or a substitute witness needs a link at once."""
+        """Return the members to which an entry, a summation or a substitute witness needs a link at once."""
         index = roster.get_index(self._identity.name)
-        peers = sorted(list_standing_peers(roster.shard_assignment, index))
+        peers = [*list_standing_peers(roster.shard_assignment, index), *_list_entry_peers(roster, index)]
         peers += [other for neighbor in roster.neighbors[index] for other in roster.neighbors[neighbor]]
         return (roster.members[peer].name for peer in peers)
+
+
+def _list_entry_peers(roster: Roster, member: int) -> set[int]:
+    """Return the holders to which `member` deals, as an owner or a first issuer, and its own dealers."""
+    assignment, peers = roster.shard_assignment, set[int]()
+    held_indexes = assignment.list_held_shard_indexes(member)
+    for owner, placement in enumerate(assignment.placements[: roster.member_count]):
+        dealings = (owner, placement.home_shard_index), (placement.issuers[0], placement.mask_shard_index)
+        for dealer, shard_index in dealings:
+            if dealer == member:
+                peers.update(assignment.shards[shard_index].holders)
+            if shard_index in held_indexes:
+                peers.add(dealer)
+    return peers
