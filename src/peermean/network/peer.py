@@ -4,7 +4,7 @@ A peer has at most one outbound and one inbound link. Simultaneous dials therefo
 end sends on the link that it established first, until that link closes, and receives on both.
 
 A silent link may only lead to a paused peer. It is therefore closed only once the peer answers on another
-connection, so a pause loses no frames. Those dials become rarer as the silence lasts, except to a pinned peer.
+connection, so a pause loses no frames. Those dials become rarer with time, except to a pinned peer.
 """
 
 import asyncio
