@@ -6,3 +6,21 @@ One 32-core machine holds about 150 nodes at the target's 4 nodes per core. Each
 
 At 150 nodes nearly everybody is a holder, with 75 sharings per session, and all have links to each other. At 1,000, a holder has 333 sharings, and an owner dials 128 members that it has no link to.
 640 nodes on 20 machines are the smallest alliance with that structure: 4 shards of 160 members, and 320 sharings per holder. One run with a sampling profiler on every tenth node shows whether the engine finishes there, and where its time goes.
+
+`--nodes 640 --runs 40,40,1` at 54c4eed9, one run. Every input was counted, and every check passed.
+
+| | 40 new topics | 40 with history | One session |
+|---|---|---|---|
+| p99, s | 6.9 | 6.0 | 1.0 |
+| Median time of the manifest; of the totals, s | 2.5; 5.4 | 1.3; 3.3 | 0.5; 0.7 |
+| CPU per node and session, ms | 275 | 245 | 1,839 |
+| MB sent, likewise | 2.2 | 1.1 | 3.9 |
+| Acknowledgement when all submit at once: median; maximum, s | 9.6; 83 | 7.1; 164 | 5.4; 8.9 |
+| Answers with status 503 | 3,458 | 1,708 | 6 |
+
+*Wrong guess:* the roofline expected the processors to bound the close, at 1.8 s. They were half idle. A holder's own serial work took 1.0 to 1.6 s, against 0.3 s for other members, and the rest was waiting.
+
+- The first attempt never reached the close. A holder's store grew to 400 to 700 MB, and 16 holders filled a disk of 8 GB.
+- Idle links had been closed, so TLS handshakes took 38 ms per node during the close, and 300 ms of a lone session's entry.
+- A lone session's entries timed out 1.5 times each, and sent their evidence to further verifiers: 2.4 of the 3.9 MB.
+- Histories, archiving and deletions took 0.8 s per node after the result.
