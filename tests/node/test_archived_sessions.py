@@ -44,7 +44,9 @@ def test_archived_sessions_stay_the_same_also_after_the_loss_of_a_file(tmp_path)
         clients = [node.create_client() for node in cluster.nodes]
         node, client, directory = cluster.nodes[3], clients[3], Path(cluster.nodes[3].state_directory)
         market = generate_market(len(clients), 100, seed=1, dense=True)
-        session_ids = [run_period(clients, market, period).id for period in ("2027-01", "2027-02")]
+        session_ids = [run_period(clients, market, "2027-01").id]
+        clients[4].get_comparison(session_ids[0])
+        session_ids.append(run_period(clients, market, "2027-02").id)
         for index in range(FILLER_COUNT):
             clients[0].cancel_session(
                 clients[0].create_session(market.get_spec_document("other", str(index)))
@@ -55,8 +57,11 @@ def test_archived_sessions_stay_the_same_also_after_the_loss_of_a_file(tmp_path)
 
         wait_until(lambda: not any(item in key for key in read_index(directory) for item in session_ids))
         assert describe_sessions(node, session_ids) == expected
-        other_keys = read_index(Path(cluster.nodes[4].state_directory))  # Nobody has requested its figures.
-        assert [key[-32:] for key in other_keys if key.startswith(FIGURES_PREFIX)] == [session_ids[1][:32]]
+        # Only an owner that has requested a comparison gets later figures without a request.
+        for index, expected_ids in ((4, session_ids), (5, [])):
+            keys = read_index(Path(cluster.nodes[index].state_directory))
+            figure_ids = {key[-32:] for key in keys if key.startswith(FIGURES_PREFIX)}
+            assert figure_ids == {session_id[:32] for session_id in expected_ids}
         page = client.get_session_page(SessionListQuery(id_prefix=session_ids[0][:9]))
         assert [session.id for session in page.sessions] == session_ids[:1]
 

@@ -4,13 +4,14 @@ import pytest
 
 from peermean.errors import UnavailableError
 from peermean.protocol.core.frames import HistoryReply
-from peermean.protocol.core.timeouts import PROPAGATION_SECONDS
+from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, PROPAGATION_SECONDS
 from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import DAMAGED_VALUE
 from peermean.testing.simulator import Simulation
 from tests.protocol.frame_support import decode_frame
 from tests.protocol.test_repair import MEMBER, MEMBERS, finish_session, restart_with_damage
+from tests.protocol.transfer_support import create_spec
 
 
 @pytest.fixture
@@ -69,3 +70,15 @@ def test_history_is_computed_after_a_crash_that_follows_the_result(simulation, i
     key = find_history_key(simulation, session, member=0)
     assert simulation.nodes[MEMBER].disk[key] == simulation.nodes[0].disk[key]
     assert not [key for key in simulation.nodes[MEMBER].disk if key.startswith("deferred-history/")]
+
+
+def test_history_waits_for_a_bounded_time_while_another_session_is_closed(simulation):
+    other_id = bytes.fromhex(simulation.announce(create_spec(1)))
+    (session,) = run_periods(simulation, 1)
+    simulation.partition({MEMBER}, set(MEMBERS) - {MEMBER})
+    simulation.nodes[MEMBER].engine.lifecycle.registry.mark_closed(other_id)
+    simulation.run_for(2 * PROPAGATION_SECONDS)
+    assert find_history_key(simulation, session, member=0)
+    assert not find_history_key(simulation, session)
+    simulation.run_for(MAX_LAG_SECONDS)
+    assert find_history_key(simulation, session)

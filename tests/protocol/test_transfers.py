@@ -76,16 +76,7 @@ def create_missed_outcomes(simulation, count, **fields):
     return session_ids
 
 
-FETCHED_TWICE = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the admitted session's lane masks fill the uplink, so announcements are fetched twice",
-)
-
-
-@pytest.mark.parametrize(
-    ("session_count", "lane_count"), [pytest.param(40, 2000, marks=FETCHED_TWICE), (1, 50_000)]
-)
+@pytest.mark.parametrize(("session_count", "lane_count"), [(40, 2000), (1, 50_000)])
 def test_announcements_cross_an_office_uplink_once_and_exclude_nobody(session_count, lane_count):
     simulation = create_simulation(resources=OFFICE_UPLINK)
     sessions = [FreightSession(simulation, number, dense=True, organizer=1) for number in range(3)]

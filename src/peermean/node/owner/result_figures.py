@@ -88,9 +88,14 @@ class FigureCache:
         """Those with stored figures, the least recently written first."""
 
     def create_writer(self, part: SessionPart) -> Callable[[LaneColumns], None] | None:
-        """Ranks and prices take 10 to 30 ms, and a topic may have only one period. Both await a request."""
+        """Return None for figures that await a request.
+
+        Those are all figures until the owner's first comparison, because they add half to a history's time.
+        Ranks and prices take 10 to 30 ms, and a topic may have only one period.
+        """
         spec, progress = part.plan.spec, part.progress
-        if spec.needs_buckets or spec.objective is not None or not progress.history_generation:
+        is_expensive = spec.needs_buckets or spec.objective is not None
+        if not self._topic_prefixes or is_expensive or not progress.history_generation:
             return None
         store_figures = partial(
             self._store_figures, spec.topic, progress.session_id.hex(), progress.history_generation

@@ -10,6 +10,7 @@ from functools import partial
 
 import numpy as np
 
+from peermean.crypto.field import encode_vector
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain.admitted_sessions import AdmittedSessions
 from peermean.protocol.chain.agreement import AgendaAgreement
@@ -26,7 +27,6 @@ from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.instance.results import SessionOpening, SessionProgress
 from peermean.protocol.instance.router import FrameRouter
-from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.services import Services
 from peermean.protocol.status import Observation
 from peermean.statistics.plan import PassTotals
@@ -111,7 +111,7 @@ class Slot(Endpoint):
         if self.decided is None or (opening := self.decided.find_opening(session_id)) is None:
             raise ValueError(f"slot {self.number} does not open session {session_id.hex()}")
         part, run = self._sessions.load_part(opening.admission), self._first_runs[session_id]
-        part.add_opening(self._build_opening(self.decided, opening, part, totals))
+        part.add_opening(self._build_opening(self.decided, opening, totals))
         run.add_part(part)
         if len(run.session_ids) == 1:
             return
@@ -167,21 +167,20 @@ class Slot(Endpoint):
         self._shared.router.add_endpoint(run)
         return run
 
-    def _build_opening(
-        self, value: SlotValue, opening: Opening, part: SessionPart, totals: PassTotals
-    ) -> SessionOpening:
+    def _build_opening(self, value: SlotValue, opening: Opening, totals: PassTotals) -> SessionOpening:
+        """The summation has left the unopened elements of `totals` at zero."""
         member_count = self.context.roster.total_member_count
-        is_dropped = decode_bitmap(opening.dropped, member_count)
-        is_expelled = is_dropped & decode_expelled(value.agenda.roster_items, member_count)
-        reasons = np.select(
-            [is_expelled, is_dropped], [EXPELLED_REASON, REPEAT_REASON], NO_INPUT_REASON
-        ).tolist()
         excluded_members = np.flatnonzero(~decode_bitmap(opening.counted, member_count)).tolist()
+        reasons = dict.fromkeys(excluded_members, NO_INPUT_REASON)
+        if dropped_members := np.flatnonzero(decode_bitmap(opening.dropped, member_count)).tolist():
+            is_expelled = decode_expelled(value.agenda.roster_items, member_count)
+            for member in reasons.keys() & dropped_members:
+                reasons[member] = EXPELLED_REASON if is_expelled[member] else REPEAT_REASON
         return SessionOpening(
             self.context.consensus_id,
             opening.counted,
-            tuple((member, reasons[member]) for member in excluded_members),
-            totals.encode_total(part.layout.position_groups),
+            tuple(reasons.items()),
+            encode_vector(totals.total),
             encode_bitmap(totals.opened_groups),
             prices=b"",
             session_index=0,

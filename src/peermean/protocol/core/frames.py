@@ -1,9 +1,14 @@
 """The frames that engines exchange. Session messages travel inside them, still encoded."""
 
+from typing import Annotated
+
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
 from peermean.decoding import decode_peer_data
+
+MAX_FINISHED_COUNT = 128
+"""The IDs in one `Finished` frame."""
 
 
 class BaseFrame(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -92,9 +97,11 @@ class Close(BaseFrame, tag=9, frozen=True):
 
 
 class Finished(BaseFrame, tag=10, frozen=True):
-    """The sender serves the outcome of this session ID, or a decision from this consensus ID on."""
+    """The sender serves the outcome of each session ID, or a decision from a consensus ID on."""
 
     result_id: bytes
+    further_ids: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=MAX_FINISHED_COUNT - 1)] = ()
+    """The other sessions of the same commit."""
 
 
 class OutcomeRequest(BaseFrame, tag=11, frozen=True):

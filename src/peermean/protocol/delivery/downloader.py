@@ -25,6 +25,7 @@ from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import (
     MAX_LAG_SECONDS,
+    MIN_UPLINK_BYTES_PER_SECOND,
     OUTAGE_SECONDS,
     PROPAGATION_SECONDS,
     STALL_ROUND_TRIPS,
@@ -47,6 +48,8 @@ MAX_BUFFERED_BYTES = MAX_REPLY_BYTES + 64 * 2**20
 """Of all incomplete replies. Above it, the largest is dropped."""
 SOLE_SOURCE_SECONDS = 2 * MAX_LAG_SECONDS
 """For a decision, it is PROPAGATION_SECONDS."""
+STALL_UPLOAD_COUNT = 2
+"""Another source restarts the reply, so a gap between chunks may also last this many of its upload times."""
 
 
 @dataclass
@@ -157,7 +160,12 @@ class Downloader:
 
     def _append_chunk(self, peer: int, channel: _Channel, download: _Download, chunk: ReplyChunk) -> None:
         channel.chunk_at_seconds = self._clock.get_seconds()
-        channel.stalls_at_round_trips = self._clock.count_round_trips() + STALL_ROUND_TRIPS
+        upload_seconds = STALL_UPLOAD_COUNT * chunk.total_size / MIN_UPLINK_BYTES_PER_SECOND
+        channel.stalls_at_round_trips = (
+            self._clock.count_round_trips()
+            + STALL_ROUND_TRIPS
+            + upload_seconds / self._clock.round_trip_seconds
+        )
         if not download.has_started:
             download.started_at_seconds, download.has_started = channel.chunk_at_seconds, True
         download.data += chunk.data

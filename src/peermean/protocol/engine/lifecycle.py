@@ -9,6 +9,7 @@ from peermean.crypto.hashing import compute_digest
 from peermean.protocol.chain.chain import Chain
 from peermean.protocol.chain.refusals import HALF_OPENED_REASON
 from peermean.protocol.core.frames import (
+    MAX_FINISHED_COUNT,
     AnnouncementReply,
     Close,
     Finished,
@@ -19,9 +20,9 @@ from peermean.protocol.core.frames import (
     encode,
 )
 from peermean.protocol.core.host import DeferrableFrame
-from peermean.protocol.core.slots import find_slot_number
+from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, find_slot_number
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, PROPAGATION_SECONDS
+from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, MAX_LAG_SECONDS, PROPAGATION_SECONDS
 from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.delivery.uploader import Uploader
 from peermean.protocol.engine.repair import StoreRepair
@@ -70,6 +71,8 @@ class SessionLifecycle:
         migrate_store(roster, services.identity, host, registry, self.submissions)
         self.unreported_ids = set(registry.unfinished)
         """Sessions whose outcome is not durable yet."""
+        self._unannounced_ids: list[bytes] = []
+        """Sessions with a durable outcome, for the next `Finished` frame to the neighbors."""
         self._deadlines = Deadlines(services, registry)
         self._clock_readings: dict[bytes, bool] = {}
         """True for the inventory's `due_ids`, and False for its `set_back_ids`."""
@@ -168,12 +171,11 @@ class SessionLifecycle:
         self._apply_close(record, sign_close(self._services.identity, close))
 
     def handle_finished(self, peer: int, frame: Finished) -> None:
-        if frame.result_id in self.registry.unfinished:
-            self.catch_up.add_source(
-                peer, frame.result_id, is_running=bool(self.chain.find_slot(frame.result_id))
-            )
-        elif self.chain.needs_decision(frame.result_id):
-            self.catch_up.add_source(peer, frame.result_id, is_running=self.chain.has_head_proposal)
+        for result_id in (frame.result_id, *frame.further_ids):
+            if result_id in self.registry.unfinished:
+                self.catch_up.add_source(peer, result_id, is_running=bool(self.chain.find_slot(result_id)))
+            elif len(result_id) == CONSENSUS_ID_SIZE and self.chain.needs_decision(result_id):
+                self.catch_up.add_source(peer, result_id, is_running=self.chain.has_head_proposal)
 
     def handle_outcome_reply(self, peer: int, frame: OutcomeReply) -> None:
         if not self.catch_up.accept_reply(peer, frame.result_id):
@@ -408,10 +410,21 @@ class SessionLifecycle:
                 replace(verified, encoded=b"").compute_summary, roster, part, self.statistics_listener
             )
             self.histories.defer_history(record.topic, rank, summarize)
-            write_history = partial(self.histories.write_deferred_history, record.session_id)
-            job = partial(self._run_session_job, record.session_id, write_history)
-            add_job = partial(self._services.job_queue.add_job, HISTORY_PRIORITY, job)
-            host.call_later(PROPAGATION_SECONDS, add_job)
+            deadline_seconds = host.get_monotonic_seconds() + MAX_LAG_SECONDS
+            host.call_later(
+                PROPAGATION_SECONDS, partial(self._queue_history, record.session_id, deadline_seconds)
+            )
+
+    def _queue_history(self, session_id: bytes, deadline_seconds: float) -> None:
+        """Wait for later slots too: a priority orders only this member's jobs, and cores may be shared."""
+        host = self._services.host
+        has_closed_session = not all(record.is_open for record in self.registry.unfinished.values())
+        if has_closed_session and host.get_monotonic_seconds() < deadline_seconds:
+            host.call_later(PROPAGATION_SECONDS, partial(self._queue_history, session_id, deadline_seconds))
+        else:
+            write_history = partial(self.histories.write_deferred_history, session_id)
+            job = partial(self._run_session_job, session_id, write_history)
+            self._services.job_queue.add_job(HISTORY_PRIORITY, job)
 
     def _resume_deferred_histories(self) -> None:
         for session_id in self.histories.list_interrupted_ids():
@@ -429,10 +442,18 @@ class SessionLifecycle:
 
     def _publish_finish(self, record: SessionRecord) -> None:
         services = self._services
-        self._send_to_neighbors(DeferrableFrame(encode(Finished(record.session_id))), None)
+        if not self._unannounced_ids:
+            services.host.call_later(0.0, self._announce_outcomes)
+        self._unannounced_ids.append(record.session_id)
         self.unreported_ids.discard(record.session_id)
         services.counters["refused_sessions" if record.refusal else "completed_sessions"] += 1
         self.catch_up.handle_session_finished(record.session_id, record.organizer)
         if record.is_backfilled and not self.chain.is_active:
             self.backfill.continue_batches()
         self._notify_listeners(record)
+
+    def _announce_outcomes(self) -> None:
+        session_ids, self._unannounced_ids = self._unannounced_ids, []
+        for start in range(0, len(session_ids), MAX_FINISHED_COUNT):
+            first_id, *further_ids = session_ids[start : start + MAX_FINISHED_COUNT]
+            self._send_to_neighbors(DeferrableFrame(encode(Finished(first_id, tuple(further_ids)))), None)

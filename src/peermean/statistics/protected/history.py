@@ -105,8 +105,9 @@ class History:
         entries["peak_count"] = np.minimum(np.rint(bands.peak_counts), _MAX_PEAK_COUNT)
         is_retired = self._entries["age"] + 1 < MAX_AGE
         has_last_price = ~np.isnan(self._prices)
-        has_last_price[np.isin(self._origins["name_key"], self._name_keys)] = False
-        is_retired |= has_last_price
+        has_last_price[self._indexes] = False
+        if has_last_price.any():
+            is_retired |= has_last_price & ~np.isin(self._origins["name_key"], self._name_keys)
         is_retired[self._indexes] = is_retired[-1] = False
         retired_indexes = np.flatnonzero(is_retired)[:_MAX_RETIRED_LANE_COUNT]
         retired = self._entries[retired_indexes]
