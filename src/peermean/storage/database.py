@@ -12,8 +12,8 @@ import itertools
 import logging
 import os
 import time
-from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Mapping
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import msgspec
@@ -72,12 +72,18 @@ logger = logging.getLogger(__name__)
 _sync_data = getattr(os, "fdatasync", os.fsync)  # macOS has no fdatasync.
 
 
-@contextmanager
-def translate_os_errors() -> Iterator[None]:
-    try:
-        yield
-    except (OSError, MemoryError) as error:
-        raise StorageError(str(error) or "out of memory") from error
+class _OsErrorTranslator:
+    """A class costs each commit and read less than `contextlib.contextmanager` does."""
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        if error is not None and isinstance(error, OSError | MemoryError):
+            raise StorageError(str(error) or "out of memory") from error
+
+
+translate_os_errors = _OsErrorTranslator
 
 
 class _PageAllocator:
@@ -86,20 +92,24 @@ class _PageAllocator:
     def __init__(self, extents: list[Extent]) -> None:
         end = max(extent.offset + extent.size for extent in extents)
         self._is_used = bytearray(end // PAGE_SIZE)
+        self._search_starts: dict[int, int] = {}
+        """By size, the page before which no such extent is free. Freeing any extent resets it."""
         for extent in extents:
             self._mark_pages(extent, b"\1")
 
     def allocate_extent(self, size: int) -> Extent:
         """`size` is a multiple of PAGE_SIZE."""
-        first_page = self._is_used.find(bytes(size // PAGE_SIZE))
+        first_page = self._is_used.find(bytes(size // PAGE_SIZE), self._search_starts.get(size, 0))
         if first_page < 0:
             first_page = self._is_used.rfind(1) + 1
+        self._search_starts[size] = first_page
         extent = Extent(first_page * PAGE_SIZE, size)
         self._mark_pages(extent, b"\1")
         return extent
 
     def free_extent(self, extent: Extent) -> None:
         self._mark_pages(extent, b"\0")
+        self._search_starts.clear()
 
     def _mark_pages(self, extent: Extent, flag: bytes) -> None:
         first_page, page_count = extent.offset // PAGE_SIZE, extent.size // PAGE_SIZE
@@ -115,6 +125,7 @@ class Database:
 
     def __init__(self, directory: Path) -> None:
         self.path = directory / DATABASE_FILE_NAME
+        self._file_name = str(self.path)
         self.repair_count = 0
         """The number of values, logs and headers whose damaged copy has been restored since opening."""
         with translate_os_errors(), ExitStack() as resources:
@@ -152,10 +163,10 @@ class Database:
         with translate_os_errors():
             copies = read_copies(self._descriptor, entry)
             value, ciphertext = decrypt_value(key, entry, copies)
-        for copy, (offset, _) in zip(copies, entry.extent.split_copies(entry.copy_count), strict=True):
+        for index, copy in enumerate(copies):
             if copy != ciphertext:
                 with suppress(OSError):  # The next read tries again.
-                    _write_data(self._descriptor, offset, ciphertext)
+                    _write_data(self._descriptor, entry.offset + index * entry.copy_size, ciphertext)
                 self.repair_count += 1
                 logger.warning("restored a damaged copy of a stored value", extra={"key": key})
         return value
@@ -166,8 +177,12 @@ class Database:
     def stage_transaction(self, values: Mapping[str, Entry | None], is_checkpoint: bool = False) -> None:
         """Prepare a transaction in memory. A value is bytes, LOST_VALUE, or None to delete its key."""
         changes, writes = self._encode_values(values)
-        replaced_entries = [self._index.pop(key, None) for key in changes]
-        self._index.update({key: entry for key, entry in changes.items() if entry is not None})
+        index, replaced_locations = self._index, []
+        for key, entry in changes.items():
+            if isinstance(previous_entry := index.pop(key, None), ValueLocation):
+                replaced_locations.append(previous_entry)
+            if entry is not None:
+                index[key] = entry
         record, log = encode_record(self._header.marker, changes), self._header.log
         if is_checkpoint or self._used_log_size + len(record) > log.size // COPY_COUNT:
             self._stage_checkpoint(writes)
@@ -177,9 +192,8 @@ class Database:
             self._used_log_size += len(record)
         self._header = msgspec.structs.replace(self._header, durable_log_size=self._used_log_size)
         # Freed last, because the previous state must survive a crash during this transaction.
-        for entry in replaced_entries:
-            if isinstance(entry, ValueLocation):
-                self._allocator.free_extent(entry.extent)
+        for location in replaced_locations:
+            self._allocator.free_extent(location.extent)
 
     def commit(self) -> None:
         """Put the staged transaction on stable storage.
@@ -204,7 +218,7 @@ class Database:
     def _is_file_linked(self) -> bool:
         """Return whether `path` still names the open file."""
         try:
-            return os.path.samestat(self.path.stat(), self._file_status)
+            return os.path.samestat(os.stat(self._file_name), self._file_status)
         except (FileNotFoundError, NotADirectoryError):
             return False
 
@@ -265,7 +279,7 @@ class Database:
             if not isinstance(value, bytes) or len(value) <= MAX_INLINE_SIZE:
                 continue
             location = changes[key] = self._allocate_value(key, len(value) + TAG_SIZE)
-            end = location.offset + location.extent.size
+            end = location.offset + location.copy_count * location.copy_size
             if location.offset != run_end or end - run_offset > MAX_WRITE_BUFFER_BYTES:
                 run, run_offset = [], location.offset
                 writes.append((run_offset, run))
@@ -308,12 +322,15 @@ class Database:
 
 def _encrypt_values(run: list[_LargeValue]) -> memoryview:
     """Return the content of the adjacent extents of `run`."""
-    buffer = memoryview(bytearray(sum(location.extent.size for _, _, location in run)))
-    start = 0
+    first, last = run[0][2], run[-1][2]
+    buffer = memoryview(bytearray(last.offset + last.copy_count * last.copy_size - first.offset))
     for key, value, location in run:
-        for copy_start, _ in Extent(start, location.extent.size).split_copies(location.copy_count):
-            encrypt_value(key, value, location.cipher_key, buffer[copy_start : copy_start + location.size])
-        start += location.extent.size
+        start = location.offset - first.offset
+        ciphertext = buffer[start : start + location.size]
+        encrypt_value(key, value, location.cipher_key, ciphertext)
+        for _ in range(1, location.copy_count):
+            start += location.copy_size
+            buffer[start : start + location.size] = ciphertext
     return buffer
 
 
@@ -325,7 +342,8 @@ def _write_data(descriptor: int, offset: int, content: bytes | list[_LargeValue]
 
 
 def _list_log_writes(log: Extent, position: int, data: bytes) -> list[_Write]:
-    return [(copy.offset + position, data) for copy in log.split_copies()]
+    copy_offsets = range(log.offset, log.offset + log.size, log.size // COPY_COUNT)
+    return [(offset + position, data) for offset in copy_offsets]
 
 
 def lock_directory(directory: Path, resources: ExitStack) -> None:

@@ -18,7 +18,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from bisect import bisect_left, insort
+from bisect import bisect_left
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -62,7 +62,7 @@ def initialize_state_directory(directory: Path) -> None:
         database.commit()
 
 
-@dataclass
+@dataclass(slots=True)
 class _Batch:
     """The net effect of consecutive operations. A value of None is a deletion."""
 
@@ -82,8 +82,9 @@ class Store:
         self.error: str | None = None
         self.write_count = 0
         """The number of calls that have changed a key."""
+        self.is_stopped = False
         self.stop_event = asyncio.Event()
-        """Set once nothing more may commit: after `abort`, corruption, or a failed commit in `close`."""
+        """Both are set once nothing may commit: after `abort`, corruption, or a failed commit in `close`."""
         self.commit_count = 0
         self.bytes_written = 0
         self._database = database
@@ -114,23 +115,20 @@ class Store:
         """False ends the writer thread."""
         Thread(target=self._run_writer, name="store", daemon=True).start()
 
-    @property
-    def is_stopped(self) -> bool:
-        return self.stop_event.is_set()
-
     def abort(self) -> None:
         """Discard the queued batch, which holds all writes of the running callback, and every later one."""
         if not self.is_stopped:
             self.error = "the node restarts from its last commit"
-            self.stop_event.set()
+            self._stop()
 
     def write(self, key: str, value: bytes) -> None:
         self.write_count += 1
         self._lost_keys.discard(key)
         self._unchanged_keys.discard(key)
         self._queued.values[key] = value
-        if not self.has_recent_key(key):
-            insort(self._keys, key)
+        index = bisect_left(self._keys, key)
+        if index == len(self._keys) or self._keys[index] != key:
+            self._keys.insert(index, key)
             self._delete_recent_key(_TOMBSTONE_PREFIX + key)
         self._start_checkpoint_timer()
 
@@ -250,6 +248,10 @@ class Store:
         self.archive.files.close()
         self._database.close()
 
+    def _stop(self) -> None:
+        self.is_stopped = True
+        self.stop_event.set()
+
     async def _run_on_worker(self, function: Callable[[], T]) -> T:
         with self._report_errors():
             return await self._loop.run_in_executor(self._archive_worker, function)
@@ -361,14 +363,14 @@ class Store:
                 logger.error("store cannot write", extra={"error": str(error)})
             self.error = str(error)
         if self._is_closing or self.is_stopped:
-            self.stop_event.set()
+            self._stop()
             self._idle_event.set()
         else:
             self._loop.call_later(RETRY_DELAY_SECONDS, self._commit_requests.put, True)
 
     def _report_corruption(self, error: CorruptionError) -> None:
         self.error = f"the store is corrupt: {error}"
-        self.stop_event.set()
+        self._stop()
         if not self._is_corrupt:
             self._is_corrupt = True
             self._on_corruption(error)

@@ -99,8 +99,12 @@ class ValueLocation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     copy_count: int = 1
 
     @property
+    def copy_size(self) -> int:
+        return self.size + -self.size % PAGE_SIZE
+
+    @property
     def extent(self) -> Extent:
-        return Extent(self.offset, self.copy_count * round_to_pages(self.size))
+        return Extent(self.offset, self.copy_count * self.copy_size)
 
 
 Entry: TypeAlias = bytes | ValueLocation
@@ -173,8 +177,7 @@ def _raise_read_error(copies: Sequence[bytes | OSError]) -> None:
 
 
 def read_copies(descriptor: int, location: ValueLocation) -> list[bytes | OSError]:
-    stride = round_to_pages(location.size)
-    offsets = (location.offset + index * stride for index in range(location.copy_count))
+    offsets = [location.offset + index * location.copy_size for index in range(location.copy_count)]
     return [_read_copy(descriptor, offset, location.size) for offset in offsets]
 
 

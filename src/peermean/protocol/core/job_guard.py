@@ -46,21 +46,21 @@ class AbortHistory:
     def __init__(self, get_monotonic_seconds: Callable[[], float]) -> None:
         self._get_monotonic_seconds = get_monotonic_seconds
         self._abort_counts: Counter[Scope] = Counter()
-        self._resume_times: dict[Scope, float] = {}
+        self.resume_times: dict[Scope, float] = {}
 
     def record_abort(self, scope: Scope) -> None:
         self._abort_counts[scope] += 1
         abort_count = self._abort_counts[scope]
         if scope[0] == SLOT_KIND:
             if abort_count >= MAX_SLOT_ABORT_COUNT:
-                self._resume_times[scope] = math.inf
+                self.resume_times[scope] = math.inf
         elif abort_count >= MAX_ABORT_COUNT:
             duration_seconds = FIRST_SUSPENSION_SECONDS * 2.0 ** (abort_count - MAX_ABORT_COUNT)
-            self._resume_times[scope] = self._get_monotonic_seconds() + duration_seconds
+            self.resume_times[scope] = self._get_monotonic_seconds() + duration_seconds
 
     def is_suspended(self, scopes: Sequence[Scope]) -> bool:
-        return bool(self._resume_times) and any(
-            self._resume_times.get(scope, -math.inf) > self._get_monotonic_seconds() for scope in scopes
+        return any(
+            self.resume_times.get(scope, -math.inf) > self._get_monotonic_seconds() for scope in scopes
         )
 
 
@@ -87,7 +87,7 @@ class JobGuard:
         expected_errors: tuple[type[Exception], ...] = (ProtocolViolationError,),
     ) -> None:
         """Run `job` unless a scope is suspended. Only `expected_errors` propagate, and they abort nothing."""
-        if self.store.is_stopped or self.history.is_suspended(scopes):
+        if self.store.is_stopped or (self.history.resume_times and self.history.is_suspended(scopes)):
             return
         write_count = self.store.write_count
         try:
