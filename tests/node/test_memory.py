@@ -27,10 +27,10 @@ def test_cycles_are_freed_only_after_an_instance_has_ended(running_count):
     reclaimer, first = InstanceReclaimer(), weakref.ref(Cycle())
     reclaimer.reclaim_instances(0, running_count, now_seconds=0)
     assert first() is not None
-    reclaimer.reclaim_instances(1, running_count, now_seconds=1)
+    reclaimer.reclaim_instances(1, running_count, now_seconds=memory.BUSY_COLLECTION_INTERVAL_SECONDS)
     assert first() is None
     second = weakref.ref(Cycle())
-    reclaimer.reclaim_instances(1, running_count, now_seconds=2)
+    reclaimer.reclaim_instances(1, running_count, now_seconds=100)
     assert second() is not None
 
 
@@ -44,6 +44,15 @@ def test_busy_node_defers_a_further_collection(running_count, now_seconds):
     reclaimer.reclaim_instances(2, 1, now_seconds=1)
     assert cycle() is not None
     reclaimer.reclaim_instances(2, running_count, now_seconds)
+    assert cycle() is None
+
+
+def test_first_collection_of_a_burst_waits_for_the_closed_sessions():
+    reclaimer, cycle = InstanceReclaimer(), weakref.ref(Cycle())
+    reclaimer.reclaim_instances(0, 0, now_seconds=1000)
+    reclaimer.reclaim_instances(1, 20, now_seconds=1002)
+    assert cycle() is not None
+    reclaimer.reclaim_instances(2, 0, now_seconds=1004)
     assert cycle() is None
 
 

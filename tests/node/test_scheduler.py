@@ -1,17 +1,15 @@
 import asyncio
 import json
+import time
 from unittest import mock
-
-import pytest
 
 from peermean.node.runtime import scheduler as scheduler_module
 from peermean.node.runtime.logs import JsonFormatter
 from peermean.node.runtime.scheduler import Scheduler
+from tests.node.test_store import open_store
 
 
 class JobList:
-    running_instance_count = 0
-
     def __init__(self, *jobs):
         self.jobs = list(jobs)
 
@@ -25,11 +23,10 @@ class JobList:
         return True
 
 
-def run_sources(sources, on_slice_end=lambda: None, contention=0.0):
+def run_sources(sources, on_slice_end=lambda: None):
     async def run():
         scheduler = Scheduler(on_slice_end, mock.Mock(write_count=0, is_stopped=False))
         scheduler.sources += sources
-        scheduler.contention = contention
         scheduler.wake()
         for _ in range(20):
             await asyncio.sleep(0)
@@ -58,19 +55,26 @@ def test_failing_job_is_logged_without_its_message_and_later_jobs_run(caplog):
     assert cost not in line
 
 
-@pytest.mark.parametrize(("instance_count", "contention", "sleep_count"), [(6, 3, 1), (6, 0, 0), (0, 3, 0)])
-def test_only_a_contended_node_with_running_instances_sleeps(
-    monkeypatch, instance_count, contention, sleep_count
-):
-    sleeps = []
-    clock = mock.Mock(monotonic=lambda: 0.0, thread_time=lambda: 0.0, sleep=sleeps.append)
-    monkeypatch.setattr(scheduler_module, "time", clock)
-    events = []
-    source = JobList(*[lambda: events.append("job")] * 3)
-    source.running_instance_count = instance_count
-    scheduler = run_sources([source], lambda: events.append("flush"), contention)
-    assert (events.count("job"), events[-1]) == (3, "flush")
-    assert (len(sleeps), sum(sleeps)) == (sleep_count, scheduler.slept_seconds)
+def test_commits_and_frames_are_released_within_one_long_iteration_of_the_loop(tmp_path):
+    async def run():
+        async with open_store(tmp_path) as store:
+            queued_replies, sent_replies = [], []
+            scheduler = Scheduler(lambda: sent_replies.extend(queued_replies[len(sent_replies) :]), store)
+
+            def handle_request(index):
+                store.write(f"key/{index}", b"value")
+                store.call_when_durable(lambda: queued_replies.append((index, store.commit_count)))
+
+            for index in range(60_000):  # The loop does not run meanwhile.
+                scheduler.run_callback(handle_request, index)
+                scheduler.flush_overdue_output()
+                time.sleep(0.001)
+                if store.commit_count == 3:
+                    break
+            assert [index for index, _ in sent_replies] == list(range(len(sent_replies)))
+            assert {commit_count for _, commit_count in sent_replies} == {1, 2, 3}
+
+    asyncio.run(run())
 
 
 def test_chain_of_callbacks_ends_before_the_job_after_a_long_one(monkeypatch):

@@ -44,8 +44,8 @@ from peermean.network.tls_session import MAX_RECORD_SIZE, TlsSession
 WRITE_SIZE = 2**17
 """The plaintext per system call. Larger frames are encrypted as the socket accepts them."""
 BULK_SIZE = 2 * MAX_RECORD_SIZE
-BULK_PONG_INTERVAL_SECONDS = 0.1
-"""A link sends a pong if it has received BULK_SIZE bytes since its last write, which is this old."""
+BULK_PONG_INTERVAL_SECONDS = 0.05
+"""A link sends a pong if it has received BULK_SIZE bytes since its last write, over this long."""
 
 
 @dataclass
@@ -113,7 +113,7 @@ class Link(asyncio.Protocol):
         self._is_aborted = False
         self._is_socket_full = False
         self._unsent_parts: deque[bytes | memoryview] = deque()
-        self._written_at_seconds = self._read_at_seconds = self.last_activity_seconds
+        self._unanswered_since_seconds = self._read_at_seconds = self.last_activity_seconds
         self._unanswered_size = 0
         """The bytes received since the last write."""
         self._sent_count = 0
@@ -276,10 +276,12 @@ class Link(asyncio.Protocol):
         has_progress = bool(records) and not self.is_closing and (was_confirmed or not frames)
         is_progress_only = has_progress and self._received_count == previous_count
         self.owner.handle_read(max(len(frames), len(records), 1), byte_count, is_progress_only)
+        if not self._unanswered_size:
+            self._unanswered_since_seconds = now_seconds
         self._unanswered_size += byte_count
         if (
             self._unanswered_size >= BULK_SIZE
-            and now_seconds - self._written_at_seconds >= BULK_PONG_INTERVAL_SECONDS
+            and now_seconds - self._unanswered_since_seconds >= BULK_PONG_INTERVAL_SECONDS
         ):
             self.send_control_frame(PONG_FRAME)
 
@@ -305,7 +307,7 @@ class Link(asyncio.Protocol):
             self._write_plaintext(parts[0] if len(parts) == 1 else b"".join(parts))
 
     def _write_plaintext(self, plaintext: bytes | memoryview) -> None:
-        self._written_at_seconds, self._unanswered_size, self._is_answer_owed = time.monotonic(), 0, False
+        self._unanswered_size, self._is_answer_owed = 0, False
         try:
             self._write_ciphertext(self._session.encrypt_data(plaintext))
         except ssl.SSLError as error:

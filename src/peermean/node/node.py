@@ -34,6 +34,7 @@ from peermean.node.runtime.roster_copies import RosterCopyStore
 from peermean.node.runtime.roster_watcher import RosterWatcher
 from peermean.node.runtime.state_loss import list_loss_warnings
 from peermean.node.runtime.store_warnings import list_store_warnings
+from peermean.protocol.chain.transitions import SessionStage
 from peermean.protocol.engine.engine import Engine
 from peermean.storage.database import Database
 from peermean.storage.store import Store
@@ -44,6 +45,7 @@ SOFTWARE_VERSION = version("peermean")
 STALE_ROSTER_WARNING = (
     "other members have a roster version that this node lacks; if it does not arrive, run `peermean doctor`"
 )
+_CLOSED_STAGES = SessionStage.CLOSING, SessionStage.FROZEN, SessionStage.SUMMING, SessionStage.SUMMED
 
 logger = logging.getLogger(__name__)
 
@@ -212,12 +214,14 @@ class Node:
         await self.engines.install_rosters(watcher.rosters)
 
     def _is_busy(self) -> bool:
-        return any(version.engine.running_instance_count for version in self.engines.versions)
+        return self._count_closed_sessions() > 0
+
+    def _count_closed_sessions(self) -> int:
+        """Archiving and garbage collection must not delay the results of these."""
+        return sum(
+            len(item.engine.chain.sessions.list_sessions(*_CLOSED_STAGES)) for item in self.engines.versions
+        )
 
     def _reclaim_instances(self) -> None:
-        engines = [version.engine for version in self.engines.versions]
-        self._reclaimer.reclaim_instances(
-            sum(engine.counters["ended_instances"] for engine in engines),
-            sum(engine.running_instance_count for engine in engines),
-            time.monotonic(),
-        )
+        ended_count = sum(version.engine.counters["ended_instances"] for version in self.engines.versions)
+        self._reclaimer.reclaim_instances(ended_count, self._count_closed_sessions(), time.monotonic())

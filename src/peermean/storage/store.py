@@ -1,8 +1,8 @@
 """A key-value store for the event loop, with group commit.
 
 Writes collect in a batch, which reads see at once. A batch is committed as one transaction, on a writer
-thread, as soon as someone waits for it and the previous commit has ended. Batches are cut only between
-event loop callbacks, so the writes of one callback are atomic. A checkpoint follows every change within
+thread, as soon as someone waits for it and the previous commit has ended. Batches are cut only between event
+loop callbacks or in `advance_commits`, so a job's writes are atomic. A checkpoint follows every change within
 CHECKPOINT_DELAY_SECONDS. It commits the writes that nobody waits for, and erases deleted values.
 
 After a failed commit, nothing is acknowledged and `error` is set until a retry of the same writes succeeds.
@@ -19,6 +19,7 @@ import contextlib
 import logging
 import time
 from bisect import bisect_left
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -111,6 +112,8 @@ class Store:
         self._idle_event.set()
         self._checkpoint_timer: asyncio.TimerHandle | None = None
         self._is_closing = self._is_corrupt = False
+        self._due_steps: deque[Callable[[], None]] = deque()
+        """The start or the end of a commit, until the loop or `advance_commits` runs it."""
         self._commit_requests: SimpleQueue[bool] = SimpleQueue()
         """False ends the writer thread."""
         Thread(target=self._run_writer, name="store", daemon=True).start()
@@ -182,6 +185,11 @@ class Store:
     def call_when_durable(self, callback: Callable[[], None]) -> None:
         self._queued.callbacks.append(callback)
         self._request_commit()
+
+    def advance_commits(self) -> None:
+        """Report an ended commit and start the next now, without the loop. Never call it within a job."""
+        self._run_due_step()
+        self._run_due_step()
 
     async def archive_values(self, values: Mapping[str, ArchivedValue]) -> None:
         """Move `values`, which are the current ones of their keys, and apply the tombstones.
@@ -309,7 +317,15 @@ class Store:
     def _request_commit(self) -> None:
         if self._idle_event.is_set():
             self._idle_event.clear()
-            self._loop.call_soon(self._start_commit)
+            self._schedule_commit()
+
+    def _schedule_commit(self) -> None:
+        self._due_steps.append(self._start_commit)
+        self._loop.call_soon(self._run_due_step)
+
+    def _run_due_step(self) -> None:
+        if self._due_steps:
+            self._due_steps.popleft()()
 
     def _start_commit(self) -> None:
         """Commit the queued batch, or become idle if nobody waits for it."""
@@ -337,7 +353,8 @@ class Store:
             except StorageError as error:
                 self._loop.call_soon_threadsafe(self._handle_write_failure, error)
             else:
-                self._loop.call_soon_threadsafe(self._finish_commit)
+                self._due_steps.append(self._finish_commit)
+                self._loop.call_soon_threadsafe(self._run_due_step)
 
     def _finish_commit(self) -> None:
         batch, self._committing = self._committing, _Batch()
@@ -346,7 +363,7 @@ class Store:
         if self.error is not None and not self.is_stopped:
             logger.info("store writes again")
             self.error = None
-        self._loop.call_soon(self._start_commit)
+        self._schedule_commit()
         for callback in batch.callbacks:
             if self.is_stopped:
                 return  # The store has stopped, so the node restarts as after a crash.

@@ -326,6 +326,7 @@ class EngineGroup(EngineSet):
         elif (peer := version.roster.find_index(name)) is not None:
             self._deliver_batch(version, peer, batch)
         self.transport.charge_work(name, len(batch.frames), 0)
+        self.scheduler.flush_overdue_output()
 
     def _deliver_batch(self, version: RosterEngine, peer: int, batch: Batch) -> None:
         """Charge `peer` for the violations in `batch` and for the immediate replies to it."""

@@ -72,8 +72,7 @@ class NodeHost:
         )
 
     def get_monotonic_seconds(self) -> float:
-        # The scheduler's deliberate sleep must not look like a backlog or a starved process.
-        return time.monotonic() - self._scheduler.slept_seconds
+        return time.monotonic()
 
     def get_unix_seconds(self) -> float:
         return time.time()

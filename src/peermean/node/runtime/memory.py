@@ -16,7 +16,7 @@ import psutil
 
 YOUNG_GENERATION_THRESHOLD = 200_000
 BUSY_COLLECTION_INTERVAL_SECONDS = 8.0
-"""Under sustained load, a collection takes about 25 ms (journal/sustained-load.md)."""
+"""A collection takes 25 to 150 ms, so it waits up to this long for the closed sessions to finish."""
 TRIM_AFTER_IDLE_SECONDS = 5.0
 MIN_TRIMMED_GROWTH_BYTES = 8 << 20
 """The heap is trimmed only if the resident set has grown by this much since the previous trim."""
@@ -51,9 +51,11 @@ class InstanceReclaimer:
         self._trimmed_resident_bytes = 0
 
     def reclaim_instances(self, ended_count: int, running_count: int, now_seconds: float) -> None:
-        """Run a full collection if one is due. `ended_count` counts from the start of the node."""
+        """Run a full collection if one is due. `running_count` is that of the closed, unfinished sessions."""
         has_ended = ended_count > self._reclaimed_count
-        if has_ended and (not running_count or now_seconds >= self._next_collection_seconds):
+        if not has_ended:
+            self._next_collection_seconds = now_seconds + BUSY_COLLECTION_INTERVAL_SECONDS
+        elif not running_count or now_seconds >= self._next_collection_seconds:
             self._reclaimed_count = ended_count
             self._next_collection_seconds = now_seconds + BUSY_COLLECTION_INTERVAL_SECONDS
             gc.collect()

@@ -1,8 +1,7 @@
 """Runs the engines' jobs on the event loop, in slices between which sockets and API requests are served.
 
-Waking up, writing to a socket and committing cost far more than handling a message. While an instance runs
-and the node competes for a processor, it therefore works in cycles: it handles everything that has arrived,
-writes once per link, commits once, and sleeps for the rest of the cycle (journal/speed-lone-session.md).
+One iteration of the loop reads every ready socket, which takes a holder seconds when all members submit.
+Between two batches it therefore writes its frames and advances its commits (journal/speed-fan-out.md).
 """
 
 import asyncio
@@ -13,19 +12,16 @@ from collections.abc import Callable
 from functools import partial
 from typing import Protocol, TypeVarTuple
 
-from peermean.protocol.core.job_guard import AbortableStore, AbortHistory, JobGuard
+from peermean.protocol.core.job_guard import AbortHistory, JobGuard
+from peermean.storage.store import Store
 from peermean.storage.store_format import StorageError
 
 MIN_SLICE_SECONDS = 0.004
 LONG_SLICE_SECONDS = 0.015
 IO_ITERATION_COUNT = 4
 """Loop iterations after a long slice. A dial or accept takes several, each of which would run a job."""
-CYCLE_SECONDS_PER_INSTANCE = 0.01
-MAX_CYCLE_SECONDS = 0.06
-CONTENTION_WINDOW_SECONDS = 0.1
-"""The contention is averaged over about this much processor time."""
-FULL_CYCLE_CONTENTION = 0.7
-"""Seconds of waiting for a processor per second of work, from which cycles have their full length."""
+MAX_OUTPUT_DELAY_SECONDS = 0.008
+"""A commit costs about 4% of this."""
 THREAD_SWITCH_SECONDS = 0.0001
 """While a thread computes, the event loop waits this long for the interpreter lock after each system call."""
 
@@ -40,9 +36,6 @@ def configure_thread_switching() -> None:
 class JobSource(Protocol):
     """The part of an engine that the scheduler drives."""
 
-    @property
-    def running_instance_count(self) -> int: ...
-
     def has_jobs(self) -> bool: ...
 
     def run_job(self) -> bool:
@@ -55,12 +48,12 @@ class Scheduler:
     Once `store` has stopped, `guard` runs no more jobs.
     """
 
-    def __init__(self, on_slice_end: Callable[[], None], store: AbortableStore) -> None:
+    def __init__(self, on_slice_end: Callable[[], None], store: Store) -> None:
         self.guard = JobGuard(store, AbortHistory(time.monotonic), StorageError, self._record_failure)
         self.sources: list[JobSource] = []
         self.failure_count = 0
-        self.slept_seconds = 0.0
-        self.contention = 0.0
+        self._store = store
+        self._flushed_at_seconds = 0.0
         self._on_slice_end = on_slice_end
         self._loop = asyncio.get_running_loop()
         self._is_scheduled = False
@@ -69,7 +62,7 @@ class Scheduler:
     def wake(self) -> None:
         """Note that a source may have new jobs."""
         if not self._is_scheduled:
-            self._is_scheduled = True
+            self._is_scheduled, self._flushed_at_seconds = True, time.monotonic()
             self._loop.call_soon(self._run_slice)
 
     def run_callback(self, callback: Callable[[*Arguments], None], *arguments: *Arguments) -> None:
@@ -77,6 +70,13 @@ class Scheduler:
         if not self._is_stopped:
             self.wake()
             self.guard.run_job(partial(callback, *arguments), expected_errors=())
+
+    def flush_overdue_output(self) -> None:
+        """Release frames and commits that have waited for the loop. Never call it from within a job."""
+        if self._is_scheduled and time.monotonic() - self._flushed_at_seconds >= MAX_OUTPUT_DELAY_SECONDS:
+            self._store.advance_commits()
+            self._on_slice_end()
+            self._flushed_at_seconds = time.monotonic()
 
     def stop(self) -> None:
         """Run no more jobs or callbacks."""
@@ -93,43 +93,19 @@ class Scheduler:
         self._on_slice_end()
 
     def _run_jobs(self) -> None:
-        instance_count = sum(source.running_instance_count for source in self.sources)
-        cycle_seconds = min(CYCLE_SECONDS_PER_INSTANCE * instance_count, MAX_CYCLE_SECONDS)
-        cycle_seconds *= min(self.contention / FULL_CYCLE_CONTENTION, 1)
-        started_at, cpu_started_at = time.monotonic(), time.thread_time()
-        deadline = started_at + max(cycle_seconds, MIN_SLICE_SECONDS)
-        has_run = is_interrupted = False
-        while not is_interrupted and not self._is_stopped and self._run_round():
-            has_run, is_interrupted = True, time.monotonic() >= deadline
-        elapsed_seconds = time.monotonic() - started_at
-        if has_run:
-            self._record_contention(elapsed_seconds, time.thread_time() - cpu_started_at)
-        if is_interrupted:
-            self._resume_after(IO_ITERATION_COUNT if elapsed_seconds >= LONG_SLICE_SECONDS else 1)
-        elif has_run and cycle_seconds > MIN_SLICE_SECONDS:
-            # One iteration of the loop performs the socket writes and starts the commit.
-            self._loop.call_soon(self._loop.call_soon, self._finish_cycle, started_at + cycle_seconds)
-        else:
-            self._is_scheduled = False
+        started_at_seconds = time.monotonic()
+        while not self._is_stopped and self._run_round():
+            if (elapsed_seconds := time.monotonic() - started_at_seconds) >= MIN_SLICE_SECONDS:
+                self._resume_after(IO_ITERATION_COUNT if elapsed_seconds >= LONG_SLICE_SECONDS else 1)
+                self._flushed_at_seconds = started_at_seconds + elapsed_seconds
+                return
+        self._is_scheduled = False
 
     def _resume_after(self, iteration_count: int) -> None:
         if iteration_count:
             self._loop.call_soon(self._resume_after, iteration_count - 1)
         else:
             self._run_slice()
-
-    def _record_contention(self, elapsed_seconds: float, cpu_seconds: float) -> None:
-        waited_seconds = min(elapsed_seconds - cpu_seconds, MAX_CYCLE_SECONDS)
-        weighted_wait_seconds = self.contention * CONTENTION_WINDOW_SECONDS + waited_seconds
-        self.contention = weighted_wait_seconds / (CONTENTION_WINDOW_SECONDS + cpu_seconds)
-
-    def _finish_cycle(self, end_time: float) -> None:
-        self._on_slice_end()
-        # The sleep blocks the loop on purpose: otherwise each arriving segment would wake the process.
-        sleep_seconds = max(end_time - time.monotonic(), 0)
-        time.sleep(sleep_seconds)
-        self.slept_seconds += sleep_seconds
-        self._loop.call_soon(self._run_slice)
 
     def _run_round(self) -> bool:
         sources = [source for source in self.sources if source.has_jobs()]
