@@ -19,8 +19,10 @@ from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
 
 ERASURE_TIMEOUT_SECONDS = 180
 PREFIXES = {
-    "shares": "entry/shares/part/",
-    "offsets": "entry/offsets/part/",
+    "shares": "entry/shares/record/",
+    "share keys": "entry/shares/key/",
+    "offsets": "entry/offsets/record/",
+    "offset keys": "entry/offsets/key/",
     "prekeys": f"{SECRET_PREFIX}1/",  # It serves the session that slot 0 or 1 admits.
 }
 

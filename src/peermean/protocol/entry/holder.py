@@ -31,8 +31,8 @@ from peermean.protocol.entry.store import get_budget
 class ShareHolder:
     def __init__(self, context: EntryContext, registers: Registers) -> None:
         self.shares = ShareStore(context.services.host, context.roster)
-        self.share_listeners: list[Callable[[SharingId], None]] = []
-        """Called after parts of a sharing are stored, also false ones."""
+        self.share_listeners: list[Callable[[SharingId, Sequence[bytes]], None]] = []
+        """Called with the session IDs after parts of a sharing are stored, also false ones."""
         self._context = context
         self._services = context.services
         self._registers = registers
@@ -165,8 +165,9 @@ class ShareHolder:
             sharing_id = SharingId(header.digest, sharing.context.role)
             self.shares.write_shares(header, sharing, shares, session_indexes)
             self._certified_ids.discard(sharing_id)
+            session_ids = [header.scope.session_ids[index] for index in session_indexes]
             for listener in self.share_listeners:
-                listener(sharing_id)
+                listener(sharing_id, session_ids)
 
 
 def _is_omitted(offset: Offset, session_index: int) -> bool:

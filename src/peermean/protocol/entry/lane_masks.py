@@ -159,7 +159,7 @@ class LaneMasks:
         ]
         if session_ids:
             parts = dict.fromkeys(session_ids, True)
-            self._store.write_sharing(lane_mask.header, Role.PACKED_LANE_MASK, lane_mask, parts)
+            self._store.write_sharing(Role.PACKED_LANE_MASK, lane_mask, parts)
         for session_id in session_ids:
             self._index_mask(session_id, lane_mask)
 

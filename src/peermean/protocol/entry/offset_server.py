@@ -44,7 +44,7 @@ class OffsetServer:
             for position, session_id in enumerate(header.scope.session_ids)
         }
         record = ShareRecord(header, commitment, digests)
-        self.store.write_sharing(header, role, record, parts)
+        self.store.write_sharing(role, record, parts)
         self._schedule_offers(SharingId(header.digest, role), record)
 
     def handle_round(self) -> None:

@@ -1,7 +1,7 @@
 """A holder's sums of the shares that it has stored, so that a manifest needs no pass over the disk.
 
 A manifest selects nearly all stored sharings. Its sum is then the running sum, corrected by the few that
-differ. The running sums are only a cache in memory: none is ever sent, and a restart begins without them.
+differ. The running sums are only a cache in memory: none is ever sent, and a restart builds them again.
 """
 
 from collections import defaultdict

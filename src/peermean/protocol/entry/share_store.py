@@ -4,7 +4,7 @@ A share is stored ready for addition. Its offset, which only a fraud proof or a 
 recomputed from the share, the stream and the offset's blinding columns.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from typing import NamedTuple
 
 import msgspec
@@ -19,6 +19,9 @@ from peermean.protocol.core.host import Host
 from peermean.protocol.entry.header import Header, SharingId
 from peermean.protocol.entry.running_sums import RunningSums
 from peermean.protocol.entry.store import SharingStore
+from peermean.protocol.register.versions import Version
+
+_ELEMENT_TYPE = np.dtype("<u4")
 
 
 class ShareRecord(msgspec.Struct, array_like=True, frozen=True):
@@ -60,21 +63,32 @@ class ShareSource(NamedTuple):
     """Those whose committed share is false, and is not recovered yet."""
 
 
+class SharingOrigin(NamedTuple):
+    """What the repair needs of a stored sharing's header."""
+
+    version: Version
+    owner: int
+    shard_index: int
+    verifier_shard_index: int
+
+
 class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
     """`has_part` is also true for a false share, for which `read_shares` returns None until its recovery."""
 
     def __init__(self, host: Host, roster: Roster) -> None:
-        super().__init__(host, "shares", ShareRecord, dict[int, SharePart])
-        self._roster = roster
         self.sums = RunningSums(self.read_shares)
+        self.origins: dict[SharingId, SharingOrigin] = {}
+        self._roster = roster
+        self._false_ids: dict[bytes, set[SharingId]] = {}
+        super().__init__(host, "shares", ShareRecord, dict[int, SharePart])
+
+    def get_false_ids(self, session_id: bytes) -> Set[SharingId]:
+        """Return the sharings of which the session's part has a false share that is not recovered yet."""
+        return self._false_ids.get(session_id, frozenset())
 
     def read_shares(self, session_id: bytes, sharing_id: SharingId) -> dict[int, FieldVector] | None:
         """Return the read-only share of each own share index without blinding, or None if one is missing."""
-        parts = self.read_part(session_id, sharing_id) or {}
-        values = {index: part.values or part.recovered_values for index, part in parts.items()}
-        if not values or not all(values.values()):
-            return None
-        return {index: np.frombuffer(data, "<u4") for index, data in values.items()}
+        return _decode_shares(self.read_part(session_id, sharing_id) or {})
 
     def read_source(self, session_id: bytes, sharing_id: SharingId) -> ShareSource | None:
         record, parts = self.read_record(sharing_id), self.read_part(session_id, sharing_id)
@@ -105,27 +119,51 @@ class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
             }
             for session_index in session_indexes
         }
-        self.write_sharing(
-            header, sharing.context.role, ShareRecord(header, sharing.commitment, digests), parts
-        )
-        sharing_id = SharingId(header.digest, sharing.context.role)
-        for session_index in session_indexes:
-            if all(session_index in share.values for share in shares.values()):
-                values = {index: share.values[session_index] for index, share in shares.items()}
-                session_id = header.scope.session_ids[session_index]
-                self.sums.add_shares(session_id, sharing.context.shard, sharing_id, values)
+        self.write_sharing(sharing.context.role, ShareRecord(header, sharing.commitment, digests), parts)
 
     def delete_session(self, session_id: bytes) -> None:
         super().delete_session(session_id)
         self.sums.delete_session(session_id)
+        self._false_ids.pop(session_id, None)
 
     def write_recovered_share(
         self, session_id: bytes, sharing_id: SharingId, share_index: int, values: FieldVector
     ) -> None:
         """Store the result of `fraud.recover_part` for one of the `false_indexes`."""
-        if parts := self.read_part(session_id, sharing_id):
+        record, parts = self.read_record(sharing_id), self.read_part(session_id, sharing_id)
+        if record and parts:
             parts[share_index].recovered_values = encode_vector(values)
-            self.write_part(session_id, sharing_id, parts)
+            self.write_sharing(sharing_id.role, record, {session_id: parts})
+
+    def _index_parts(
+        self, sharing_id: SharingId, record: ShareRecord, parts: Mapping[bytes, dict[int, SharePart]]
+    ) -> None:
+        super()._index_parts(sharing_id, record, parts)
+        scope, roster = record.header.scope, self._roster
+        shard_index = scope.get_shard_index(roster, sharing_id.role)
+        self.origins[sharing_id] = SharingOrigin(
+            record.header.signed.version, scope.owner, shard_index, scope.get_verifier_shard_index(roster)
+        )
+        for session_id, part in parts.items():
+            if shares := _decode_shares(part):
+                self.sums.add_shares(session_id, shard_index, sharing_id, shares)
+                if session_id in self._false_ids:
+                    self._false_ids[session_id].discard(sharing_id)
+            else:
+                self._false_ids.setdefault(session_id, set()).add(sharing_id)
+
+    def _delete_value(self, sharing_id: SharingId) -> None:
+        super()._delete_value(sharing_id)
+        self.origins.pop(sharing_id, None)
+
+
+def _decode_shares(parts: Mapping[int, SharePart]) -> dict[int, FieldVector] | None:
+    shares = {}
+    for index, part in parts.items():
+        if not (data := part.values or part.recovered_values):
+            return None
+        shares[index] = np.frombuffer(data, _ELEMENT_TYPE)
+    return shares or None
 
 
 def _create_part(share: DerivedShare, session_index: int) -> SharePart:
@@ -137,7 +175,7 @@ def _create_part(share: DerivedShare, session_index: int) -> SharePart:
 def _restore_offset(sharing: Sharing, session_index: int, digests: Offset, part: SharePart) -> Offset:
     if not digests.parts:
         return digests
-    values = np.frombuffer(part.values, "<u4")
+    values = np.frombuffer(part.values, _ELEMENT_TYPE)
     stream = expand_seed(part.stream_seed, sharing.context.column_counts[session_index])
     parts = list(digests.parts)
     parts[session_index] = encode_vector(subtract_vectors(values, stream[: len(values)])) + part.offset_suffix

@@ -1,17 +1,22 @@
-"""The durable data of sharings: one record per sharing, and one part per sharing and session.
+"""The durable data of sharings: one stored value per sharing, with a record and a part for each session.
 
-A part is deleted at its session's outcome, and a record with its last part. A session fixes the size of its
-parts, so the byte budget is a number of sharings per account and session.
+Each part is encrypted under a local key of its session. The outcome deletes that key, which erases the
+session's parts without rewriting any value. A value is deleted with its last part. A session fixes the size
+of its parts, so the byte budget is a number of sharings per account and session.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from itertools import filterfalse
-from typing import Generic, TypeVar
+from typing import Generic, Protocol, TypeVar
 
 import msgspec
 
+from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.crypto.sharing.commitment import Role
+from peermean.crypto.sharing.encryption import NONCE_SIZE, decrypt_with_nonce, encrypt_with_nonce
+from peermean.decoding import ProtocolViolationError
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import Host
 from peermean.protocol.entry.header import Header, SharingId
@@ -20,8 +25,24 @@ from peermean.protocol.register.records import Writes
 
 LANE_MASK_BUDGET_COUNT = 8
 """A dealer needs one, and another after each restart during its dealing. Other dealers can replace it."""
+MAX_CACHED_BYTES = 4 * 2**20
+"""Of recently read values. The sessions of a manifest tend to read the same few sharings."""
 
-Record = TypeVar("Record")
+
+class _Record(Protocol):
+    @property
+    def header(self) -> Header: ...
+
+
+class _StoredSharing(msgspec.Struct, array_like=True, frozen=True):
+    record: msgspec.Raw
+    encrypted_parts: dict[bytes, bytes]
+    """By session ID."""
+
+
+_stored_decoder = msgspec.msgpack.Decoder(_StoredSharing)
+
+Record = TypeVar("Record", bound=_Record)
 Part = TypeVar("Part")
 
 
@@ -39,31 +60,29 @@ def apply_writes(host: Host, writes: Writes) -> None:
 
 
 class SharingStore(Generic[Record, Part]):
-    """Recovery reads only keys. A sharing whose record is damaged counts as absent."""
+    """A sharing whose value is damaged counts as absent."""
 
     def __init__(self, host: Host, name: str, record_type: type[Record], part_type: type[Part]) -> None:
         self._host = host
-        self._record_prefix, self._part_prefix = f"entry/{name}/record/", f"entry/{name}/part/"
+        self._record_prefix, self._key_prefix = f"entry/{name}/record/", f"entry/{name}/key/"
         self._record_decoder = msgspec.msgpack.Decoder(record_type)
         self._part_decoder = msgspec.msgpack.Decoder(part_type)
-        self._accounts: dict[SharingId, str] = {}
+        self._part_counts: dict[SharingId, int] = {}
         self._sessions: defaultdict[bytes, set[SharingId]] = defaultdict(set)
-        self._part_counts: Counter[SharingId] = Counter()
         self._charges: defaultdict[bytes, Counter[str]] = defaultdict(Counter)
-        sharing_ids = {}
+        self._cached_values: dict[SharingId, _StoredSharing] = {}
+        self._cached_byte_count = 0
+        self._session_keys = {
+            bytes.fromhex(key.removeprefix(self._key_prefix)): host.read(key) or b""
+            for key in host.list_keys(self._key_prefix)
+        }
         for key in host.list_keys(self._record_prefix):
-            name, account = key.removeprefix(self._record_prefix).split("/")
-            sharing_ids[name] = SharingId(bytes.fromhex(name[:-1]), Role(int(name[-1])))
-            self._accounts[sharing_ids[name]] = account
-        for key in host.list_keys(self._part_prefix):
-            session_name, name = key.removeprefix(self._part_prefix).split("/")
-            if name in sharing_ids:
-                self._index_part(bytes.fromhex(session_name), sharing_ids[name])
-        for sharing_id in sorted(self._accounts.keys() - self._part_counts.keys()):
-            self._delete_record(sharing_id)
+            name = key.removeprefix(self._record_prefix)
+            self._recover_sharing(SharingId(bytes.fromhex(name[:-1]), Role(int(name[-1]))))
+        self._clear_cache()
 
     def has_record(self, sharing_id: SharingId) -> bool:
-        return sharing_id in self._accounts
+        return sharing_id in self._part_counts
 
     def has_part(self, session_id: bytes, sharing_id: SharingId) -> bool:
         return sharing_id in self._sessions.get(session_id, ())
@@ -84,53 +103,95 @@ class SharingStore(Generic[Record, Part]):
         return sorted(self._sessions.get(session_id, ()))
 
     def read_record(self, sharing_id: SharingId) -> Record | None:
-        value = self._host.read(self._get_record_key(sharing_id)) if self.has_record(sharing_id) else None
-        return None if value is None else self._record_decoder.decode(value)
+        stored = self._read_value(sharing_id) if self.has_record(sharing_id) else None
+        return None if stored is None else self._record_decoder.decode(stored.record)
 
     def read_part(self, session_id: bytes, sharing_id: SharingId) -> Part | None:
-        value = self._host.read(self._get_part_key(session_id, sharing_id))
-        return None if value is None else self._part_decoder.decode(value)
+        stored = self._read_value(sharing_id) if self.has_part(session_id, sharing_id) else None
+        return None if stored is None else self._decrypt_part(stored, session_id, sharing_id)
 
-    def write_sharing(self, header: Header, role: Role, record: Record, parts: Mapping[bytes, Part]) -> None:
-        """Store `record`, and `parts` by session ID. There must be at least one part."""
-        sharing_id = SharingId(header.digest, role)
-        self._accounts[sharing_id] = _format_account(header, role)
-        self._host.write(self._get_record_key(sharing_id), encode(record))
+    def write_sharing(self, role: Role, record: Record, parts: Mapping[bytes, Part]) -> None:
+        """Store `record`, and add or replace `parts`, by session ID. There must be at least one part."""
+        sharing_id = SharingId(record.header.digest, role)
+        encrypted_parts, nonce = {}, _get_nonce(sharing_id)
+        if self.has_record(sharing_id) and (stored := self._read_value(sharing_id)):
+            encrypted_parts = {
+                key: data for key, data in stored.encrypted_parts.items() if self.has_part(key, sharing_id)
+            }
+            self._clear_cache()
         for session_id, part in parts.items():
-            self.write_part(session_id, sharing_id, part)
-
-    def write_part(self, session_id: bytes, sharing_id: SharingId, part: Part) -> None:
-        self._host.write(self._get_part_key(session_id, sharing_id), encode(part))
-        self._index_part(session_id, sharing_id)
+            if session_id not in self._session_keys:
+                self._session_keys[session_id] = self._host.generate_random_bytes(DIGEST_SIZE)
+                self._host.write(self._key_prefix + session_id.hex(), self._session_keys[session_id])
+            encrypted_parts[session_id] = encrypt_with_nonce(
+                self._session_keys[session_id], nonce, encode(part)
+            )
+        value = encode(_StoredSharing(msgspec.Raw(encode(record)), encrypted_parts))
+        self._host.write(self._get_record_key(sharing_id), value)
+        self._index_parts(sharing_id, record, parts)
 
     def delete_session(self, session_id: bytes) -> None:
-        self._host.delete_prefix(f"{self._part_prefix}{session_id.hex()}/")
-        for sharing_id in self.list_sharings(session_id):
+        self._host.delete_prefix(self._key_prefix + session_id.hex())
+        self._session_keys.pop(session_id, None)
+        self._charges.pop(session_id, None)
+        unused_ids = []
+        for sharing_id in self._sessions.pop(session_id, ()):
             self._part_counts[sharing_id] -= 1
             if not self._part_counts[sharing_id]:
-                self._delete_record(sharing_id)
-        self._sessions.pop(session_id, None)
-        self._charges.pop(session_id, None)
+                unused_ids.append(sharing_id)
+        for sharing_id in sorted(unused_ids):
+            self._delete_value(sharing_id)
 
-    def _delete_record(self, sharing_id: SharingId) -> None:
-        self._host.delete_prefix(self._get_record_key(sharing_id))
-        del self._accounts[sharing_id], self._part_counts[sharing_id]
+    def _recover_sharing(self, sharing_id: SharingId) -> None:
+        parts = {}
+        if stored := self._read_value(sharing_id):
+            for session_id in filter(self._session_keys.__contains__, stored.encrypted_parts):
+                with suppress(ProtocolViolationError):  # The session's key was damaged, and is a new one.
+                    parts[session_id] = self._decrypt_part(stored, session_id, sharing_id)
+        if stored and parts:
+            self._index_parts(sharing_id, self._record_decoder.decode(stored.record), parts)
+        else:
+            self._delete_value(sharing_id)
 
-    def _index_part(self, session_id: bytes, sharing_id: SharingId) -> None:
-        if sharing_id not in self._sessions[session_id]:
+    def _index_parts(self, sharing_id: SharingId, record: Record, parts: Mapping[bytes, Part]) -> None:
+        """It gets all parts that are written or recovered."""
+        account = _format_account(record.header, sharing_id.role)
+        session_ids = [key for key in parts if sharing_id not in self._sessions[key]]
+        self._part_counts[sharing_id] = self._part_counts.get(sharing_id, 0) + len(session_ids)
+        for session_id in session_ids:
             self._sessions[session_id].add(sharing_id)
-            self._part_counts[sharing_id] += 1
-            self._charges[session_id][self._accounts[sharing_id]] += 1
+            charges = self._charges[session_id]
+            charges[account] = charges.get(account, 0) + 1
+
+    def _delete_value(self, sharing_id: SharingId) -> None:
+        self._host.delete_prefix(self._get_record_key(sharing_id))
+        self._part_counts.pop(sharing_id, None)
+        self._clear_cache()
+
+    def _read_value(self, sharing_id: SharingId) -> _StoredSharing | None:
+        if sharing_id not in self._cached_values and (
+            value := self._host.read(self._get_record_key(sharing_id))
+        ):
+            if self._cached_byte_count + len(value) > MAX_CACHED_BYTES:
+                self._clear_cache()
+            self._cached_values[sharing_id] = _stored_decoder.decode(value)
+            self._cached_byte_count += len(value)
+        return self._cached_values.get(sharing_id)
+
+    def _clear_cache(self) -> None:
+        self._cached_values, self._cached_byte_count = {}, 0
+
+    def _decrypt_part(self, stored: _StoredSharing, session_id: bytes, sharing_id: SharingId) -> Part:
+        key, ciphertext = self._session_keys[session_id], stored.encrypted_parts[session_id]
+        return self._part_decoder.decode(decrypt_with_nonce(key, _get_nonce(sharing_id), ciphertext))
 
     def _get_record_key(self, sharing_id: SharingId) -> str:
-        return f"{self._record_prefix}{_format_sharing_id(sharing_id)}/{self._accounts[sharing_id]}"
-
-    def _get_part_key(self, session_id: bytes, sharing_id: SharingId) -> str:
-        return f"{self._part_prefix}{session_id.hex()}/{_format_sharing_id(sharing_id)}"
+        return f"{self._record_prefix}{sharing_id.version_digest.hex()}{sharing_id.role:d}"
 
 
-def _format_sharing_id(sharing_id: SharingId) -> str:
-    return f"{sharing_id.version_digest.hex()}{sharing_id.role:d}"
+def _get_nonce(sharing_id: SharingId) -> bytes:
+    """A rewritten part repeats its nonce, but the store erases the value that it replaces."""
+    return sharing_id.version_digest[: NONCE_SIZE - 1] + bytes([sharing_id.role])
 
 
 def _format_account(header: Header, role: Role) -> str:

@@ -49,7 +49,6 @@ class FraudRecovery:
         self._entry = entry
         self._exchange = exchange
         self._on_recovered = on_recovered
-        self._false_keys: set[tuple[bytes, SharingId]] = set()
         self._recoveries: dict[tuple[bytes, SharingId], _Recovery] = {}
         provider = Provider(
             dict[int, Disclosure],
@@ -62,22 +61,7 @@ class FraudRecovery:
         exchange.add_provider(Kind.DISCLOSURE, provider)
 
     def finish_session(self, session_id: bytes) -> None:
-        self._false_keys = {key for key in self._false_keys if key[0] != session_id}
         self._recoveries = {key: item for key, item in self._recoveries.items() if key[0] != session_id}
-
-    def is_false(self, session_id: bytes, sharing_id: SharingId) -> bool:
-        return (session_id, sharing_id) in self._false_keys
-
-    def list_false_shares(self, session_id: bytes) -> list[SharingId]:
-        return [sharing_id for key, sharing_id in self._false_keys if key == session_id]
-
-    def check_share(self, session_id: bytes, sharing_id: SharingId) -> bool:
-        """Return whether a stored share is readable. If it is false, record that for `is_false`."""
-        if self._entry.shares.read_shares(session_id, sharing_id) is not None:
-            return True
-        if self._entry.shares.read_part(session_id, sharing_id):
-            self._false_keys.add((session_id, sharing_id))
-        return False
 
     def request_disclosures(self, session_id: bytes, sharing_id: SharingId, is_required: bool) -> None:
         """Recover a false share of a certified sharing. Only a certificate shows that 20 true ones exist."""
@@ -139,7 +123,6 @@ class FraudRecovery:
             values = recover_part(source.sharing, recovery.parts, target)
             self._entry.shares.write_recovered_share(*share_key, index, values)
         del self._recoveries[share_key]
-        self._false_keys.remove(share_key)
         self._exchange.fetcher.cancel_key(key)
         self._on_recovered(*share_key)
         return True

@@ -70,13 +70,12 @@ class Inventory:
                 self._exchange.fetcher.cancel_key(key)
                 self._exchange.fetcher.fetch_key(key, holders, fanout=COMPARED_HOLDER_COUNT)
 
-    def _index_sharing(self, sharing_id: SharingId, session_ids: tuple[bytes, ...] = ()) -> None:
-        if sharing_id.role is Role.INPUT or not (record := self._entry.shares.read_record(sharing_id)):
+    def _index_sharing(self, sharing_id: SharingId, session_ids: Iterable[bytes]) -> None:
+        if sharing_id.role is Role.INPUT:
             return
-        scope, version = record.header.scope, record.header.signed.version
-        key = sharing_id.role, scope.get_verifier_shard_index(self._roster), scope.owner
-        shard_index = scope.get_shard_index(self._roster, sharing_id.role)
-        for session_id in session_ids or scope.session_ids:
+        version, owner, shard_index, verifier_shard_index = self._entry.shares.origins[sharing_id]
+        key = sharing_id.role, verifier_shard_index, owner
+        for session_id in session_ids:
             if session_id in self._masks:
                 versions = self._masks[session_id][shard_index]
                 versions[key] = max(version, versions.get(key, NO_VERSION))

@@ -69,7 +69,7 @@ class ShareRepair:
         entry.registers.entry_listeners.append(self._handle_registered_entry)
 
     def open_session(self, session_id: bytes) -> None:
-        for sharing_id in self._entry.shares.list_sharings(session_id):
+        for sharing_id in sorted(self._entry.shares.get_false_ids(session_id)):
             self._check_share(session_id, sharing_id)
 
     def finish_session(self, session_id: bytes) -> None:
@@ -79,12 +79,14 @@ class ShareRepair:
 
     def has_share(self, session_id: bytes, sharing_id: SharingId) -> bool:
         is_stored = self._entry.shares.has_part(session_id, sharing_id)
-        return is_stored and not self.fraud.is_false(session_id, sharing_id)
+        return is_stored and sharing_id not in self._entry.shares.get_false_ids(session_id)
 
     def find_missing_shares(self, session_id: bytes, sharing_ids: Collection[SharingId]) -> set[SharingId]:
         """Return those of `sharing_ids` for which `has_share` is false."""
         missing_ids = self._entry.shares.find_missing_parts(session_id, sharing_ids)
-        return missing_ids.union(filter(sharing_ids.__contains__, self.fraud.list_false_shares(session_id)))
+        return missing_ids.union(
+            filter(sharing_ids.__contains__, self._entry.shares.get_false_ids(session_id))
+        )
 
     def require_shares(
         self,
@@ -205,12 +207,12 @@ class ShareRepair:
     def _fetch_offsets(
         self, session_id: bytes, sharing_id: SharingId, certificate: bytes, delay_round_trips: float = 0
     ) -> None:
+        if self.has_share(session_id, sharing_id):
+            return
         is_required = self._is_required(session_id, sharing_id)
-        if self.fraud.is_false(session_id, sharing_id):
+        if sharing_id in self._entry.shares.get_false_ids(session_id):
             self.fraud.request_disclosures(session_id, sharing_id, is_required)
-        elif session_id in self._entry.context.sessions and not self._entry.shares.has_part(
-            session_id, sharing_id
-        ):
+        elif session_id in self._entry.context.sessions:
             signers = self._exchange.rotate_sources(list_signers(certificate))
             key = session_id, sharing_id
             self.fetcher.fetch_key(key, signers, is_required, 1 + is_required, delay_round_trips)
@@ -221,21 +223,19 @@ class ShareRepair:
     def _is_required(self, session_id: bytes, sharing_id: SharingId) -> bool:
         return any(sharing_id in item.missing_ids for item in self._requirements.get(session_id, ()))
 
-    def _handle_stored_share(self, sharing_id: SharingId) -> None:
-        for session_id in list(self._entry.context.sessions):
-            if self._entry.shares.has_part(session_id, sharing_id):
-                self.fetcher.cancel_key((session_id, sharing_id))
-                self._check_share(session_id, sharing_id)
+    def _handle_stored_share(self, sharing_id: SharingId, session_ids: Iterable[bytes]) -> None:
+        for session_id in session_ids:
+            self.fetcher.cancel_key((session_id, sharing_id))
+            self._check_share(session_id, sharing_id)
 
     def _check_share(self, session_id: bytes, sharing_id: SharingId) -> None:
         """Look for a false share's certificate before its recovery, since any dealer can push one."""
-        if self.fraud.check_share(session_id, sharing_id):
+        if sharing_id in self._entry.shares.get_false_ids(session_id):
+            origin = self._entry.shares.origins[sharing_id]
+            owner = origin.owner if sharing_id.role in (Role.INPUT, Role.MASK) else 0
+            self.fetch_share(session_id, SharingReference(sharing_id, origin.verifier_shard_index, owner), ())
+        else:
             self._handle_valid_share(session_id, sharing_id)
-        elif record := self._entry.shares.read_record(sharing_id):
-            scope = record.header.scope
-            shard_index = scope.get_verifier_shard_index(self._services.roster)
-            owner = 0 if scope.is_lane_mask else scope.owner
-            self.fetch_share(session_id, SharingReference(sharing_id, shard_index, owner), ())
 
     def _handle_valid_share(self, session_id: bytes, sharing_id: SharingId) -> None:
         for requirement in self._requirements.get(session_id, ()):
