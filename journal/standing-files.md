@@ -26,10 +26,10 @@ dates are unknown, so a remainder could replace it. Rows that 0.4.0 held back be
 | A longer quiet time | Any time is too short for some stall, and delays every correction |
 | A checksum or marker file | Certain, but no existing rule has one |
 | A setting for rolling or cumulative exports | One kind is then wrong by default |
-| Combine the exports by date | Not built: it needs rows, not lane means, from every version. A window shorter than the period stays an open bug |
+| Combine the exports by date | [Added later](#rolling-windows), before this comparison. Alone, it cannot recognize an aborted transfer |
 | **Where the rows were lost** | Chosen. A window loses the earliest dates, a transfer the last lines, and anything else is a correction |
 
-Two cases have identical bytes. A deleted first day equals a moved window; the earlier export stays, with a warning. Requiring new
+Two cases have identical bytes. A deleted first day equals a moved window; that day's loads stay, with a warning. Requiring new
 rows at the window's other end was rejected for whole days, because an hourly export drops a day at midnight before it gains a load.
 A deleted end equals an aborted transfer. Up to 3 lines count as a correction, because a small file must be able to lose its last lane.
 More need the same bytes a second time, which the next scheduled export supplies.
@@ -39,6 +39,22 @@ A first export has nothing to compare with. Linux refuses a read lease while a w
 and was not tested on such a mount. A file that ends inside a row at a multiple of 4,096 bytes also waits. That delays one in 4,096 of the files without a final line break.
 On a running cluster, a transfer that November had rejected was accepted as December's first export. The topic's latest use therefore stores the first
 fields of its first and last 4 lines. Comparing only row counts would hold back every month with fewer loads.
+
+## Rolling windows
+
+With exports of the last 7 days, a month's input was its busiest or last week: 850 for 700 in the smallest test. A warning said so, but the result was certified.
+Now `combine_exports` takes each day from the latest export that has it, and `LaneAggregator` reduces all loads as if they were one file.
+
+| What to store | Verdict |
+|---|---|
+| The earlier files | Up to 32 MiB each, and every export would parse all of them again |
+| A sum for each lane and day | Small, but a load whose date is corrected would count twice, and the rounding and outlier rules would be written twice |
+| **Each load's date, lane, number, cost and volume** | Chosen, up to 100,000. Above that, and for rules that select one row, the comparison above decides |
+
+Keeping every load number that a later export lacks was rejected, because no correction could delete a load. Loads are stored for deferred exports too, or a short window would pass them before the next version.
+The first version kept a partial first day for good. An existing test showed that a cumulative export then never lost a deleted load of that day, so a file that has grown replaces it, until a whole day is dropped.
+
+The cost: a cumulative export that deletes its whole first day was right once it had grown, and now keeps that day. A window also stays at one first date over a weekend without loads, so nothing tells them apart.
 
 ## Which period is an undated file for?
 
@@ -79,4 +95,13 @@ Later ones are not limited, because any of them may be the last. A growing delay
 
 ## Tests
 
-`tests/node/test_standing_replacements.py`, `test_standing_next_period.py`, `test_standing_month.py` and `tests/protocol/test_automatic_inputs.py`. What remains is in `tests/open_bugs/test_standing_exports.py`.
+`tests/node/test_standing_replacements.py`, `test_standing_next_period.py`, `test_standing_month.py`, `test_rolling_exports.py` and `tests/protocol/test_automatic_inputs.py`.
+
+`test_standing_limits.py` pins the cases in which two histories have the same bytes and times, so that no reader can be right for both:
+
+| Read as | May also be |
+|---|---|
+| A window that has moved | A correction that deletes the first day |
+| One day, exported twice | Two parts of that day |
+| A correction that deletes up to 3 final rows, or a short first export | A transfer that stopped at a line break. Text has no end marker |
+| A correction of an undated file | The next period's export, early and before its announcement |

@@ -42,6 +42,25 @@ Sparing columns whose values are all frequent was rejected: half of a file's quo
 
 Five other checks by size were disabled in turn, to see whether they had become redundant. Without each of them, a wrong file was accepted.
 
+## A second independent test
+
+55 model-made exports imitated accounting and dispatch systems and hand-kept workbooks. 22 were silently wrong, and 4 remain.
+
+| Cause | Change |
+|---|---|
+| A load number had to be in the first column or have a known name, so `Freight Bill` hid a repeated total | Any unclassified column of codes with one length is compared. Shorter numbers than 5 digits are taken for amounts |
+| Only a line or stop number showed the repetition, or the rows lacked the numbers of the others | An error |
+| An empty status counted. With a status on a load's first row only, `Void=skip` kept its other rows | Those rows inherit it, and any other empty status needs a meaning. Asking for both was rejected: `Status:=skip` would drop the charges of valid loads |
+| `Void` had to start a cell, and was not sought in the load number. Strikethrough was not read | Both need a meaning |
+| `Rate` beside `Qty`, and an added `Day rate` beside `Days` | An error, unless each quantity is 1 |
+| A second table with two lane columns and unrelated headers | An error, unless its amount is named as a total, as after `From hub, To hub` |
+
+A month of charge lines on running nodes also found a refusal: in 2 of 40 valid exports, a linehaul equalled the sum of the rows above it. A row with a load number and a type of charge is no subtotal now.
+
+Of the four, a word that fills a whole lane under an unknown name looks like a region, and `CM-0012` like any invoice number. The others are the member's own choice of columns: one in cents within the range, and `Total` plus `Fuel`.
+`tests/files/test_ambiguous_files.py` pins the second meanings that no reader can know. Each has the bytes of a documented form: whole costs with volumes under 100, a matrix of whole costs, a column of small quantities, a free note, and
+loads at one contract rate. Refusing it would refuse that form.
+
 ## Cost
 
 The tests for random load codes, the count of main charges and the separate check for compound units are gone, but the reader grew by about 670 lines. The expectation that it would shrink was wrong:

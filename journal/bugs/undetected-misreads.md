@@ -18,7 +18,7 @@ recalculated. Symmetry has a tolerance of 2%.
 | `SEA-PDX,1873,25` under `lane,cost,volume` | 25 loads |
 | `Haulage,1500` and `Floater,520` without a shared number | Two loads |
 
-Refusing them would refuse documented forms. `test_untitled_one_way_distances_are_no_costs` and the test in `tests/open_bugs/test_ambiguous_files.py` are expected to fail.
+Refusing them would refuse documented forms. They are stated limits, which `tests/files/test_ambiguous_files.py` pins.
 
 **Failed attempt.** A stale result of another function or sheet still counts, in a workbook that a program edited without recalculating. Two spreadsheet engines were tried on a loaded machine:
 
@@ -31,6 +31,7 @@ Refusing them would refuse documented forms. `test_untitled_one_way_distances_ar
 | | A reference to another workbook | An error, since the file lacks the operands |
 
 An export library's right results look like stale ones until they are recalculated, so refusing every unchecked formula would refuse valid exports.
+A lookup in an uncalculated workbook is now refused without recalculation: editing its table is the usual way to get a stale result, and few libraries can compute a right one. For other functions,
 `test_stale_result_of_any_function_does_not_count` is expected to fail.
 
 **Cost.** Whole costs before a column of small numbers may need `decimal_separator`.

@@ -93,7 +93,6 @@ def test_destination_without_its_leading_zero_or_in_a_zip_column_matches(data):
     assert read_costs(data, replace(create_spec("CHI-BOS"), markets=MARKETS)) == {"CHI-BOS": 900}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a Mexican postal code looks like a ZIP code")
 def test_foreign_postal_code_without_its_town_matches_no_lane():
     data = "origin,destination,destination country,cost\n30060,60601,MX,900\n60601,30060,US,800\n"
     assert read_costs(data, SPEC, unknown_lanes="skip") == {"CHI-ATL": 800}

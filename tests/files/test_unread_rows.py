@@ -159,14 +159,3 @@ def test_empty_filter_cell_that_continues_a_value_is_an_error(rows, load_column)
 def test_empty_cell_of_a_flag_excludes_its_row():
     text = "use,lane,cost\nx,SEA-PDX,700\n,DEN-SLC,880\nx,HOU-MSY,900\n"
     assert read_costs(text, filter_column="use", filter_value="x") == {"SEA-PDX": 700, "HOU-MSY": 900}
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an untitled matrix of one-way distances is read as costs"
-)
-def test_untitled_one_way_distances_are_no_costs():
-    try:
-        costs = read_costs("Origin,PDX,SLC\nSEA,174,840\nDEN,1242,520\n", unknown_lanes="skip")
-    except InvalidInputError:
-        costs = {}
-    assert not costs

@@ -29,6 +29,17 @@ file = "rates.csv"
 topic = "contract"
 file = "contract.csv"
 reuse_file = true
+
+[[standing_submissions]]
+topic = "charges"
+file = "charges.csv"
+
+[standing_submissions.read_options]
+date_column = "Ship Date"
+load_column = "Load #"
+cost_column = "Amount"
+volume_source = "rows"
+value_meaning = ["Status:Void=skip", "Charge:Discount=subtract"]
 """
 FIRST_DAY = date(2026, 11, 1)
 
@@ -143,6 +154,46 @@ def test_month_of_load_exports_gives_the_true_averages(cluster, clients):
     for lane in result.lanes:
         values = [costs[lane.lane] for costs in expected.values() if lane.lane in costs]
         assert (lane.count, lane.mean) == (len(values), pytest.approx(statistics.mean(values), abs=0.006))
+
+
+def format_charges(loads):
+    """Split each cost into three charges. Every fifth load follows a void invoice with its number."""
+    lines = ["Ship Date,Load #,Status,Lane,Charge,Amount"]
+    for load in loads:
+        start = f"{FIRST_DAY + timedelta(load.day):%b %d %Y},{load.number}"
+        if load.number % 5 == 0:
+            lines.append(f'{start},Void,{load.lane},Linehaul,"$2,900.00"')
+        lines.append(f'{start},Delivered,{load.lane},Linehaul,"${load.cost - 250:,.2f}"')
+        lines += [f"{start},,{load.lane},Fuel,$300.00", f"{start},,{load.lane},Discount,$50.00"]
+    return "\r\n".join([*lines, ""])
+
+
+def test_month_of_weekly_charge_exports_gives_the_true_weighted_averages(cluster, clients):
+    """Member N exports its last 7 + N days, and lacks every (N + 3)th load.
+
+    The seeds differ from those above, because an exact session refuses repeated data.
+    """
+    loads = {
+        member: [load for load in generate_loads(100 + member) if load.number % (member + 3)]
+        for member in MEMBERS
+    }
+    fields = {"mode": "exact", "statistics": ["weighted_mean"], "max_volume": 100}
+    session_id = announce_session(clients, "charges", "2026-11", "ABC", **fields)
+    for day in (6, 13, 20, 27, 34):
+        for member in MEMBERS:
+            window = [load for load in loads[member] if day - 7 - member < load.day <= day]
+            get_file(cluster, member, "charges").write_text(format_charges(window))
+        for member in MEMBERS:
+            expected = compute_costs(load for load in loads[member] if load.day <= day)
+            wait_for_costs(clients[member], session_id, expected)
+        if day == 13:
+            cluster.stop()
+            cluster.start()
+    result = finish_session(clients, session_id)
+    november = [load for items in loads.values() for load in items if load.day in range(30)]
+    assert {lane.lane: lane.weighted_mean for lane in result.lanes} == pytest.approx(
+        compute_costs(november), abs=0.011
+    )
 
 
 def test_previous_export_never_counts_for_the_next_period(cluster, clients):

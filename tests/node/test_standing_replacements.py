@@ -75,7 +75,8 @@ REPLACEMENTS = {
     "deleted inner loads": (WEEK, [WEEK[0], WEEK[2], WEEK[4], (12, 900)], 600),
     "deleted load of the first day": ([(4, 1800), (4, 3000)], [(4, 3000)], 3000),
     "deleted first day after earlier rows": ([(2, 500), *WEEK], [(3, 500), *WEEK[1:]], 750),
-    "window with more rows": (WEEK[:2], WEEK[1:], 750),
+    "window with more rows": (WEEK[:2], WEEK[1:], 700),
+    "first day replaced by an inner load": (WEEK, [*WEEK[1:], (7, 1100)], 800),
 }
 PARTIAL_EXPORTS = {
     "window": (WEEK, [*WEEK[1:], (11, 900)], "first rows"),

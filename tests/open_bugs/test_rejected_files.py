@@ -1,8 +1,16 @@
 """A valid file that release 0.3.0 read correctly needs no further read option."""
 
-from tests.files.support import create_workbook
+from peermean.errors import InvalidInputError
+from tests.files.support import create_workbook, read_costs
 from tests.open_bugs.support import parametrize_trigger
-from tests.open_bugs.test_ambiguous_files import read_accepted_costs
+
+
+def read_accepted_costs(data, **options):
+    """Return None if the file is rejected."""
+    try:
+        return read_costs(data, **options)
+    except InvalidInputError:
+        return None
 
 
 @parametrize_trigger("load_id", "102", "", "a row without a load number may continue the load above")

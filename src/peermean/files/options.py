@@ -206,6 +206,12 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         return [((self.lane_column,),), *(_DEFAULT_LANE_COLUMNS if self.lane_column == "lane" else ())]
 
     @property
+    def averages_rows(self) -> bool:
+        """Whether a lane's cost is a mean of all its rows, as for a load export."""
+        counts_rows = self.volume_source == "rows" and self.duplicates == "error"
+        return counts_rows or self.duplicates in ("mean", "weighted-mean")
+
+    @property
     def cost_columns(self) -> list[str]:
         return list(dict.fromkeys(_to_tuple(self.cost_column)))
 

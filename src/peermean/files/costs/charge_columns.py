@@ -9,6 +9,7 @@ from typing import cast
 from peermean.errors import InvalidInputError
 from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.label_columns import CACHE_SIZE, LabelColumns, split_column_name
+from peermean.files.costs.load_numbers import INVOICE_COLUMN, LOAD_COLUMN, ReferenceColumn
 from peermean.files.costs.vocabulary import DEDUCTION_WORD, FLAT_UNIT, QUANTITY_PATTERNS, UNIT_PATTERNS
 from peermean.files.meanings import Meaning, ValueMeanings
 from peermean.files.options import ReadOptions
@@ -16,6 +17,7 @@ from peermean.files.readers.cells import (
     Cell,
     ChargeMarks,
     Label,
+    Number,
     get_format_suffix,
     normalize_column_name,
     quote_cells,
@@ -27,17 +29,7 @@ _DISTANCE_WORDS = {
     "rate_per_kilometer": re.compile(r"\b(?:kms?|kilomet(?:er|re)s?)\b"),
 }
 _LANE_DISTANCE_COLUMN = re.compile(r"(?:loaded |distance )?\(?\w+\)?")
-_NUMBER_SUFFIX = r"[ -]?(?:id|n[or]\.?|nbr|num|number|nummer|ref|#)?"
-_LOAD_COLUMN = re.compile(
-    rf"(?:load|shipment|order|trip|pro|bol|waybill|consignment|(?:ladung|sendung|auftrag)s?){_NUMBER_SUFFIX}"
-)
-_INVOICE_COLUMN = re.compile(rf"invoice{_NUMBER_SUFFIX}")
-_REFERENCE_COLUMN = re.compile(
-    r"(?!row|line|item|stop|seq)"
-    r"(?:(?:.*\W)?(?:id|n[or]\.?|number|ref|reference|job|ticket|booking|manifest|tour|folio|conf)|.*#)"
-)
 _GROUPED_INTEGER = re.compile(r"[1-9][0-9]?[.,][0-9]{3}")
-_CODE = re.compile(r"[^\W\d]\S*\d{3}\S*|\d{4,}")
 _DENOMINATOR_START = re.compile(r"(?<!\bw)/|\bper(?=[ _-])")
 _FLAT_DENOMINATOR = re.compile(
     rf"[ _-]?(?:{FLAT_UNIT}|[fl]?tl|[fl]cl|trailer|move|[24][05] ?(?:hc|hq|gp|dv|ft))(?:[ -]?load)?s?"
@@ -50,6 +42,10 @@ _STATED_UNIT = re.compile(rf"\bper[ -]|(?:[$€£]|usd|cad|eur|gbp) ?/|/ ?{_UNIT
 _PERCENTAGE_COLUMN = re.compile(r"%|\b(?:pct|percent|percentage)\b")
 _RATE_WORD = re.compile(r"/|satz|\b(?:per|rate|price|preis|daily|hourly|each)\b")
 _QUANTITY_COLUMN = re.compile(r"\b(?:qty|quantity|units|menge|anzahl|quantité|cantidad)\b")
+_PLAIN_RATE_COLUMN = re.compile("(?:sales )?(?:rate|price)")
+_PLAIN_QUANTITY_COLUMN = re.compile(r"qty\.?|quantity")
+"""With these two names, an invoice line has the factors of its amount."""
+_STRIKETHROUGH = "strikethrough"
 
 
 def is_unit_rate(unit: str | None) -> bool:
@@ -61,25 +57,21 @@ class ChargeColumns:
         self._table = table = source.table
         used_indexes = {*source.value_indexes, *source.lane_indexes}
         self._indexes = [index for index in range(len(table.names)) if index not in used_indexes]
-        load_indexes = self._find_columns(_LOAD_COLUMN)
+        load_indexes = self._find_columns(LOAD_COLUMN)
         load_indexes.sort(key=lambda index: not table.names[index].startswith("load"))
         self.has_load_numbers = bool(load_indexes) or "invoice" in options.cost_name.lower()
         """False if `load_index` is that of an invoice, which may have several loads."""
-        load_indexes = load_indexes or self._find_columns(_INVOICE_COLUMN)
+        load_indexes = load_indexes or self._find_columns(INVOICE_COLUMN)
         self.load_index = (
             table.get_index(options.load_column) if options.load_column else next(iter(load_indexes), None)
         )
         self._meanings = ValueMeanings(options.value_meanings)
         label_indexes = [index for index in self._indexes if index != self.load_index]
-        self._labels = LabelColumns(table, label_indexes, self._meanings, options)
-        named_indexes = self._find_columns(_REFERENCE_COLUMN)
-        reference_indexes = (
-            index
-            for index in (*named_indexes, 0)
-            if index in self._indexes and self._labels.get_role(index) == "other"
-        )
-        self._reference_index = next(reference_indexes, None) if self.load_index is None else None
-        self._is_reference_named = self._reference_index in named_indexes
+        self._labels = LabelColumns(table, label_indexes, self.load_index, self._meanings, options)
+        self._references = None
+        if self.load_index is None:
+            unclassified = [index for index in self._indexes if self._labels.get_role(index) == "other"]
+            self._references = ReferenceColumn(table, self._indexes, unclassified)
         self._has_integers = cache(self._scan_for_integers)
         self._get_marks = lru_cache(CACHE_SIZE)(self._create_marks)
         self._get_summary = lru_cache(CACHE_SIZE)(self._summarize_labels)
@@ -87,11 +79,21 @@ class ChargeColumns:
             normalize_column_name(_PER_SYNONYM.sub(" per ", split_column_name(table, index)))
             for index in source.cost_indexes
         ]
-        self._header_label = self._read_header_unit(table.names[source.cost_indexes[0]], names[0])
+        self._volume_column = normalize_column_name(options.volume_column)
+        self._header_label, *added_labels = (
+            self._read_header_unit(table.names[index], name)
+            for index, name in zip(source.cost_indexes, names, strict=True)
+        )
+        self._strikethrough_label = self._create_strikethrough_label(table.names[source.cost_indexes[0]])
         self._deductions = self._find_deductions(source.cost_indexes, names)
         units = list(map(_find_unit, names))
         if len(names) > 1:
             _check_added_columns(names, options)
+        if (rate := next(filter(None, added_labels), None)) and options.unit_rates != "keep":
+            raise InvalidInputError(
+                f"column {rate.column!r} is named as a rate, and the file has its quantity, so it cannot be "
+                "added; give amounts in all cost columns, or set unit_rates to keep if they are"
+            )
         if options.distance_column and any(map(_find_stated_unit, names)):
             units.append("unknown")
         self._column_unit = next(filter(None, units), None)
@@ -109,6 +111,8 @@ class ChargeColumns:
         labels = self._labels.read_labels(texts)
         if self._header_label and not any(map(_states_unit, labels)):
             labels.append(self._header_label)
+        if isinstance(cost_cell, Number) and cost_cell.format.has_strikethrough:
+            labels.append(self._strikethrough_label)
         return self._get_marks(tuple(labels), get_format_suffix(cost_cell))
 
     def negate_deductions(self, amounts: list[Decimal]) -> None:
@@ -131,6 +135,11 @@ class ChargeColumns:
                 deductions.append((position, name, bool(meaning)))
         return deductions
 
+    def _create_strikethrough_label(self, column: str) -> Label:
+        """A worksheet that is edited by hand may mark a cancelled load only by that font."""
+        meaning = self._meanings.find_meaning(column, _STRIKETHROUGH)
+        return Label(column, "remark", _STRIKETHROUGH, meaning.action if meaning else "possible_void")
+
     def _read_header_unit(self, name: str, split_name: str) -> Label | None:
         """Return a label for all rows if the cost column is a rate for a quantity that the file has.
 
@@ -148,7 +157,15 @@ class ChargeColumns:
             for pattern in (*patterns, _QUANTITY_COLUMN)
             for other in others
         )
+        if _PLAIN_RATE_COLUMN.fullmatch(split_name):
+            has_quantity = any(map(self._has_multipliers, self._find_columns(_PLAIN_QUANTITY_COLUMN)))
         return Label(name, "header", name, "quantity_unit") if has_quantity else None
+
+    def _has_multipliers(self, index: int) -> bool:
+        """Whether the column at `index` has a number other than 1, and is not the `volume_column`."""
+        cells = (row[index] for _, row in self._table.read_rows() if index < len(row))
+        is_volume = self._table.names[index] == self._volume_column
+        return not is_volume and any(parse_possible_values(cell) - {1} for cell in cells)
 
     def _create_marks(self, labels: tuple[Label, ...], suffix: str) -> ChargeMarks:
         return ChargeMarks(labels, *self._get_summary(tuple([item for item in labels if item.kind]), suffix))
@@ -180,8 +197,7 @@ class ChargeColumns:
         return tuple(unit or column_unit for unit in units)
 
     def get_reference(self, texts: Sequence[str]) -> str:
-        text = "" if self._reference_index is None else texts[self._reference_index]
-        return text if self._is_reference_named or _CODE.fullmatch(text[:40]) else ""
+        return self._references.get_reference(texts) if self._references else ""
 
     def parse_multiplier(
         self, cells: Sequence[Cell], marks: ChargeMarks, parser: NumberParser

@@ -1,5 +1,6 @@
 """Opens the tables of a member's file, and assigns their columns to costs, quantities and lanes."""
 
+import re
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
@@ -14,6 +15,12 @@ from peermean.files.readers.tables import Table, find_tables
 from peermean.statistics.spec import SessionSpec
 
 PRICE_COLUMN = "price"
+_COUNTRY_COLUMNS = [
+    re.compile(rf"(?:ship ?)?(?:{words}) ?(?:country|ctry)(?: ?code)?")
+    for words in ("orig(?:in)?|from|pickup|pu|shipper", "dest(?:ination)?|to|delivery|del|drop|consignee")
+]
+"""Those of the origin and the destination."""
+_MEXICO = re.compile("mx|mex|m[eé]xico", re.I)
 
 
 class CostTable:
@@ -36,6 +43,20 @@ class CostTable:
         self.required_length = max(table.indexes) + 1
         if len(set(self.cost_indexes)) < len(self.cost_indexes):
             raise InvalidInputError(f"cost_column names one column twice: {options.cost_name}")
+        self._country_indexes = {
+            end: index
+            for end, pattern in enumerate(_COUNTRY_COLUMNS)
+            for index, name in enumerate(table.names)
+            if spec.markets and len(self.lane_indexes) == len(layout) == 2 and pattern.fullmatch(name)
+        }
+
+    def read_lane_texts(self, texts: Sequence[str]) -> list[str]:
+        """Prefix a Mexican postal code with its country, because it has the form of a ZIP code."""
+        lane_texts = [texts[index] for index in self.lane_indexes]
+        for end, index in self._country_indexes.items():
+            if lane_texts[end].isdecimal() and _MEXICO.fullmatch(texts[index]):
+                lane_texts[end] = f"{texts[index]}, {lane_texts[end]}"
+        return lane_texts
 
     def read_value_cells(self) -> Iterator[Cell]:
         rows = self.table.read_rows()

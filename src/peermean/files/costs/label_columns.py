@@ -2,16 +2,18 @@
 
 import re
 from collections.abc import Sequence
-from functools import cached_property, lru_cache, partial
+from functools import cache, cached_property, lru_cache, partial
 from itertools import islice
 
 from peermean.files.costs.vocabulary import (
     DESCRIPTION_COLUMN,
     DESCRIPTIVE_FLAG_COLUMN,
     FALSE_VALUES,
+    LOAD_STATUS_COLUMN,
     QUANTITY_UNIT,
     TRUE_VALUES,
     VOID_COLUMN,
+    VOID_WORD,
     classify_column,
     classify_value,
 )
@@ -23,7 +25,7 @@ from peermean.files.readers.tables import Table
 
 CACHE_SIZE = 4096
 _MAX_LABEL_LENGTH = 80
-_SAMPLE_ROW_COUNT = 200
+SAMPLE_ROW_COUNT = 200
 _NUMBER_OR_CODE = re.compile(r"[-+($€£ ]*\d|\S*\d{3}\S*$")
 _WORD_BOUNDARY = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=Per[A-Z])")
 _TOTAL_COLUMN = re.compile("total|amount|betrag", re.I)
@@ -39,42 +41,78 @@ def split_column_name(table: Table, index: int) -> str:
 
 
 class LabelColumns:
-    """Reads the columns at `indexes`. Any other has labels only for the values that `meanings` declares."""
+    """Reads the columns at `indexes`. Any other has labels only for the values that `meanings` declares.
+
+    The load number at `load_index` is also a label if it has a word such as `void`.
+    """
 
     def __init__(
-        self, table: Table, indexes: Sequence[int], meanings: ValueMeanings, options: ReadOptions
+        self,
+        table: Table,
+        indexes: Sequence[int],
+        load_index: int | None,
+        meanings: ValueMeanings,
+        options: ReadOptions,
     ) -> None:
+        self._load_index = load_index
         self._table = table
         self._meanings = meanings
         self._filter_indexes = {table.get_index(column) for column, _ in options.filters}
         self._has_totals = bool(_TOTAL_COLUMN.search(options.cost_name))
         self._split_names = {index: split_column_name(table, index) for index in indexes}
-        roles = {index: "declared" for index, name in enumerate(table.names) if meanings.has_column(name)}
+        roles = {
+            index: "declared"
+            for index, name in enumerate(table.names)
+            if meanings.has_column(name) or index == load_index
+        }
         roles |= {index: self.get_role(index) for index in indexes}
         self._readers = [
             (index, lru_cache(CACHE_SIZE)(partial(self._create_label, index, role)))
             for index, role in sorted(roles.items())
         ]
+        self._status_indexes = [
+            index for index, name in self._split_names.items() if LOAD_STATUS_COLUMN.fullmatch(name)
+        ]
+        self._requires_status = cache(self._scan_for_valid_status)
+        self._previous_texts: Sequence[str] = ()
 
     def get_role(self, index: int) -> str:
         role = classify_column(self._table.names[index])
         return classify_column(self._split_names[index]) if role == "other" else role
 
     def read_labels(self, texts: Sequence[str]) -> list[Label]:
+        """Take the rows in file order, because an export may have a load's status only on its first."""
+        for index in self._status_indexes:
+            if not texts[index] and self._continues_load(texts) and self._requires_status(index):
+                texts = [*texts[:index], self._previous_texts[index], *texts[index + 1 :]]
+        self._previous_texts = texts
         return [label for index, read_label in self._readers if (label := read_label(texts[index]))]
+
+    def _continues_load(self, texts: Sequence[str]) -> bool:
+        if self._load_index is None or not self._previous_texts:
+            return False
+        return "" != texts[self._load_index] == self._previous_texts[self._load_index]
+
+    def _scan_for_valid_status(self, index: int) -> bool:
+        """Whether the column also marks loads that count. If it marks only the others, empty means valid."""
+        rows = islice(self._table.read_rows(), SAMPLE_ROW_COUNT)
+        texts = {str(row[index]).strip() for _, row in rows if index < len(row)} - {""}
+        labels = filter(None, (self._create_label(index, "status", text) for text in texts))
+        return any(label.kind in ("valid", "count") for label in labels)
 
     def _create_label(self, index: int, role: str, text: str) -> Label | None:
         column, text = self._table.names[index] or f"column {index + 1}", text[:_MAX_LABEL_LENGTH]
         if not self._is_label(index, role, text):
             meaning = self._meanings.find_column_meaning(column, text)
+            if not meaning and role != "remark" and VOID_WORD.search(text):
+                return Label(column, role, text, "possible_void")
             return (
                 Label(column, role, text, meaning.action) if meaning and meaning.action != "count" else None
             )
-        kind = (
-            self._classify_text(self._split_names[index], role, normalize_column_name(text))
-            if text
-            else "neutral"
-        )
+        if text:
+            kind = self._classify_text(self._split_names[index], role, normalize_column_name(text))
+        else:
+            kind = None if index in self._status_indexes and self._requires_status(index) else "neutral"
         meaning = self._meanings.find_meaning(column, text)
         if kind in (None, "unknown", "flag", "possible_void", "quantity_unit"):
             meaning = meaning or self._meanings.find_meaning(column, "*")
@@ -115,7 +153,7 @@ class LabelColumns:
     @cached_property
     def _nonbinary_indexes(self) -> set[int]:
         """The columns that have a value other than 0 and 1 in the first rows, and so are no flags."""
-        rows = islice(self._table.read_rows(), _SAMPLE_ROW_COUNT)
+        rows = islice(self._table.read_rows(), SAMPLE_ROW_COUNT)
         return {
             index
             for _, row in rows

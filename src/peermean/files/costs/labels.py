@@ -69,8 +69,9 @@ def apply_labels(
     if name := next((label.text for label, _ in questions if label.role == "header"), None):
         findings.add_error(
             f"column {name!r} is named as a rate, and the file has its quantity; set value_meaning to "
-            f"{f'{name}=per COLUMN'!r} or {f'{name}=per 100 COLUMN'!r} to multiply them, or set unit_rates "
-            "to keep if the session asks for such rates"
+            f"{f'{name}=per COLUMN'!r} or {f'{name}=per 100 COLUMN'!r} to multiply them, or to "
+            f"{f'{name}=count'!r} if it has whole amounts, or set unit_rates to keep if the session asks "
+            "for such rates"
         )
         findings.raise_errors()
     request_meanings(questions, "may change whether or how the amount counts", findings)

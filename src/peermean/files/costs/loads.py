@@ -27,6 +27,10 @@ PARTIAL_COST_HINT = (
     "is a whole load"
 )
 
+_UNNUMBERED_ROW_PROBLEM = (
+    "the row has the amount of the one above, and neither has a load number, so both may be one load; give "
+    "them numbers, or set load_amounts to separate if each is a load"
+)
 _NONZERO_DIGIT = re.compile("[1-9]")
 _LOAD_KIND = re.compile(
     r"(?:(?:[fl]?tl|[fl]cl|full|partial|truckload|one[ -]?way|round[ -]?trip|dry|van|reefer|flatbed"
@@ -177,7 +181,7 @@ def find_shared_numbers(
     counts = Counter(record.load_id or record.reference for records in lanes.values() for record in records)
     has_codes = len(counts) > 1 and len(set(map(len, counts))) == 1
     groups: dict[str, list[tuple[int, Record]]] = {
-        number: [] for number, count in counts.items() if count > 1 and _is_load_number(number, has_codes)
+        number: [] for number, count in counts.items() if count > 1 and is_load_number(number, has_codes)
     }
     for index, records in lanes.items() if groups else ():
         for record in records:
@@ -226,6 +230,20 @@ def find_related_numbers(lanes: dict[int, list[Record]]) -> Iterator[tuple[int, 
     related = {number: (index, record) for index, record, number in _find_related_rows(lanes)}
     for number, (index, record) in related.items():
         yield index, record, _describe_related_row(number)
+    if any(is_load_number(record.load_id) for records in lanes.values() for record in records):
+        unnumbered = (
+            (index, record)
+            for index, records in lanes.items()
+            for previous, record in pairwise(records)
+            if not (previous.load_id or record.load_id) and _repeats_row(previous, record)
+        )
+        for index, record in () if related else unnumbered:
+            yield index, record, _UNNUMBERED_ROW_PROBLEM
+
+
+def _repeats_row(previous: Record, record: Record) -> bool:
+    is_adjacent = record.row_number == previous.row_number + 1
+    return is_adjacent and record.cost == previous.cost and not record.is_merged_copy
 
 
 def _find_related_rows(lanes: dict[int, list[Record]]) -> Iterator[tuple[int, Record, str]]:
@@ -234,9 +252,8 @@ def _find_related_rows(lanes: dict[int, list[Record]]) -> Iterator[tuple[int, Re
     for index, records in lanes.items():
         numbers, number = {record.load_id for record in records}, ""
         for previous, record in pairwise([records[0], *records]):
-            is_repeated = record.cost == previous.cost and record.row_number == previous.row_number + 1
-            number = record.load_id or (number if is_repeated and not record.is_merged_copy else "")
-            if not record.load_id and number and _is_load_number(number):
+            number = record.load_id or (number if _repeats_row(previous, record) else "")
+            if not record.load_id and number and is_load_number(number):
                 yield index, record, number
             elif not record.load_id.isdigit() and (match := _SUFFIXED_NUMBER.fullmatch(record.load_id[:40])):
                 stems[match["stem"]].append((index, record))
@@ -261,7 +278,7 @@ def _has_one_amount(items: list[tuple[int, Record]]) -> bool:
     return len({(index, record.cost) for index, record in items}) == 1
 
 
-def _is_load_number(text: str, has_codes: bool = False) -> bool:
+def is_load_number(text: str, has_codes: bool = False) -> bool:
     """`has_codes` says that all values of the column have one length, so that one may lack digits."""
     if _LOAD_KIND.fullmatch(text) or _ROUNDED_NUMBER.fullmatch(text):
         return False

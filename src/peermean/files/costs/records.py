@@ -14,6 +14,7 @@ from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.currency_columns import CurrencyColumns
 from peermean.files.costs.filters import FilterGapChecker, RowFilter
 from peermean.files.costs.findings import Findings
+from peermean.files.costs.load_numbers import LineNumberChecker
 from peermean.files.costs.side_tables import SideTableChecker
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import (
@@ -85,6 +86,7 @@ class RecordReader:
             table, self.filter, self._charges.load_index if options.load_column else None
         )
         self._side_tables = SideTableChecker(source, spec, options, findings)
+        self._line_numbers = LineNumberChecker(table, options.averages_rows and not options.load_amounts)
         self._points_without_cost: dict[int, int] = {}
         self._load_id = ""
         """The latest text in `load_column`. A row without one may continue that load."""
@@ -106,6 +108,7 @@ class RecordReader:
                 counts["row_count" if self._read_row(row_number, cells, texts) else "filtered_row_count"] += 1
         self._side_tables.report_suspects(self._records)
         self._alignment.report_suspects()
+        self._line_numbers.report_suspects(self._findings)
         self._filter_gaps.report_suspects(self._findings)
         for lane_index, row_number in self._points_without_cost.items():
             if lane_index in self._records:
@@ -122,7 +125,7 @@ class RecordReader:
         cells: Sequence[Cell] = texts
         if self._table.delimiter is None:
             cells = [cell.strip() if type(cell) is str else cell for cell in (*row, *padding)]
-        lane_texts = [texts[index] for index in self._lane_indexes]
+        lane_texts = self._source.read_lane_texts(texts)
         name, lane_index = self._lanes.join_name(lane_texts), self._lanes.find_lane(lane_texts)
         cost_cell = cells[self._cost_indexes[0]]
         self._side_tables.check_row(row_number, cells, lane_index)
@@ -356,8 +359,10 @@ class RecordReader:
             tuple(values) if len(values) > 1 else (),
             self._charges.find_part_units(cells),
             is_merged_copy(cells[self._cost_indexes[0]]),
+            self.filter.row_date,
         )
         self._cost_sum += record.cost
+        self._line_numbers.add_record(lane_index, record, texts)
         self._records.setdefault(lane_index, []).append(record)
         if self._table.delimiter == ",":
             self._alignment.check_record(record, cells, row_length, self._spec.lanes[lane_index])

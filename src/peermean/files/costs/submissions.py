@@ -16,6 +16,7 @@ from peermean.files.costs.aggregation import LaneAggregator
 from peermean.files.costs.charges import combine_charges
 from peermean.files.costs.cost_tables import CostFile, open_cost_file
 from peermean.files.costs.currency_columns import check_title_currency
+from peermean.files.costs.daily_loads import encode_daily_loads
 from peermean.files.costs.findings import Findings
 from peermean.files.costs.labels import apply_labels
 from peermean.files.costs.plain import read_plain_submission
@@ -42,6 +43,8 @@ class ParsedFile:
     options_to_save: SavedOptions | None = None
     date_counts: dict[date, int] = field(default_factory=dict)
     """The number of rows that match the value filters for each date in `date_column`, in the range or not."""
+    encoded_loads: bytes = field(default=b"", repr=False)
+    """The encoded `DailyLoads`, if the rows have dates and are averaged."""
 
 
 def parse_plain_file(
@@ -110,7 +113,9 @@ def parse_file(
         saved.check_selection(applied_options, spec.period, selection)
     report = msgspec.structs.replace(findings.build_report(), saved_options=applied_options)
     to_save = create_saved_options(options, file.column_names, spec.period, selection)
-    return ParsedFile(submission, report, to_save, dict(findings.date_counts))
+    has_loads = options.averages_rows and not spec.needs_curves
+    encoded_loads = encode_daily_loads(records, findings.date_counts) if has_loads else b""
+    return ParsedFile(submission, report, to_save, dict(findings.date_counts), encoded_loads)
 
 
 def parse_file_for_encoded_spec(

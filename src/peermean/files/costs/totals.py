@@ -14,6 +14,7 @@ from statistics import multimode
 from typing import NamedTuple
 
 from peermean.files.costs.findings import Findings
+from peermean.files.costs.loads import is_load_number
 from peermean.files.readers.cells import Record, normalize_text
 from peermean.files.readers.numbers import is_placeholder
 from peermean.statistics.spec import SessionSpec
@@ -97,12 +98,17 @@ def _reject_unmarked_sums(lanes: dict[int, list[Record]], spec: SessionSpec, fin
         sums = {
             index: result
             for index, result in sums.items()
-            if result[0].load_id not in _find_own_load_ids(lanes[index])
+            if result[0].load_id not in _find_own_load_ids(lanes[index]) and not _is_charge(result[0])
         }
     for index, (record, term_count, value) in sums.items():
         if term_count > 2 or 2 * len(sums) >= len(results):
             problem = f"{value} is the sum of {term_count} adjacent rows, so it may be a subtotal"
             findings.reject_records([record], spec.lane_names[index], f"{problem}; {_HINT}")
+
+
+def _is_charge(record: Record) -> bool:
+    """Whether the row has a load number and a type of charge, although it shares that number with others."""
+    return is_load_number(record.load_id) and not record.marks.kinds.isdisjoint(("main_charge", "surcharge"))
 
 
 def _find_own_load_ids(records: Sequence[Record]) -> set[str]:

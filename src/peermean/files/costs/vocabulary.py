@@ -24,7 +24,7 @@ QUANTITY_PATTERNS = [
         r"hours?|hrs?|(?<!\bl/)h|hourly|stunden?(?:satz)?|std|heures?|horas?",
         r"pal+et+(?:e|es|en|s)?|plts?|skids?",
         r"weight|wt|gewicht|poids|peso|cwt|hundredweight|(?:100 ?)?(?:lb|kg|pound)s?"
-        r"|t(?!/)|ton(?:ne|elada)?[sn]?",
+        r"|t(?!/)|ton(?:ne|nage|elada)?[sn]?",
         r"pieces?|pcs|each|ea|units?|cases?|stück",
         r"gal(?:lon)?s?|bushels?|bu|barrels?|bbls?|cbm|m3|ldm",
     )
@@ -39,6 +39,10 @@ VOID_COLUMN = re.compile(
     r"|exclude|ignore|storn|an+ul|dup(?:licate)?\b).*"
 )
 """Any entry in such a column, even a date or a user's name, may say that the row does not count."""
+VOID_WORD = re.compile(r"(?<![a-z])(?:void(?:ed)?|cancell?ed|storniert)(?![a-z])", re.I)
+"""People add it to a load number or a name, as in `VOID-4821`."""
+LOAD_STATUS_COLUMN = re.compile("(?:(?:load|ord(?:er)?|shipment|trip) ?)?status")
+"""Unlike the status of an invoice or a payment, every load has one."""
 DESCRIPTIVE_FLAG_COLUMN = re.compile(
     r"paid|invoiced|billed|settled|factor|quick ?pay|audit|print|export|sent|received|signed|track|insur"
     r"|tarp|lumper|detention|layover|toll|fuel|fsc|tax|accessorial|lift ?gate|resident|inside|permit|escort"
@@ -111,7 +115,7 @@ DESCRIPTION_COLUMN = re.compile(r"(?:item ?|freight |load )?(?:desc|description)
 """Such a column describes a load, unless it has a known type of charge or status."""
 DEDUCTION_WORD = re.compile(
     r"\b(?:credit(?! card)|rebate|disc(?:ount)?|refund|allowance|deduction|chargeback|rabatt|remise"
-    r"|descuento)s?\b"
+    r"|descuento)s?\b|^less (?!than)"
 )
 _VALID_STATUS = re.compile(
     r"sent|partial|(?:past )?due|factored|(?:un)?loaded|en ?route|(?:at|out for) (?:pickup|delivery)"
@@ -157,6 +161,8 @@ def classify_value(value: str, role: str) -> str | None:
     if kind is None and role == "status" and _VALID_STATUS.fullmatch(value):
         return "valid"
     if kind is None and role in ("remark", "possible_type") and _VOID_REMARK.search(value):
+        return "possible_void"
+    if kind is None and role in ("attribute", "other") and VOID_WORD.search(value):
         return "possible_void"
     if role in ("type", "possible_type"):
         return kind or ("deduction" if DEDUCTION_WORD.search(value) else None)

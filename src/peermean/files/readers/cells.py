@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from datetime import date
 from decimal import Decimal
 
 import msgspec
@@ -25,6 +26,7 @@ class NumberFormat(msgspec.Struct, frozen=True, gc=False):
     shows_zero_as_dash: bool = False
     suffix: str = ""
     """The normalized text after the digits, such as `km` or `/mi`."""
+    has_strikethrough: bool = False
 
 
 class Number(msgspec.Struct, frozen=True, gc=False):
@@ -91,7 +93,7 @@ class Label(msgspec.Struct, eq=False, gc=False):
     kind: str | None
 
 
-class ChargeMarks(msgspec.Struct, eq=False, gc=False):
+class ChargeMarks(msgspec.Struct, frozen=True, eq=False, gc=False):
     """What a row's `labels`, and the names of the cost columns, state about its amount.
 
     `unit` is a key of `UNIT_PATTERNS`, or `conflicting`. `has_unit_cell` is set if the row itself
@@ -117,21 +119,23 @@ class Record(msgspec.Struct, gc=False):
     cost: Decimal
     quantity: Decimal
     cost_decimals: int | None
-    quantity_decimals: int | None
-    empty_cell_count: int
-    label: str | None
-    sheet: str | None
-    marks: ChargeMarks
-    load_id: str
-    distance: Decimal | None
+    quantity_decimals: int | None = None
+    empty_cell_count: int = 0
+    label: str | None = None
+    sheet: str | None = None
+    marks: ChargeMarks = ChargeMarks((), None, False, frozenset(), frozenset())
+    load_id: str = ""
+    distance: Decimal | None = None
     """The distance, or the quantity of a declared rate."""
-    is_hidden: bool
-    reference: str
+    is_hidden: bool = False
+    reference: str = ""
     """Without a load column, a code in another column that may be a load number."""
-    cost_parts: tuple[Decimal, ...]
-    part_units: tuple[str | None, ...]
+    cost_parts: tuple[Decimal, ...] = ()
+    part_units: tuple[str | None, ...] = ()
     """For each of `cost_parts`, its unit or None. Empty unless a format displays a unit."""
-    is_merged_copy: bool
+    is_merged_copy: bool = False
+    day: date | None = None
+    """The row's date in `date_column`."""
 
 
 def is_merged_copy(cell: Cell) -> bool:

@@ -3,6 +3,7 @@
 import ast
 import math
 import operator
+import re
 from collections.abc import Callable, Mapping, Sequence
 from statistics import fmean
 
@@ -25,11 +26,15 @@ _FUNCTIONS: dict[str, Callable[[list[float]], float]] = {
     "AVERAGE": fmean,
     "ABS": lambda values: abs(sum(values)),
 }
+_LOOKUP_FUNCTION = re.compile(
+    r"\b(?:[HVX]?LOOKUP|INDEX|INDIRECT|OFFSET|GETPIVOTDATA|(?:SUM|AVERAGE|MIN|MAX)IFS?)\(", re.I
+)
+"""A program that edits a table of rates keeps the old results of these. Checking one takes a full scan."""
 _COMPARISONS = {ast.Lt: operator.lt, ast.LtE: operator.le, ast.Gt: operator.gt, ast.GtE: operator.ge}
 
 
 def is_result_stale(formula: str, result: Number, rows: Mapping[int, Sequence[Cell]]) -> bool:
-    """Return False for a formula with text, a row outside `rows`, or an unsupported function."""
+    """Return True for any lookup, and False for text, a row outside `rows` or another unknown function."""
 
     def list_operands(first: str, last: str) -> list[float]:
         (row_number, start), (last_row_number, end) = coordinate_to_tuple(first), coordinate_to_tuple(last)
@@ -70,6 +75,8 @@ def is_result_stale(formula: str, result: Number, rows: Mapping[int, Sequence[Ce
                 return _FUNCTIONS[name]([value for item in arguments for value in evaluate_argument(item)])
         raise ValueError("unsupported expression")
 
+    if _LOOKUP_FUNCTION.search(formula):
+        return True
     if len(formula) > _MAX_FORMULA_LENGTH:
         return False
     tolerance = 0.0

@@ -12,7 +12,7 @@ from collections.abc import Iterator, Sequence
 from datetime import date
 from decimal import Decimal
 from functools import cached_property, lru_cache
-from typing import Any
+from typing import Any, NamedTuple
 from xml.etree.ElementTree import Element, fromstring, iterparse
 from xml.parsers import expat
 from zipfile import ZipFile
@@ -84,7 +84,7 @@ def open_worksheets(data: bytes, titles: Sequence[str]) -> list[Grid]:
         loader.shared_strings = list(_read_shared_strings(loader))
         loader.read_workbook()
         loader.read_worksheets()
-        format_codes = _read_format_codes(loader.archive)
+        styles = _read_styles(loader.archive)
         # Spreadsheet programs write calcPr. Export libraries omit it, or request a calculation on load.
         calculation = fromstring(loader.archive.read(loader.parser.workbook_part_name)).find("{*}calcPr")
     is_calculated = calculation is not None and _is_calculated(calculation)
@@ -94,7 +94,7 @@ def open_worksheets(data: bytes, titles: Sequence[str]) -> list[Grid]:
                 f"sheet {title!r} does not exist; the workbook has {loader.wb.sheetnames[:30]}"
             )
     return [
-        _WorksheetReader(worksheet, format_codes, is_calculated).create_grid()
+        _WorksheetReader(worksheet, styles, is_calculated).create_grid()
         for worksheet in loader.wb.worksheets
         if (worksheet.title in titles if titles else worksheet.sheet_state == "visible")
     ]
@@ -111,18 +111,32 @@ def _read_shared_strings(loader: Any) -> Iterator[str]:
                     element.clear()
 
 
-def _read_format_codes(archive: ZipFile) -> list[str]:
-    """Return the number format of each cell style."""
+class _CellStyle(NamedTuple):
+    format_code: str = "General"
+    has_strikethrough: bool = False
+
+
+def _read_styles(archive: ZipFile) -> list[_CellStyle]:
     if ARC_STYLE not in archive.namelist():
-        return ["General"]
+        return [_CellStyle()]
     root = fromstring(archive.read(ARC_STYLE))
     codes = BUILTIN_FORMATS | _LOCALIZED_FORMATS
     codes |= {
         int(element.attrib["numFmtId"]): element.get("formatCode", "")
         for element in root.iterfind("{*}numFmts/{*}numFmt")
     }
-    styles = root.iterfind("{*}cellXfs/{*}xf")
-    return [codes.get(int(style.get("numFmtId", 0))) or "General" for style in styles] or ["General"]
+    strikethrough_font_ids = {
+        str(index)
+        for index, font in enumerate(root.iterfind("{*}fonts/{*}font"))
+        if any(element.get("val", "1") in _TRUE_VALUES for element in font.iterfind("{*}strike"))
+    }
+    return [
+        _CellStyle(
+            codes.get(int(style.get("numFmtId", 0))) or "General",
+            style.get("fontId") in strikethrough_font_ids,
+        )
+        for style in root.iterfind("{*}cellXfs/{*}xf")
+    ] or [_CellStyle()]
 
 
 def _is_calculated(calculation: Element) -> bool:
@@ -134,7 +148,7 @@ def _is_calculated(calculation: Element) -> bool:
 
 
 @lru_cache(maxsize=1024)
-def parse_number_format(code: str) -> NumberFormat:
+def parse_number_format(code: str, has_strikethrough: bool = False) -> NumberFormat:
     """Interpret a format code such as `#,##0.00 [$€-407]`, whose sections are positive;negative;zero."""
     sections = _BRACKETS_AND_PADDING.sub("", code).split(";")
     zero_sections = sections[2:3]
@@ -157,6 +171,7 @@ def parse_number_format(code: str) -> NumberFormat:
         is_percentage="%" in pattern,
         shows_zero_as_dash=any(not re.search("0|general|@", section, re.I) for section in zero_sections),
         suffix=normalize_text(_FORMAT_DIGITS.split(displayed_code)[-1]),
+        has_strikethrough=has_strikethrough,
     )
 
 
@@ -175,12 +190,12 @@ class _CellParser(WorkSheetParser):
 
 
 class _WorksheetReader:
-    def __init__(self, worksheet: Any, format_codes: Sequence[str], is_calculated: bool) -> None:
+    def __init__(self, worksheet: Any, styles: Sequence[_CellStyle], is_calculated: bool) -> None:
         """Unless the workbook `is_calculated`, a formula's result may be stale, and 0 is a placeholder."""
         self._is_calculated = is_calculated
         self._worksheet = worksheet
-        self._format_codes = format_codes
-        self._date_styles = {index for index, code in enumerate(format_codes) if is_date_format(code)}
+        self._styles = styles
+        self._date_styles = {index for index, style in enumerate(styles) if is_date_format(style.format_code)}
 
     def create_grid(self) -> Grid:
         return Grid(self.read_stored_rows, self.read_rows, lambda: self._layout[1], self._worksheet.title)
@@ -263,13 +278,13 @@ class _WorksheetReader:
             return UNCALCULATED_FORMULA
         if isinstance(value, str):
             return unescape(value)
-        format_code = self._format_codes[stored["style_id"] or 0]
+        style = self._styles[stored["style_id"] or 0]
         if type(value) in (int, float) and abs(value) < 1e100:
             # Spreadsheets keep 15 significant digits; further ones are binary representation error.
-            return Number(Decimal(f"{value:.15g}"), parse_number_format(format_code), stored["is_formula"])
+            return Number(Decimal(f"{value:.15g}"), parse_number_format(*style), stored["is_formula"])
         if isinstance(value, date):
             text = DateText(value)
-            text.format_code = format_code
+            text.format_code = style.format_code
             return text
         return str(value)
 

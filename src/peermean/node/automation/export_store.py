@@ -19,6 +19,7 @@ from peermean.storage.store import Store
 _SUBMITTED_PREFIX = "node/submitted-exports/"
 _LATEST_USE_PREFIX = "node/latest-export-use/"
 _PENDING_PREFIX = "node/pending-exports/"
+_LOADS_PREFIX = "node/exported-loads/"
 
 
 class ExportUse(NamedTuple):
@@ -50,6 +51,19 @@ class ExportStore:
         stored = self._store.read(_SUBMITTED_PREFIX + session_id)
         return msgspec.msgpack.decode(stored, type=SubmittedExport) if stored else None
 
+    def save_loads(self, session_id: str, rule: StandingSubmission, terms: SessionSpec, loads: bytes) -> None:
+        """Store the `encoded_loads` of the session's exports, which were read with `rule` and `terms`."""
+        key, value = _LOADS_PREFIX + session_id, _compute_rule_digest(rule, terms) + loads
+        if not loads:
+            self._store.delete_prefix(key)
+        elif self._store.read(key) != value:
+            self._store.write(key, value)
+
+    def read_loads(self, session_id: str, rule: StandingSubmission, terms: SessionSpec) -> bytes:
+        """Return no bytes if they were read with another rule or other terms."""
+        stored, digest = self._store.read(_LOADS_PREFIX + session_id), _compute_rule_digest(rule, terms)
+        return stored.removeprefix(digest) if stored and stored.startswith(digest) else b""
+
     def read_latest_use(self, topic: str) -> ExportUse | None:
         stored = self._store.read(_get_use_key(topic))
         return msgspec.msgpack.decode(stored, type=ExportUse) if stored else None
@@ -64,17 +78,21 @@ class ExportStore:
         if (stored := self._store.read(_PENDING_PREFIX + session_id)) is None:
             return None
         export = msgspec.msgpack.decode(stored, type=_PendingExport)
-        file = os.path.normpath(rule.file)  # It has `..` if the path of the configuration file does.
-        selection = msgspec.json.encode([file, rule.read_options], enc_hook=str, order="sorted")
-        if export.rule_digest != compute_digest("standing rule", selection, encode_spec(terms)):
+        if export.rule_digest != _compute_rule_digest(rule, terms):
             return None
         return ParsedFile(Submission.from_bytes(export.encoded_submission), export.report)
 
     def delete_exports(self, is_session_finished: Callable[[str], bool]) -> None:
-        for prefix in (_SUBMITTED_PREFIX, _PENDING_PREFIX):
+        for prefix in (_SUBMITTED_PREFIX, _PENDING_PREFIX, _LOADS_PREFIX):
             for key in self._store.list_keys(prefix):
                 if is_session_finished(key.removeprefix(prefix)):
                     self._store.delete_prefix(key)
+
+
+def _compute_rule_digest(rule: StandingSubmission, terms: SessionSpec) -> bytes:
+    file = os.path.normpath(rule.file)  # It has `..` if the path of the configuration file does.
+    selection = msgspec.json.encode([file, rule.read_options], enc_hook=str, order="sorted")
+    return compute_digest("standing rule", selection, encode_spec(terms))
 
 
 def _get_use_key(topic: str) -> str:

@@ -9,6 +9,7 @@ placeholder, an input without lanes. Only a period above a week waits for a file
 because its session would otherwise have a result before the members' exports arrive.
 """
 
+import asyncio
 import contextlib
 import math
 import re
@@ -34,6 +35,7 @@ from peermean.errors import (
     RepeatedDataError,
     UnavailableError,
 )
+from peermean.files.costs.rolling_exports import combine_exports
 from peermean.files.costs.submissions import ParsedFile
 from peermean.files.options import ReadOptions, parse_read_options
 from peermean.node.automation.export_decisions import (
@@ -65,6 +67,10 @@ _DEFAULT_OPTIONS = {"unknown_lanes": "skip", "rounding": "nearest"}
 _SAFE_PERIOD = re.compile(r"\w[\w. -]*")
 _EARLIER_EXPORT_COUNTS = "an earlier export counts"
 _CONFIRMATION_HINT = "as after an incomplete transfer; if it is complete, save it again or submit it yourself"
+_COMBINED_NOTICE = (
+    f"{_EARLIER_EXPORT_COUNTS} for the period's first rows, which the latest lacks; submit the latest "
+    "yourself if it deletes them as a correction"
+)
 _REJECTIONS = {
     Decision.REMAINDER: "the latest lacks the period's first rows; submit it yourself if it is a correction",
     Decision.TRUNCATED: f"the end of that export is missing from the latest, {_CONFIRMATION_HINT}",
@@ -253,20 +259,29 @@ class StandingSubmitter:
 
     async def _apply_export(self, follower: _Follower, approved: SessionSpec, file: ExportFile) -> None:
         """Give the input the values of `file`, or raise why it keeps its own."""
-        parsed = await self._parse_file(follower, file, follower.get_reading_terms(approved))
+        terms = follower.get_reading_terms(approved)
+        parsed = await self._parse_file(follower, file, terms)
+        combined = await self._combine_exports(follower, parsed, terms)
+        parsed, notice = combined or parsed, _COMBINED_NOTICE if combined else ""
         summary = summarize_export(file, parsed, follower.first_selected_date)
         submitted = self._exports.read_export(follower.session_id)
         final_at = self._compute_final_time(follower)
         decision = decide_export(submitted, summary, file, time.time(), final_at)
         if submitted and decision is Decision.UNCHANGED and self._is_undone(follower.session_id, submitted):
             decision = Decision.SUBMIT
+        if decision not in _REJECTIONS:  # The next export may already lack the rows of a deferred one.
+            self._exports.save_loads(follower.session_id, follower.rule, terms, parsed.encoded_loads)
         if submitted is None or decision is Decision.SUBMIT:
-            await self._submit_rows(follower, approved, parsed, summary, file.version)
+            await self._submit_rows(follower, approved, parsed, summary, file.version, notice)
         elif decision is Decision.UNCHANGED:
             export = replace(submitted, summary=summary, file_version=file.version)
-            self._exports.save_export(follower.rule.topic, follower.session_id, export)
+            if export != submitted:
+                self._exports.save_export(follower.rule.topic, follower.session_id, export)
             await self._sessions.wait_until_durable()
+            if notice:
+                raise ConflictError(notice)
         elif decision is Decision.DEFERRED:
+            await self._sessions.wait_until_durable()
             next_time = datetime.fromtimestamp(compute_next_version_time(submitted, final_at), UTC)
             raise ConflictError(
                 f"{_EARLIER_EXPORT_COUNTS} until {next_time:%Y-%m-%d %H:%M} UTC, because the input has had "
@@ -274,6 +289,17 @@ class StandingSubmitter:
             )
         else:
             raise ConflictError(f"{_EARLIER_EXPORT_COUNTS}, because {_REJECTIONS[decision]}")
+
+    async def _combine_exports(
+        self, follower: _Follower, parsed: ParsedFile, terms: SessionSpec
+    ) -> ParsedFile | None:
+        earlier_loads = self._exports.read_loads(follower.session_id, follower.rule, terms)
+        if not (earlier_loads and parsed.encoded_loads) or earlier_loads == parsed.encoded_loads:
+            return None
+        try:
+            return await asyncio.to_thread(combine_exports, earlier_loads, parsed, terms, follower.options)
+        except InvalidInputError as error:
+            raise InvalidInputError(mark_private(str(error))) from None
 
     def _is_undone(self, session_id: str, submitted: SubmittedExport) -> bool:
         """Return whether the session lacks the input of `submitted`, because its call has failed."""
@@ -290,8 +316,9 @@ class StandingSubmitter:
         parsed: ParsedFile,
         summary: ExportSummary,
         file_version: bytes,
+        notice: str = "",
     ) -> None:
-        export, notice = SubmittedExport(summary, file_version, 1, time.time(), summary.modified_at), ""
+        export = SubmittedExport(summary, file_version, 1, time.time(), summary.modified_at)
         if earlier := self._exports.read_export(follower.session_id):
             export = replace(
                 earlier, summary=summary, file_version=file_version, version_count=earlier.version_count + 1
