@@ -74,6 +74,8 @@ Labels are cached by column and text. CPU seconds of `parse_file` for 60,000 CSV
 | 10 columns with customers and statuses | 2.53, 2.42, 3.27 | 2.21, 2.78, 3.03 |
 | Two charges per load | 1.89, 1.82, 2.82 | 2.12, 2.15, 2.69 |
 
+The second test's checks and the loads that a [rolling window](standing-files.md#rolling-windows) needs raised 60,000 dated loads from 2.74, 2.62 and 2.55 CPU seconds to 3.02, 2.88 and 3.05. Those loads take 1.4 MB.
+
 With `load_column` and 12 columns, including free notes, the labels cost more. CPU seconds and peak memory, on a busier host:
 
 | File | 0.4.0 | Now |

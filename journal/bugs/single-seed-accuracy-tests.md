@@ -54,6 +54,8 @@ So privacy lost nothing: the failing case was one seed of a figure that had impr
 
 **Third round.** With four other offsets, `test_scales.py` failed on one: its first means were 2.1% to 2.3% off, with a limit of 2%. It now pools 16 seeds under the same limit. That offset also showed a [fault in the influence](influence-omits-tier.md).
 
+**Fourth round.** Of three further offsets, two passed all 67 targets. The third failed only the length of a weighted price's vector, whose limit of 7,000 was the mean over seeds: 5 of 12 exceed it, by up to 34. It is now 7,100, six deviations above.
+
 **Cost.** The replacements run more sessions.
 
 **Tests.** `tests/statistics/test_protection_targets.py`, `tests/statistics/test_protected_sessions.py`.

@@ -20,6 +20,7 @@ FILES = {
         "Status",
         2600,
     ),
+    "second table": ("origin,destination,cost,hub,yard,{}\nSEA,PDX,700,DEN,SLC,810\n", "total", "pay", 700),
     "repeated total": ("load,lane,cost\n{0},SEA-PDX,1800\n{0},SEA-PDX,1800\n,SEA-PDX,2100\n", "", "71", 1900),
 }
 
