@@ -18,7 +18,6 @@ from peermean.cli.common import (
 from peermean.cli.doctor import DEFAULT_PROBE_SECONDS
 from peermean.cli.sessions import SHORT_ID_LENGTH
 from peermean.client import Client
-from peermean.node.http.openapi import build_openapi_document
 
 app = typer.Typer(no_args_is_help=True, help="Run and inspect your node.")
 
@@ -128,4 +127,6 @@ def print_dashboard_url(config_file: ConfigOption = DEFAULT_CONFIG_FILE) -> None
 @app.command("openapi")
 def print_openapi() -> None:
     """Print the OpenAPI description of the HTTP API."""
+    from peermean.node.http.openapi import build_openapi_document  # aiohttp takes 0.2 s to import.
+
     print_json(build_openapi_document(version("peermean")))

@@ -245,13 +245,15 @@ class _Supervisor:
 
     async def _wait_for_interruption(self, timeout_seconds: float) -> None:
         with suppress(TimeoutError):
-            await asyncio.wait_for(self._interruption.wait(), timeout_seconds)
+            async with asyncio.timeout(timeout_seconds):
+                await self._interruption.wait()
 
     async def _wait_until_interrupted(self, node: Node) -> None:
         """Return after a signal, corruption, a key rotation, the run of a copy, or a roster's return."""
         while not self._interruption.is_set():
             await self._wait_for_interruption(MAINTENANCE_INTERVAL_SECONDS)
-            if node.get_health().status == "not-a-member" and self._reload_identity():
+            is_absent = node.engines.current is None and node.get_health().status == "not-a-member"
+            if is_absent and self._reload_identity():
                 logger.info("key file changed; restarting with the new keys")
                 return
             if node.engines.is_superseded:

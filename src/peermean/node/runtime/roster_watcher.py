@@ -8,6 +8,9 @@ from peermean.errors import NotFoundError, PeermeanError
 from peermean.membership.roster import Roster, load_roster, verify_succession
 from peermean.membership.roster_directory import get_roster_path, list_roster_paths, write_roster_file
 
+TIMESTAMP_RESOLUTION_SECONDS = 3.0
+"""A directory can change again within this time and keep its timestamp."""
+
 logger = logging.getLogger(__name__)
 
 
@@ -25,6 +28,8 @@ class RosterWatcher:
         self._file_states: dict[Path, tuple[int, int]] = {}
         self._accepted_files: set[Path] = set()
         self._has_read_error = False
+        self._settled_directory_state: tuple[int, int] | None = None
+        """The inode and change time of the directory, if a scan has accepted all of its files."""
         self._versions_without_file: set[int] = set()
 
     def extend_chain(self, roster: Roster) -> None:
@@ -32,7 +37,7 @@ class RosterWatcher:
         self.rosters.append(roster)
         self.install_times.setdefault(roster.version, time.time())
         self._versions_without_file.add(roster.version)
-        self._file_states = {}
+        self._file_states, self._settled_directory_state = {}, None
         self.refresh()
 
     def add_roster(self, roster: Roster) -> None:
@@ -57,6 +62,21 @@ class RosterWatcher:
 
     def refresh(self) -> None:
         """Accept the versions that have appeared, or have become readable, since the last call."""
+        state = self._read_directory_state()
+        if state is None or state != self._settled_directory_state:
+            self._load_files()
+            self._settled_directory_state = None if self.errors else state
+
+    def _read_directory_state(self) -> tuple[int, int] | None:
+        """Return None if the directory is unreadable, or has changed too recently."""
+        try:
+            status = self.path.stat()
+        except OSError:
+            return None
+        is_settled = time.time() - status.st_ctime > TIMESTAMP_RESOLUTION_SECONDS
+        return (status.st_ino, status.st_ctime_ns) if is_settled else None
+
+    def _load_files(self) -> None:
         failures: dict[Path, Exception] = {}
         file_states = self._scan_files(failures)
         if file_states == self._file_states and not (failures or self._has_read_error):
