@@ -133,7 +133,10 @@ class Client:
         """Connect to the node with the configuration file at `path`. A light member needs no node."""
         config = load_config(Path(path))
         if config.light:
-            from peermean.light.routes import LightTransport  # Loads the kernels.
+            from peermean.kernel_cache import import_kernels
+
+            import_kernels("peermean.light.routes")
+            from peermean.light.routes import LightTransport
 
             return cls(config.api_url, config.token, transport=LightTransport(config))
         return cls(config.api_url, config.token, certificate_file=config.api_certificate_file)

@@ -9,6 +9,7 @@ import atexit
 import contextlib
 import importlib
 import itertools
+import logging
 import os
 import pickle
 import subprocess
@@ -25,6 +26,7 @@ from numba.core import caching, event
 MAX_WORKER_COUNT = 6
 """Each worker repeats the imports and the compilation of inlined functions, so more gain little."""
 _CHECKSUM_SIZE = 4
+_logger = logging.getLogger(__name__)
 
 
 class _CheckedCacheFile(caching.IndexDataCacheFile):  # type: ignore[misc]
@@ -85,6 +87,7 @@ class _CacheMissListener(event.Listener):  # type: ignore[misc]
         if self._first_dispatcher is not None:
             return
         self._first_dispatcher = compilation.data["dispatcher"]
+        _logger.warning("Compiling the kernels. That takes up to half a minute, once per installation.")
         worker_count = min(_count_processors() - 1, MAX_WORKER_COUNT)
         with contextlib.suppress(OSError):
             for index in range(worker_count if worker_count > 1 else 0):

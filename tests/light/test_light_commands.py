@@ -13,6 +13,8 @@ from peermean.cli.common import ExitCode
 from peermean.client import Client
 from peermean.cluster.processes import Cluster
 from peermean.errors import ConflictError, ForbiddenError, NotFoundError
+from peermean.light.state_copies import OLD_COPY_WARNING
+from peermean.membership.identity import Identity
 from peermean.membership.roster_directory import load_latest_roster
 from tests.alliance.test_live_changes import wait_for_version
 from tests.cli.support import run_command
@@ -37,6 +39,13 @@ def cluster(tmp_path_factory):
     )
     yield Cluster(directory)
     Cluster(directory).stop()
+
+
+def run_without_unix_modules(*arguments):
+    command = [sys.executable, "-c", WITHOUT_UNIX_MODULES, *map(str, arguments)]
+    process = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert process.returncode == 0, process.stderr
+    return process.stdout
 
 
 def open_session(cluster, topic, nodes=slice(None), **fields):
@@ -140,6 +149,90 @@ def test_client_passes_paused_gateways_and_keeps_its_locks_after_a_lost_disk(clu
         assert preview.exposure.remaining_count == second.exposure.remaining_count
 
 
+def join_light_member(cluster, directory, name):
+    run_without_unix_modules("init", name, "--light", "--directory", directory)
+    approve_changes(cluster, "--add", directory / f"{name}.request.json")
+    return install_latest_roster(cluster, directory)
+
+
+def install_latest_roster(cluster, directory):
+    run_command("roster", "export", "-o", directory / "roster.json", "-c", cluster.nodes[0].config_file)
+    run_without_unix_modules(
+        "roster", "install", directory / "roster.json", "-c", directory / "peermean.toml"
+    )
+    return directory / "peermean.toml"
+
+
+def submit_costs(config_file, session_id, cost=120):
+    with Client.from_config(config_file) as client:
+        client.wait_for_announcement(session_id, 30)
+        return client.submit_file(session_id, b"lane,cost\na,%d\nb,220\n" % cost)
+
+
+def test_old_copy_is_noticed_and_charged_and_learns_its_input(cluster, tmp_path, caplog):
+    config_file = join_light_member(cluster, tmp_path / "original", "copied")
+    old_file = shutil.copytree(config_file.parent, tmp_path / "old") / config_file.name
+    first_id = open_session(cluster, "copies", mode="protected")
+    submit_costs(config_file, first_id)
+    close_session(cluster, first_id)
+    second_id = open_session(cluster, "copies", slice(0), mode="protected", period="2")
+    assert submit_costs(config_file, second_id).exposure.used_count == 2
+    assert OLD_COPY_WARNING not in caplog.messages
+    with Client.from_config(old_file) as client:
+        assert client.get_session(second_id).input_state == "committed"
+    assert OLD_COPY_WARNING in caplog.messages
+    assert submit_costs(old_file, second_id).exposure.used_count == 2
+    caplog.clear()
+    submit_costs(old_file, second_id)
+    assert OLD_COPY_WARNING not in caplog.messages
+    submit_costs(config_file, second_id)
+    assert OLD_COPY_WARNING in caplog.messages
+    close_session(cluster, second_id)
+
+
+def test_rotation_needs_no_operator_and_shuts_out_the_old_key(cluster, tmp_path):
+    config_file = join_light_member(cluster, tmp_path / "original", "rotating")
+    stolen_file = shutil.copytree(config_file.parent, tmp_path / "stolen") / config_file.name
+    session_id, identity = (
+        open_session(cluster, "rotation"),
+        Identity.load(config_file.with_name("member.key")),
+    )
+    submit_costs(config_file, session_id, 900)
+    proposal_id = run_without_unix_modules("member", "rotate-key", "--propose", "-c", config_file).strip()
+    with cluster.nodes[0].create_client() as client:
+        wait_for_version(cluster.nodes, client.wait_for_proposal(proposal_id, 60).roster_version)
+    submit_costs(config_file, session_id, 210)
+    rotated = Identity.load(config_file.with_name("member.key"))
+    assert rotated.signing_key != identity.signing_key
+    assert rotated.noise_secret == identity.noise_secret
+    with Client.from_config(stolen_file) as client, pytest.raises(ForbiddenError, match="newer key"):
+        client.withdraw_input(session_id)
+    close_session(cluster, session_id)
+    with Client.from_config(config_file) as client:
+        assert client.wait_for_result(session_id, 60).lanes[0].mean == 110
+    submit_costs(config_file, open_session(cluster, "after-rotation", slice(0)), 333)
+    error = run_command(
+        "member", "rotate-key", "--propose", "-c", config_file, expected_code=ExitCode.INVALID_INPUT
+    )
+    assert "once in 8 weeks" in error
+
+
+def test_member_with_a_replaced_key_reads_old_results_and_keeps_its_budget(cluster, tmp_path):
+    lost_file = join_light_member(cluster, tmp_path / "lost", "unlucky")
+    first_id = open_session(cluster, "lost-key", mode="protected")
+    submit_costs(lost_file, first_id)
+    run_command("init", "unlucky", "--light", "--directory", tmp_path / "new")
+    approve_changes(cluster, "--update", tmp_path / "new" / "unlucky.request.json")
+    config_file = install_latest_roster(cluster, tmp_path / "new")
+    with pytest.raises(ConflictError, match="a key that it has lost"):
+        submit_costs(config_file, first_id)
+    close_session(cluster, first_id)
+    with Client.from_config(config_file) as client:
+        assert "unlucky" in client.wait_for_result(first_id, 60).counted
+    second_id = open_session(cluster, "lost-key", slice(0), mode="protected", period="2")
+    assert submit_costs(config_file, second_id).exposure.used_count == 2
+
+
 def test_invited_light_member_joins_and_submits(cluster, tmp_path):
     with cluster.nodes[0].create_client() as client:
         arguments = "join", client.create_invitation("invited").invitation, "--directory", tmp_path
@@ -175,7 +268,11 @@ def test_new_light_member_follows_the_roster_and_an_expelled_one_is_dropped(clus
     run_command("init", "small", "--light", "--directory", directory)
     assert "roster install" in run_command("session", "list", *config, expected_code=ExitCode.FORBIDDEN)
     assert "runs no node" in run_command("node", "run", *config, expected_code=ExitCode.INVALID_INPUT)
-    for command in (("doctor",), ("member", "rotate-key"), ("member", "request", "--outbound-only")):
+    for command in (
+        ("doctor",),
+        ("member", "request", "--outbound-only"),
+        ("member", "request", "--outbound-only"),
+    ):
         assert "needs a node" in run_command(*command, *config, expected_code=ExitCode.FORBIDDEN)
     approve_changes(cluster, "--add", directory / "small.request.json")
     run_command(

@@ -22,7 +22,6 @@ from peermean.membership.key_files import adopt_next_key, load_next_identity, pr
 from peermean.membership.member import LightMember, Member, Record, validate_public_address
 from peermean.membership.roster import Roster, RosterDraft
 from peermean.membership.roster_directory import install_roster, load_latest_roster
-from peermean.storage.store import initialize_state_directory
 
 KEY_FILE_NAME = "member.key"
 
@@ -79,8 +78,12 @@ def _write_member_files(directory: Path, identity: Identity, config: NodeConfig)
     try:
         create_directory(directory, 0o700)
         create_directory(directory / config.roster_directory)
-        initialize_state = initialize_light_state if config.light else initialize_state_directory
-        initialize_state(directory / config.state_directory)
+        if config.light:
+            initialize_light_state(directory / config.state_directory)
+        else:
+            from peermean.storage.store import initialize_state_directory  # It needs `fcntl`.
+
+            initialize_state_directory(directory / config.state_directory)
         identity.save(directory / config.key_file)
         save_config(config, directory / CONFIG_FILE_NAME)
     except OSError as error:
@@ -118,8 +121,10 @@ class MemberDirectory:
             validate_public_address(address)
         return (load_next_identity(self.config.key_file) or self.identity).describe_member(address)
 
-    def rotate_key(self) -> Member:
+    def rotate_key(self) -> Record:
         """Generate new keys, unless some are pending, and return the request that publishes them."""
+        if self.config.light:
+            return prepare_next_identity(self.config.key_file).describe_light_member()
         address = self.load_own_record().address
         prepare_next_identity(self.config.key_file)
         return self.create_request(address)

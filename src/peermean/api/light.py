@@ -8,11 +8,13 @@ from typing import Annotated
 import msgspec
 
 from peermean.api.documents import SessionInfo, SessionListQuery
+from peermean.membership.proposals import Proposal
 
 QUERY_TAG = b""
 ROSTER_TAG_SIZE = 4
 REPLY_PART_BYTES = 2**20
 MAX_LISTED_SESSION_COUNT = 200
+STORE_ID_SIZE = 8
 
 _SessionId = Annotated[bytes, msgspec.Meta(max_length=32)]
 
@@ -66,6 +68,33 @@ class OutcomeQuery(_Message, tag=6, frozen=True):
     session_id: _SessionId
 
 
+class StateToken(_Message, frozen=True):
+    """The number of requests that one copy of a light member's state has made."""
+
+    store_id: Annotated[bytes, msgspec.Meta(max_length=STORE_ID_SIZE)]
+    number: int
+
+
+class TokenQuery(_Message, tag=7, frozen=True):
+    """The gateway stores any `token` as the member's latest. The reply is a `TokenReply`."""
+
+    token: StateToken | None = None
+
+
+class TokenReply(_Message, frozen=True):
+    token: StateToken | None
+
+
+class RotationQuery(_Message, tag=8, frozen=True):
+    """The member's proposal of its own new key. The reply is a `RotationReply`."""
+
+    proposal: Proposal
+
+
+class RotationReply(_Message, frozen=True):
+    refusal: Annotated[str, msgspec.Meta(max_length=1000)] | None = None
+
+
 Query = (
     VersionQuery
     | RosterQuery
@@ -74,6 +103,8 @@ Query = (
     | AdmissionQuery
     | GenerationQuery
     | OutcomeQuery
+    | TokenQuery
+    | RotationQuery
 )
 
 

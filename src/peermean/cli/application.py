@@ -23,6 +23,8 @@ EXIT_CODES: dict[type[errors.PeermeanError], ExitCode] = {
     SessionRefusedError: ExitCode.REFUSED,
     WaitTimeoutError: ExitCode.TIMEOUT,
 }
+_MEMBERSHIP_COMMAND_NAMES = ("init", "join", "member", "roster", "verify")
+"""A light member runs them too, so they import no module that only Unix has."""
 
 sessions.app.command("create")(announcements.create_session)
 sessions.app.command("turnout")(organizing.show_turnout)
@@ -58,29 +60,28 @@ def create_application(command_name: str | None) -> typer.Typer:
     app.add_typer(sessions.app, name="session")
     if command_name == "session":
         return app
+    if command_name not in _MEMBERSHIP_COMMAND_NAMES:
+        _add_node_commands(app)
+    if command_name == "node":
+        return app
+    _add_membership_commands(app)
+    if command_name not in _MEMBERSHIP_COMMAND_NAMES:
+        _add_tool_commands(app)
+    return app
+
+
+def _add_node_commands(app: typer.Typer) -> None:
     from peermean.cli import backups, node
 
     node.app.command("backup")(backups.write_backup)
     node.app.command("backup-key")(backups.write_backup_key)
     node.app.command("decrypt-backup")(backups.write_decrypted_backup)
     app.add_typer(node.app, name="node")
-    if command_name == "node":
-        return app
-    from peermean.cli import (
-        alliance,
-        cluster,
-        demo,
-        doctor,
-        member_setup,
-        proposals,
-        roster,
-        seeding,
-        tokens,
-    )
 
-    app.add_typer(alliance.app, name="alliance")
-    app.add_typer(tokens.app, name="token")
-    app.add_typer(cluster.app, name="cluster")
+
+def _add_membership_commands(app: typer.Typer) -> None:
+    from peermean.cli import member_setup, proposals, roster, seeding
+
     roster.app.command("propose")(proposals.propose_changes)
     roster.app.command("pending")(proposals.list_pending_proposals)
     roster.app.command("veto")(proposals.veto_proposal)
@@ -92,10 +93,17 @@ def create_application(command_name: str | None) -> typer.Typer:
     app.add_typer(member_setup.app, name="member")
     app.command("init")(member_setup.initialize_member)
     app.command("join")(member_setup.join_by_invitation)
-    app.command("doctor")(doctor.run_doctor)
     app.command("verify")(results.verify_result)
+
+
+def _add_tool_commands(app: typer.Typer) -> None:
+    from peermean.cli import alliance, cluster, demo, doctor, tokens
+
+    app.add_typer(alliance.app, name="alliance")
+    app.add_typer(tokens.app, name="token")
+    app.add_typer(cluster.app, name="cluster")
+    app.command("doctor")(doctor.run_doctor)
     app.command("demo")(demo.run_demo)
-    return app
 
 
 def run_application() -> None:

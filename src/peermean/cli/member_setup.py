@@ -1,6 +1,7 @@
 """`peermean init`, `join` and `peermean member`: a member's keys and its requests to the alliance."""
 
 import math
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -21,8 +22,9 @@ from peermean.cli.common import (
 )
 from peermean.cli.proposals import send_proposal
 from peermean.cli.roster import describe_roster
+from peermean.client import Client
 from peermean.documents import load_document, save_document
-from peermean.errors import ConflictError, InvalidInputError
+from peermean.errors import ConflictError, ForbiddenError, InvalidInputError, UnavailableError
 from peermean.membership.identity import Identity
 from peermean.membership.invitations import Invitation
 from peermean.membership.member import Member, Record
@@ -45,7 +47,7 @@ ListenAddressOption = Annotated[
 ]
 ApiAddressOption = Annotated[str, typer.Option(metavar="HOST:PORT", help="For your own API and dashboard.")]
 ProposeOption = Annotated[
-    bool, typer.Option("--propose", help="Propose the request through your node instead of writing it.")
+    bool, typer.Option("--propose", help="Propose the request over the network instead of writing it.")
 ]
 
 
@@ -111,6 +113,8 @@ def join_by_invitation(
         print("Run the same command again to continue waiting.")
         raise typer.Exit(ExitCode.TIMEOUT)
     print(f"Installed: {describe_roster(roster)}")
+    if member.config.light:
+        _prepare_light_member(config_file)
     next_step = (
         "run `peermean session list`" if member.config.light else "start your node with `peermean node run`"
     )
@@ -143,6 +147,12 @@ def rotate_key(
     _publish_update(MemberDirectory(config_file).rotate_key(), is_proposed, output_file, config_file, as_json)
 
 
+def _prepare_light_member(config_file: Path) -> None:
+    """Compile the kernels and cache the verified roster, so that no session command waits for that."""
+    with Client.from_config(config_file) as client, suppress(UnavailableError, ForbiddenError):
+        client.get_node()  # The gateways may not have installed the version yet.
+
+
 def _create_member(
     directory: Path,
     name: str,
@@ -164,7 +174,7 @@ def _check_address_options(address: str | None, is_outbound_only: bool, is_light
 
 
 def _publish_update(
-    request: Member, is_proposed: bool, output_file: Path | None, config_file: Path, as_json: bool
+    request: Record, is_proposed: bool, output_file: Path | None, config_file: Path, as_json: bool
 ) -> None:
     if is_proposed:
         send_proposal(ProposalRequest(update=[msgspec.to_builtins(request)]), config_file, as_json)

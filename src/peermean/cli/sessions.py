@@ -34,12 +34,12 @@ from peermean.statistics.repeats.exposure_report import Exposure
 SESSION_ID_LENGTH = 64
 SHORT_ID_LENGTH = 12
 _INPUT_STATE_ADVICE = {
-    "none": "no input counts; it is safe to switch the node off",
-    "pending": "the latest submission or withdrawal is not confirmed; keep the node running",
-    "committed": "other members hold its shares; it is safe to switch the node off",
+    "none": "no input counts; it is safe to switch off",
+    "pending": "the latest submission or withdrawal is not confirmed; keep the node running, or repeat it",
+    "committed": "other members hold its shares; it is safe to switch off",
 }
 
-app = typer.Typer(no_args_is_help=True, help="Run sessions through your node.")
+app = typer.Typer(no_args_is_help=True, help="Run sessions through your node, or as a light member.")
 
 SessionArgument = Annotated[
     str, typer.Argument(metavar="SESSION", help="A session's id, or a unique prefix.")
@@ -54,7 +54,7 @@ def resolve_session_id(client: Client, prefix: str) -> str:
     query = SessionListQuery(limit=2, id_prefix=prefix)
     matches = [session.id for session in client.get_session_page(query).sessions]
     if not matches:
-        raise NotFoundError(f"the node knows no session whose id starts with {prefix!r}")
+        raise NotFoundError(f"no known session has an id that starts with {prefix!r}")
     if len(matches) > 1:
         raise InvalidInputError(f"several sessions have an id that starts with {prefix!r}")
     return matches[0]
@@ -190,7 +190,7 @@ def submit_file(
         )
         _print_report(receipt)
         _print_exposure(receipt.exposure)
-        print("The input is committed, so it counts even if you switch the node off.")
+        print("The input is committed, so it counts even if you switch off.")
 
 
 @app.command("withdraw")

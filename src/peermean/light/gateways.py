@@ -48,13 +48,18 @@ class Gateways:
     def __init__(self, identity: Identity, on_segments: Callable[[str, bytes, list[bytes]], None]) -> None:
         self.refusing_names: set[str] = set()
         """The nodes that do not admit this member's key."""
-        self._identity = identity
         self._on_segments = on_segments
-        self._context = create_light_context(identity)
+        self._identity, self._context = identity, create_light_context(identity)
         self._connections: dict[str, _Connection] = {}
         self._tasks: list[asyncio.Task[None]] = []
         self._numbers = itertools.count()
         self._responsive_names: set[str] = set()
+
+    def set_identity(self, identity: Identity) -> None:
+        """Dial again with the keys of `identity`."""
+        self._identity, self._context = identity, create_light_context(identity)
+        self._connections.clear()
+        self.refusing_names.clear()
 
     async def close(self) -> None:
         await asyncio.sleep(0)  # The last acknowledgements spare their senders a timeout.

@@ -1,6 +1,7 @@
 """One operation of a light member: the lock on its state, an event loop, its connections and its engines."""
 
 import asyncio
+import logging
 import sqlite3
 from collections.abc import Awaitable, Callable
 from contextlib import closing
@@ -9,38 +10,54 @@ from typing import Any, TypeVar
 
 from peermean.api.config import NodeConfig
 from peermean.api.light import ROSTER_TAG_SIZE
-from peermean.errors import ConflictError, PeermeanError, UnavailableError
+from peermean.errors import ConflictError, ForbiddenError, PeermeanError, UnavailableError
 from peermean.light.gateways import Gateways
 from peermean.light.rosters import LightRosters
 from peermean.light.store import LightHost, LightStore
 from peermean.membership.identity import Identity
+from peermean.membership.key_files import adopt_next_key, load_next_identity
 from peermean.membership.roster import Roster
 from peermean.protocol.light.engine import LightEngine
 
 T = TypeVar("T")
+_logger = logging.getLogger(__name__)
 
 
 class LightProcess:
     def __init__(self, config: NodeConfig, store: LightStore) -> None:
         self.store = store
+        self._key_file = config.key_file
         self.identity = Identity.load(config.key_file)
         self.failure: asyncio.Future[None] = asyncio.Future()
         """It has the exception of a callback. Once it is done, no callback runs, so nothing commits."""
         self.gateways = Gateways(self.identity, self._receive_segments)
-        self.rosters = LightRosters(self.identity, config.roster_directory, store, self.gateways)
+        self.rosters = LightRosters(self.identity.name, config.roster_directory, store, self.gateways)
         self._engines: dict[bytes, LightEngine] = {}
         """By roster tag."""
+
+    async def update_roster(self) -> None:
+        """Install the later roster versions, and switch to the pending keys if the newest one lists them."""
+        next_identity = load_next_identity(self._key_file)
+        try:
+            await self.rosters.fetch_later_versions()
+        except (ForbiddenError, UnavailableError):
+            if next_identity is None or not self.gateways.refusing_names:
+                raise
+            self.gateways.set_identity(next_identity)
+            await self.rosters.fetch_later_versions()
+        if next_identity and adopt_next_key(self._key_file, self.rosters.latest):
+            self.identity = next_identity
+            self.gateways.set_identity(next_identity)
+            _logger.warning("Your new key is now in effect. Back up %s.", self._key_file)
 
     def get_engine(self, roster: Roster) -> LightEngine:
         """Return the started engine of the chain that begins with `roster`."""
         tag = roster.roster_id[:ROSTER_TAG_SIZE]
         if tag not in self._engines:
-            index = roster.find_light_index(self.identity.name)
-            key = b"" if index is None else roster.light_members[index].signing_key
-            if (identity := self.identity.find_identity(key)) is None:
-                raise ConflictError(f"the session's roster version {roster.version} lacks this member's key")
+            if roster.find_light_index(self.identity.name) is None:
+                raise ConflictError(f"the session's roster version {roster.version} lacks this member")
             host = LightHost(roster, self.store, partial(self._send_segment, roster), self._run_callback)
-            self._engines[tag] = LightEngine(roster, identity, host)
+            self._engines[tag] = LightEngine(roster, self.identity, host)
             self._engines[tag].start()
         return self._engines[tag]
 
@@ -81,7 +98,7 @@ async def _run_operation(
     process = LightProcess(config, store)
 
     async def update_and_run() -> T:
-        await process.rosters.fetch_later_versions()
+        await process.update_roster()
         return await operation(process)
 
     task = asyncio.create_task(update_and_run())

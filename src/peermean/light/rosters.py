@@ -4,6 +4,7 @@ Verifying a roster of 10,000 members takes seconds, so the store keeps a few ver
 """
 
 import random
+from collections import deque
 from functools import partial
 from pathlib import Path
 
@@ -15,7 +16,6 @@ from peermean.errors import ForbiddenError, InvalidInputError, UnavailableError
 from peermean.light.gateways import Gateways
 from peermean.light.store import LightStore
 from peermean.membership.amendments import apply_decision
-from peermean.membership.identity import Identity
 from peermean.membership.member import Member
 from peermean.membership.roster import (
     FAULT_BOUND,
@@ -29,19 +29,22 @@ from peermean.membership.roster import (
 )
 from peermean.membership.roster_directory import list_roster_paths, load_latest_roster, write_roster_file
 from peermean.protocol.core.frames import encode
+from peermean.protocol.lineage.succession import starts_chain
 
-MAX_CACHED_VERSION_COUNT = 4
+MAX_CACHED_CHAIN_COUNT = 3
+"""A session has the version that starts its chain. The cache has the latest of those, and one other."""
 FALLBACK_NODE_COUNT = 16
 """They are asked for later versions if too few gateways answer, since those may have left."""
-_CACHE_PREFIX = "light/roster/"
+_START_PREFIX = "light/roster/start/"
+_OTHER_PREFIX = "light/roster/other/"
 _document_decoder: msgspec.msgpack.Decoder[RosterDocument | RosterDelta] = msgspec.msgpack.Decoder(
     RosterDocument | RosterDelta
 )
 
 
 class LightRosters:
-    def __init__(self, identity: Identity, directory: Path, store: LightStore, gateways: Gateways) -> None:
-        self._identity = identity
+    def __init__(self, name: str, directory: Path, store: LightStore, gateways: Gateways) -> None:
+        self._name = name
         self._directory = directory
         self._store = store
         self._gateways = gateways
@@ -54,11 +57,10 @@ class LightRosters:
         self._write_cache(latest)
 
     def list_gateways(self) -> list[Member]:
-        """Return those of the newest version. Raise ForbiddenError unless it lists this member's key."""
-        roster, name = self.latest, self._identity.name
-        index = roster.find_light_index(name)
-        if index is None or roster.light_members[index].signing_key != self._identity.signing_key:
-            raise ForbiddenError(f"roster version {roster.version} has no light member {name} with this key")
+        """Return those of the newest version. Raise ForbiddenError unless it lists this member."""
+        roster, name = self.latest, self._name
+        if roster.find_light_index(name) is None:
+            raise ForbiddenError(f"roster version {roster.version} has no light member {name}")
         return [roster.members[gateway] for gateway in roster.list_gateways(roster.get_any_index(name))]
 
     async def fetch_later_versions(self) -> None:
@@ -75,7 +77,7 @@ class LightRosters:
             return
         if sum(item.name in self._gateways.refusing_names for item in self.list_gateways()) > FAULT_BOUND:
             raise ForbiddenError(
-                f"the nodes do not admit {self._identity.name}; it may be suspended or expelled"
+                f"the nodes do not admit {self._name}; it may be suspended or expelled, or have a newer key"
             )
         raise UnavailableError(
             f"{answer_count} of this member's {len(gateways)} gateways answered, expected {FAULT_BOUND + 1}; "
@@ -101,11 +103,12 @@ class LightRosters:
 
     def _list_own_gateways(self) -> list[Member]:
         """A version that omits this member has none, but a later one may list it again."""
-        return [] if self.latest.find_light_index(self._identity.name) is None else self.list_gateways()
+        return [] if self.latest.find_light_index(self._name) is None else self.list_gateways()
 
     async def _follow_nodes(self, nodes: list[Member]) -> int:
         """Install what `nodes` have, and return how many have answered."""
         versions = await self._gateways.poll_gateways(nodes, light.VersionQuery(), int)
+        chain_starts = deque[Roster](maxlen=MAX_CACHED_CHAIN_COUNT)
         while self.latest.version < max(versions, default=0):
             query = light.RosterQuery(self.latest.version + 1, has_previous=True)
             is_optional = sum(version >= query.version for version in versions) <= FAULT_BOUND
@@ -115,19 +118,27 @@ class LightRosters:
                 break
             write_roster_file(self._directory, roster)
             self.latest = roster
-        self._rosters[self.latest.version] = self.latest
-        self._write_cache(self.latest)
+            if starts_chain(roster):
+                chain_starts.append(roster)
+        for roster in (*chain_starts, self.latest):
+            self._rosters[roster.version] = roster
+            self._write_cache(roster)
         return len(versions)
 
     def _read_cache(self, path: Path) -> Roster | None:
-        stored = self._store.read(_CACHE_PREFIX + path.name)
+        stored = self._store.read(_START_PREFIX + path.name) or self._store.read(_OTHER_PREFIX + path.name)
         return Roster(msgspec.msgpack.decode(stored, type=RosterDocument)) if stored else None
 
     def _write_cache(self, roster: Roster) -> None:
-        key = _CACHE_PREFIX + get_roster_path(self._directory, roster.version).name
-        if key not in (keys := self._store.list_keys(_CACHE_PREFIX)):
-            for old_key in keys[: 1 - MAX_CACHED_VERSION_COUNT]:
-                self._store.delete_prefix(old_key)
+        prefix, max_count = (
+            (_START_PREFIX, MAX_CACHED_CHAIN_COUNT) if starts_chain(roster) else (_OTHER_PREFIX, 1)
+        )
+        key = prefix + get_roster_path(self._directory, roster.version).name
+        keys = self._store.list_keys(prefix)
+        newest_keys = sorted({*keys, key})[-max_count:]
+        for old_key in set(keys).difference(newest_keys):
+            self._store.delete_prefix(old_key)
+        if key in newest_keys and key not in keys:
             self._store.write(key, encode(roster.document))
 
 

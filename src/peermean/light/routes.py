@@ -12,11 +12,13 @@ import msgspec
 
 from peermean.api.config import NodeConfig
 from peermean.api.documents import SUBMISSION_MEDIA_TYPE, NodeInfo, RosterInfo, SessionInfo, SessionListQuery
+from peermean.api.proposals import ProposalRequest
 from peermean.errors import ForbiddenError, InvalidInputError
 from peermean.files.options import parse_option_pairs
 from peermean.files.reports.results import export_result
 from peermean.files.reports.templates import export_template
 from peermean.light.process import LightProcess, run_operation
+from peermean.light.rotation import propose_rotation
 from peermean.light.sessions import LightSessions
 from peermean.protocol.sessions.outcome import render_result
 
@@ -73,8 +75,10 @@ async def _route_request(request: httpx.Request, process: LightProcess) -> objec
             return _describe_member(process)
         case "GET", "/v1/sessions":
             return await sessions.list_sessions(_parse_list_query(parameters))
-        case "GET", "/":
+        case "GET", "/" if float(parameters.get("wait", 0)):
             return await sessions.get_session(session_id)
+        case "GET", "/":
+            return await sessions.verify_session(session_id)
         case "GET", "/spec":
             spec = await sessions.get_spec(session_id)
             defaults = {name: getattr(spec, name) for name in ("decimals", "statistics", "mode")}
@@ -97,6 +101,8 @@ async def _route_request(request: httpx.Request, process: LightProcess) -> objec
             result = render_result(*await sessions.get_outcome(session_id))
             is_json = file_format in (None, "json")
             return result if is_json else export_result(msgspec.json.decode(result), file_format)
+        case "POST", "/v1/roster/proposals":
+            return await propose_rotation(process, msgspec.json.decode(request.read(), type=ProposalRequest))
         case "GET", "/contribution":
             return await sessions.compute_contribution(session_id)
     raise ForbiddenError(

@@ -20,6 +20,7 @@ from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.light.listing import list_claims, merge_pages
 from peermean.light.process import LightProcess
+from peermean.light.state_copies import check_state_copies, record_request
 from peermean.light.store import COMPLETE_KEY
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.chain.inputs import ConfirmationCallback
@@ -34,6 +35,7 @@ from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, remove_limits, validate_submission
 
+REGISTER_READ_SECONDS = 5.0
 _POLL_SECONDS = 0.01
 _ADMISSION_POLL_SECONDS = 0.2
 _ANNOUNCEMENT_PREFIX = "light/announcement/"
@@ -71,6 +73,24 @@ class LightSessions:
 
     async def get_session(self, session_id: str) -> SessionInfo:
         return (await self._find_session(session_id)).info
+
+    async def verify_session(self, session_id: str) -> SessionInfo:
+        """Like `get_session`, but ask the holders for the input's state unless the store is sure of it."""
+        session = await self._find_session(session_id)
+        if session.info.status != "open":
+            return session.info
+        await check_state_copies(self._store, self._gateways, self._rosters.list_gateways())
+        is_known = self._store.read(COMPLETE_KEY) and session.info.input_state != "pending"
+        if is_known or (proof := await self._fetch_admission(session)) is None:
+            return session.info
+        engine, record = session.engine, session.record
+        engine.open_session(record, proof)
+        engine.entry.reader.read_register(record.session_id)
+        deadline_seconds = time.monotonic() + REGISTER_READ_SECONDS
+        while engine.get_input_status(record) == "pending" and time.monotonic() < deadline_seconds:
+            await asyncio.sleep(_POLL_SECONDS)
+        input_state = engine.get_input_status(record)
+        return replace(session.info, input_state=input_state, has_input=input_state != "none")
 
     async def get_spec(self, session_id: str) -> SessionSpec:
         if self._store.read(_ANNOUNCEMENT_PREFIX + session_id) is None:
@@ -148,7 +168,7 @@ class LightSessions:
     async def _settle_locks(self, info: SessionInfo) -> None:
         """Fetch the outcomes that may release a lock, or may count an input that the store lacks.
 
-        A replaced store also charges the topic's latest results to the exposure budget.
+        A replaced or outdated store also charges the topic's latest results to the exposure budget.
         """
         queries = [SessionListQuery(topic=info.topic, period=info.period, normalize=True)]
         if not self._store.read(COMPLETE_KEY):
@@ -180,9 +200,14 @@ class LightSessions:
         )
 
     async def _find_open_session(self, session_id: str) -> _Session:
-        session = await self._find_session(session_id)
-        if session.info.status != "open":
-            raise ConflictError(f"session {session_id} is closed, so its input can no longer change")
+        """Return a session whose input this member can change, and check whether the store is complete."""
+        _require_open(session := await self._find_session(session_id))
+        if not session.engine.has_listed_key:
+            raise ConflictError(
+                f"session {session_id} was announced while this member had a key that it has lost, so its "
+                "input there can no longer change"
+            )
+        await check_state_copies(self._store, self._gateways, self._rosters.list_gateways())
         return session
 
     async def _load_session(self, info: SessionInfo) -> _Session:
@@ -244,7 +269,7 @@ class LightSessions:
             elapsed_seconds = time.monotonic() - started_at_seconds
             if elapsed_seconds > INPUT_CALL_SECONDS:
                 raise UnavailableError(f"the nodes have not admitted session {session.info.id} yet; retry")
-            await self._find_open_session(session.info.id)
+            _require_open(await self._find_session(session.info.id))
             if elapsed_seconds > PROPAGATION_SECONDS:
                 session.engine.request_admission(session.record)
             await asyncio.sleep(_ADMISSION_POLL_SECONDS)
@@ -258,6 +283,7 @@ class LightSessions:
             await asyncio.sleep(_POLL_SECONDS)
 
     async def _write_request(self, session_id: str, request: Callable[[ConfirmationCallback], T]) -> T:
+        await record_request(self._store, self._gateways, self._rosters.list_gateways())
         verdict: asyncio.Future[PeermeanError | None] = asyncio.Future()
         result = request(verdict.set_result)
         self._store.write(_UNSETTLED_PREFIX + session_id, b"")
@@ -269,6 +295,11 @@ class LightSessions:
         if (stored := self._store.read(_ANNOUNCEMENT_PREFIX + session_id)) is None:
             raise NotFoundError(f"this member does not know session {session_id}")
         return decode_encoded_spec(decode_announcement(stored).encoded_spec)
+
+
+def _require_open(session: _Session) -> None:
+    if session.info.status != "open":
+        raise ConflictError(f"session {session.info.id} is closed, so its input can no longer change")
 
 
 def _report_limits(session: _Session, parsed: ParsedFile) -> ParsedFile:

@@ -17,7 +17,7 @@ from peermean.protocol.core.job_guard import JobGuard
 STORE_FILE_NAME = "light.sqlite3"
 LOCK_TIMEOUT_SECONDS = 60.0
 COMPLETE_KEY = "light/complete"
-"""Present if the store is as old as the member, so that it has had every request."""
+"""Present if the store is as old as the member, and no other copy is known to have made a request."""
 _PREFIX_RANGE = "key >= ?1 AND key < ?1 || char(1114111)"
 
 

@@ -8,7 +8,7 @@ proposal may contain is checked here, without a clock, when it is applied.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from enum import StrEnum
 from fractions import Fraction
 from functools import cached_property
@@ -30,6 +30,10 @@ MAX_PROPOSAL_BYTES = 2**18
 PROPOSAL_LIFETIME_SECONDS = 30 * 86_400
 OWN_ROTATION_INTERVAL_SECONDS = 7 * 86_400
 """Each rotation is a roster version, so this bounds the work that a member can cause without approvals."""
+LIGHT_ROTATION_INTERVAL_SECONDS = 56 * 86_400
+MAX_LIGHT_ROTATIONS_PER_DAY = 64
+LIGHT_ROTATION_LIFETIME_SECONDS = 2 * 86_400
+"""Light members can be ten times as many as full ones, so their rotations have these stricter limits."""
 
 
 class Authority(StrEnum):
@@ -100,7 +104,14 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
     @property
     def expires_at(self) -> int:
-        return self.created_at + PROPOSAL_LIFETIME_SECONDS
+        return self.created_at + (
+            LIGHT_ROTATION_LIFETIME_SECONDS if self.is_light_rotation else PROPOSAL_LIFETIME_SECONDS
+        )
+
+    @property
+    def is_light_rotation(self) -> bool:
+        """Whether it has the only form that a light member may propose."""
+        return self.authority is Authority.OWN_KEY and bool(self.rotated.light)
 
     @property
     def changes(self) -> RosterChanges:
@@ -115,10 +126,13 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True, dict=True):
         )
 
     def is_signed(self, roster: Roster) -> bool:
-        """Return whether the proposer is a full member of `roster`, and has signed with its key there."""
+        """Return whether `roster` lets the proposer propose this, and it has signed with its key there."""
+        records: Sequence[Record] = roster.members
         index = roster.find_index(self.proposer)
+        if self.is_light_rotation:
+            records, index = roster.light_members, roster.find_light_index(self.proposer)
         return index is not None and verify_signature(
-            roster.members[index].signing_key, self.proposal_id, self.signature
+            records[index].signing_key, self.proposal_id, self.signature
         )
 
 
@@ -183,6 +197,8 @@ def apply_proposal(previous: Roster, proposal: Proposal, seed_signers: tuple[str
             board_change_counts=_count_board_changes(previous, proposal),
             board_base_counts=extension.board_base_counts or _count_members(previous),
         )
+    elif proposal.is_light_rotation:
+        _check_light_rotation(previous, proposal)
     elif proposal.authority is Authority.OWN_KEY:
         _check_own_rotation(previous, proposal)
     seed_signers = seed_signers or tuple(previous.members[index].name for index in previous.neighbors[0])
@@ -287,3 +303,24 @@ def _check_own_rotation(previous: Roster, proposal: Proposal) -> None:
         is_recent = proposal.created_at < item.created_at + OWN_ROTATION_INTERVAL_SECONDS
         if item.rotated_name == proposal.proposer and is_recent:
             raise InvalidInputError("without approvals, a member may replace its key once a week")
+
+
+def _check_light_rotation(previous: Roster, proposal: Proposal) -> None:
+    records = proposal.rotated.light
+    if (
+        proposal.changes != RosterChanges(updated=records)
+        or [item.name for item in records] != [proposal.proposer]
+        or not proposal.is_signed(previous)
+    ):
+        raise InvalidInputError("a light member may only replace its key, signed with the current one")
+    daily_count = 0
+    for item in previous.draft.get_extension().applied_proposals:
+        age_seconds = proposal.created_at - item.created_at
+        if item.rotated_name == proposal.proposer and age_seconds < LIGHT_ROTATION_INTERVAL_SECONDS:
+            raise InvalidInputError("without approvals, a light member may replace its key once in 8 weeks")
+        is_light = bool(item.rotated_name) and previous.find_index(item.rotated_name) is None
+        daily_count += is_light and age_seconds < 86_400
+    if daily_count >= MAX_LIGHT_ROTATIONS_PER_DAY:
+        raise InvalidInputError(
+            f"{daily_count} light members have replaced their keys within a day; retry tomorrow"
+        )

@@ -14,8 +14,10 @@ import msgspec
 from peermean.api import light
 from peermean.api.documents import SessionListQuery
 from peermean.decoding import ProtocolViolationError, decode_peer_data
-from peermean.errors import PeermeanError
+from peermean.errors import ConflictError, InvalidInputError, PeermeanError
+from peermean.membership.proposals import Proposal
 from peermean.membership.roster import RosterDelta
+from peermean.node.owner.proposals import get_proposal_component
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.batches import decode_batch, get_roster_tag
 from peermean.node.runtime.engines import EngineGroup
@@ -29,6 +31,7 @@ MAX_PROCESSOR_SHARE = 0.2
 BURST_SECONDS = 2.0
 """All queries together get that share of the node's time, after a burst of this long."""
 
+_TOKEN_PREFIX = "light-token/"
 _request_decoder = msgspec.msgpack.Decoder(light.Request)
 
 
@@ -101,6 +104,10 @@ class LightGateway:
             return encode(
                 RosterDelta(roster.version, decision) if decision and query.has_previous else roster.document
             )
+        if isinstance(query, light.TokenQuery):
+            return encode(light.TokenReply(self._update_token(name, query.token)))
+        if isinstance(query, light.RotationQuery):
+            return encode(self._add_rotation(name, query.proposal))
         if isinstance(query, light.ListQuery):
             return encode(await self._list_sessions(name, query.selection))
         for version in reversed(self._engines.versions):
@@ -116,6 +123,21 @@ class LightGateway:
             if proof := build_admission_proof(version.roster, lifecycle, query.session_id):
                 return encode(proof if isinstance(query, light.AdmissionQuery) else proof.generations)
         return None
+
+    def _update_token(self, name: str, token: light.StateToken | None) -> light.StateToken | None:
+        """The reply does not wait for the commit, because one gateway that keeps the token suffices."""
+        store, key = self._engines.store, _TOKEN_PREFIX + name
+        if token is not None:
+            store.write(key, encode(token))
+        stored = store.read(key) if store.has_recent_key(key) else None
+        return token or (msgspec.msgpack.decode(stored, type=light.StateToken) if stored else None)
+
+    def _add_rotation(self, name: str, proposal: Proposal) -> light.RotationReply:
+        try:
+            get_proposal_component(self._engines).add_light_rotation(name, proposal)
+        except (ConflictError, InvalidInputError) as error:
+            return light.RotationReply(str(error))
+        return light.RotationReply()
 
     async def _list_sessions(self, name: str, selection: SessionListQuery) -> light.ListedPage:
         limit = min(selection.limit or light.MAX_LISTED_SESSION_COUNT, light.MAX_LISTED_SESSION_COUNT)

@@ -119,6 +119,8 @@ class Tunnel:
         self.on_light_frame: Callable[[int, bytes], None] = lambda peer, data: None
         self.on_light_loss: Callable[[int], None] = lambda peer: None
         """These two replace `on_frame` and `on_loss` for a light peer."""
+        self.get_light_key: Callable[[int], bytes] = lambda peer: roster.all_members[peer].exchange_key
+        """Returns the newest exchange key of a light peer, so that a replaced one opens no tunnel."""
         self._roster = roster
         self._identity = identity
         self._own_index = roster.get_any_index(identity.name)
@@ -347,7 +349,9 @@ class Tunnel:
         self._host.send_frame(next_hop, encode(Tunneled(self._own_index, peer, ciphertext)))
 
     def _get_key(self, peer: int) -> bytes:
-        return self._identity.get_shared_key(self._roster.all_members[peer].exchange_key)
+        is_light = self._roster.is_light(peer)
+        exchange_key = self.get_light_key(peer) if is_light else self._roster.members[peer].exchange_key
+        return self._identity.get_shared_key(exchange_key)
 
     def _compute_subject(self, source: int, destination: int) -> bytes:
         return compute_digest("tunnel", self._roster.roster_id, source, destination)

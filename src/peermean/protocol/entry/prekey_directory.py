@@ -127,7 +127,16 @@ class PrekeyDirectory:
             self._waiting_queries[peer] = query
             return
         self._answered_peers.add(peer)
-        if query.directory_digest != self._compute_digest():
+        roster = self._services.roster
+        if roster.is_light(peer):  # It deals only to its own two shards, however large the roster is.
+            placement, shards = roster.placements[peer], roster.shard_assignment.shards
+            holders = {
+                *shards[placement.home_shard_index].holders,
+                *shards[placement.mask_shard_index].holders,
+            }
+            bundles = tuple(self.bundles[holder] for holder in sorted(holders & self.bundles.keys()))
+            self._services.send_frame(peer, PrekeyNotice(bundles, is_complete=True))
+        elif query.directory_digest != self._compute_digest():
             self._services.send_frame(peer, PrekeyNotice(tuple(self.bundles.values()), is_complete=True))
 
     def handle_notice(self, peer: int, notice: PrekeyNotice) -> None:

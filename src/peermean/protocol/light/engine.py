@@ -65,18 +65,24 @@ class _SparseRegistry(Registry):
 
 
 class LightEngine:
+    """`identity` has the member's newest keys, which open its tunnels. It signs with those in `roster`."""
+
     def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
         self.roster = roster
+        own_index = roster.get_any_index(identity.name)
+        signer = identity.find_identity(roster.all_members[own_index].signing_key)
+        self.has_listed_key = signer is not None
+        """Without it, the member can only verify outcomes."""
         self._host = host
         self._job_queue = JobQueue()
-        issuers = roster.placements[roster.get_any_index(identity.name)].issuers
+        issuers = roster.placements[own_index].issuers
         clock = self._clock = Clock(host, issuers, self._handle_round)
         tunnel = Tunnel(roster, identity, host, clock, self._receive_tunneled_frame, self._handle_loss)
         probe_host = cast(Host, TunneledHost(host, tunnel.send_frame))
         unused: Any = None
         self.services = LightServices(
             roster=roster,
-            identity=identity,
+            identity=signer or identity,
             host=host,
             clock=clock,
             failure_detector=FailureDetector(probe_host, clock, issuers, lambda peer: None),

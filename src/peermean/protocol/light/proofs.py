@@ -12,15 +12,14 @@ import msgspec
 
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.membership.roster import Roster
-from peermean.protocol.chain.chain import NumberedDecision
 from peermean.protocol.chain.values import Admission, decode_slot_value
+from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.slots import MANIFEST_ROLE, compute_consensus_id
-from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.sessions.history import HistoryRank, HistoryRecord, compute_summary_digest
 from peermean.statistics.versions import FORMAT_VERSION
 
-if TYPE_CHECKING:
-    pass
+if TYPE_CHECKING:  # A light member starts faster without the engine of a node.
+    from peermean.protocol.engine.lifecycle import SessionLifecycle
 
 
 class AdmissionProof(msgspec.Struct, array_like=True, frozen=True):
@@ -39,11 +38,11 @@ class AdmissionProof(msgspec.Struct, array_like=True, frozen=True):
 
 
 _proof_decoder = msgspec.msgpack.Decoder(AdmissionProof)
-_decision_decoder = msgspec.msgpack.Decoder(NumberedDecision)
+_decision_decoder = msgspec.msgpack.Decoder(tuple[int, Decision])
 
 
 def build_admission_proof(
-    roster: Roster, lifecycle: SessionLifecycle, session_id: bytes
+    roster: Roster, lifecycle: "SessionLifecycle", session_id: bytes
 ) -> AdmissionProof | None:
     """Return None unless the session is admitted and not consumed, and this member has its histories."""
     chain, record = lifecycle.chain, lifecycle.registry.unfinished.get(session_id)
@@ -68,12 +67,12 @@ def decode_admission_proof(roster: Roster, session_id: bytes, data: bytes) -> Ad
 
 def verify_admission_proof(roster: Roster, session_id: bytes, proof: AdmissionProof) -> Admission:
     """Return the session's admission, or raise ProtocolViolationError."""
-    numbered = decode_peer_data(proof.decision, _decision_decoder, "decision")
-    if numbered.slot_number < 0 or not numbered.decision.verify(
-        roster, compute_consensus_id(roster, numbered.slot_number), MANIFEST_ROLE
+    slot_number, decision = decode_peer_data(proof.decision, _decision_decoder, "decision")
+    if slot_number < 0 or not decision.verify(
+        roster, compute_consensus_id(roster, slot_number), MANIFEST_ROLE
     ):
-        raise ProtocolViolationError(f"the decision of slot {numbered.slot_number} has no valid quorum")
-    admissions = decode_slot_value(numbered.decision.value).admissions
+        raise ProtocolViolationError(f"the decision of slot {slot_number} has no valid quorum")
+    admissions = decode_slot_value(decision.value).admissions
     admission = next((item for item in admissions if item.session_id == session_id), None)
     if admission is None or admission.format_version != FORMAT_VERSION:
         raise ProtocolViolationError(f"the decision does not admit the session in format {FORMAT_VERSION}")

@@ -8,7 +8,7 @@ from peermean.decoding import ProtocolViolationError
 from peermean.errors import ConflictError, LimitExceededError
 from peermean.membership.amendments import Amendment, compute_seed_statement, list_seed_sets
 from peermean.membership.changes import RosterChanges
-from peermean.membership.proposals import Authority, Proposal, create_proposal, sign_proposal
+from peermean.membership.proposals import Authority, Proposal, apply_proposal, create_proposal, sign_proposal
 from peermean.membership.roster import Roster
 from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.proposals.delegation import find_approval_time, has_board_approval, is_vetoed
@@ -89,6 +89,19 @@ class ProposalComponent(Component):
         tally = self._pool.add_proposal(proposal, services.own_index)
         self.give_verdict(tally, Verdict.APPROVAL)
         return tally
+
+    def add_light_rotation(self, name: str, proposal: Proposal) -> None:
+        """Spread the proposal that the light member `name` has sent. Each node approves it by itself."""
+        if proposal.proposal_id in self.tallies:
+            return
+        if proposal.proposer != name or not (
+            self._pool.is_current(proposal) and proposal.is_signed(self.roster)
+        ):
+            raise ConflictError("the proposal lacks the member's signature, or its time is wrong")
+        if not self._pool.has_quota(proposal):
+            raise ConflictError("too many proposals of light members are pending; retry later")
+        apply_proposal(self.roster, proposal)
+        self._pool.add_proposal(proposal, self.services.own_index)
 
     def give_verdict(self, tally: Tally, verdict: Verdict) -> None:
         """Sign the owner's approval or veto. An approval is final, except that a proposer can withdraw."""

@@ -18,6 +18,9 @@ MAX_CLOCK_SKEW_SECONDS = 600
 MEMBER_QUOTA = 16, 2**18
 OFFICER_QUOTA = 512, 2**22
 """The pending proposals and their bytes per proposer. The larger quota is for organizers and the board."""
+LIGHT_QUOTA = 2, 2**11
+MAX_LIGHT_PROPOSAL_COUNT = 128
+"""Of all light members together."""
 
 
 class ProposalPool:
@@ -47,6 +50,11 @@ class ProposalPool:
         policy, name = self.roster.policy, proposal.proposer
         is_officer = name in policy.organizers or name in policy.membership_policy.board
         max_count, max_bytes = OFFICER_QUOTA if is_officer else MEMBER_QUOTA
+        if self.roster.find_light_index(name) is not None:
+            max_count, max_bytes = LIGHT_QUOTA
+            proposers = (self.roster.find_index(item.proposal.proposer) for item in self.tallies.values())
+            if sum(index is None for index in proposers) >= MAX_LIGHT_PROPOSAL_COUNT:
+                return False
         sizes = [item.proposal.size for item in self.tallies.values() if item.proposal.proposer == name]
         return len(sizes) < max_count and sum(sizes) + proposal.size <= max_bytes
 

@@ -7,6 +7,7 @@ from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.repair.exchange import Exchange, FetchReply, FetchRequest
+from peermean.protocol.repair.forwarding import EntryForwarding, ForwardedEntries
 from peermean.protocol.repair.fraud_reports import FraudOffer, FraudQuery, FraudReport
 from peermean.protocol.repair.inventory import Inventory
 from peermean.protocol.repair.shares import ShareRepair
@@ -24,6 +25,7 @@ class RepairComponent(Component):
         self.shares = ShareRepair(entry, self.exchange)
         self.fraud_reports = self.shares.fraud.reports
         self.inventory = Inventory(entry, self.exchange, self.shares)
+        self._forwarding = EntryForwarding(entry, self.shares)
         self._was_absent = True
         self._compared_at_seconds = -math.inf
         self._interrupted_neighbors: set[int] = set()
@@ -37,6 +39,7 @@ class RepairComponent(Component):
         return {
             FetchRequest: self.exchange.handle_request,
             FetchReply: self.exchange.handle_reply,
+            ForwardedEntries: self._forwarding.handle_entries,
             FraudOffer: self.fraud_reports.handle_offer,
             FraudQuery: self.fraud_reports.handle_query,
             FraudReport: self.fraud_reports.handle_report,
