@@ -11,6 +11,7 @@ from peermean.testing.resources import CostModel, Resources
 from peermean.testing.summation_network import SummationNetwork
 
 CORES_PER_MACHINE = 8
+FREEZE_TO_MANIFEST_SECONDS = 0.5
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -22,7 +23,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--uplink-mbit", type=float, default=0, help="0 means unlimited")
     parser.add_argument("--max-delay-ms", type=float, default=5, help="a hop takes 0.2 to 1 times this")
     parser.add_argument("--paused-share", type=float, default=0)
-    parser.add_argument("--pause-after-ms", type=float, default=0, help="0 means before the manifest")
+    parser.add_argument("--pause-after-ms", type=float, default=0, help="0 means before the freeze")
     parser.add_argument("--members-per-core", type=int, default=0, help="0 means that jobs take no time")
     return parser.parse_args()
 
@@ -55,20 +56,28 @@ def main() -> None:
         frame_counts[source] += 1
         byte_counts[source] += len(frame)
 
+    def pause_members() -> None:
+        paused_count = round(arguments.paused_share * arguments.members)
+        for member in simulation.random.sample(range(arguments.members), paused_count):
+            simulation.pause(member)
+
     simulation.frame_listeners.append(count_frame)
-    started_at_seconds, started_at_processor_seconds = simulation.now_seconds, time.process_time()
+    started_at_processor_seconds = time.process_time()
+    if not arguments.pause_after_ms:
+        pause_members()
+    network.poll_sources()
+    simulation.run_for(FREEZE_TO_MANIFEST_SECONDS)
+    started_at_seconds = simulation.now_seconds
     if arguments.pause_after_ms:
         network.start_members()
         simulation.run_for(arguments.pause_after_ms / 1000)
-    paused_count = round(arguments.paused_share * arguments.members)
-    for member in simulation.random.sample(range(arguments.members), paused_count):
-        simulation.pause(member)
+        pause_members()
     network.start_members()
-    network.check_totals(timeout_seconds=30)
+    network.check_totals(timeout_seconds=120)
     processor_seconds = time.process_time() - started_at_processor_seconds
     finish_times = [network.get_engine(key).finished_at_seconds for key in simulation.list_live_members()]
     percentiles = 1000 * (np.percentile(finish_times, [50, 99, 100]) - started_at_seconds)
-    counter_names = ("failed_groups", "payload_hedges", "decodings")
+    counter_names = ("failed_groups", "payload_hedges", "share_hedges", "decodings")
     print(
         "p50/p99/max ms: {:.0f}/{:.0f}/{:.0f};".format(*percentiles),
         f"mean KB: {byte_counts.total() // arguments.members // 1000};",

@@ -61,7 +61,7 @@ def test_positions_taken_from_a_request(monkeypatch, is_control):
             and Key(Kind.MASK_SHARE, REQUESTED_STAGE) in summation._publisher.list_subscribed_keys()
         ):
             parts = {index: encode_vector(share) for index, share in shares.items()}
-            summation._publisher.publish_payloads(Key(Kind.MASK_SHARE, REQUESTED_STAGE), parts)
+            summation._publisher.publish_shares(Key(Kind.MASK_SHARE, REQUESTED_STAGE), parts)
 
     observe_calls(monkeypatch, SessionSum, "set_mask_shares", serve_requested_stage)
     recording = Recording(monkeypatch, 12)

@@ -122,6 +122,11 @@ class SummationNetwork:
         shard_index, shares = self.sharings[session_id][sharing_id]
         return {index: shares[index] for index in self.assignment.shards[shard_index].share_indexes[member]}
 
+    def poll_sources(self) -> None:
+        """Do on every member what the freeze does."""
+        for member in range(len(self.simulation.nodes)):
+            self.run_on_member(member, SummationComponent.poll_sources)
+
     def start_members(self, members: Iterable[int] | None = None, has_shares: bool = True) -> None:
         """Give the final manifest to `members`, by default to all."""
 

@@ -4,11 +4,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from peermean.crypto.field import add_vectors, encode_vector
+from peermean.crypto.sharing.opening import hash_value
 from peermean.protocol.summation.component import SummationComponent
-from peermean.protocol.summation.frames import Kind
-from peermean.protocol.summation.publisher import hash_value
-
-SHARE_KINDS = (Kind.SUM_SHARE, Kind.MASK_SHARE)
+from peermean.protocol.summation.frames import SHARE_KINDS
 
 
 def shift_first_element(data, shift):
@@ -21,9 +19,9 @@ class Cheater(SummationComponent):
         send_digest, send_payloads = self._exchange.send_digest, self._exchange.send_payloads
 
         def send_altered_digest(peer, item):
-            (payload,) = self._records[item.session_id].publisher._payloads[item.key]
-            if digest := self.alter_digest(peer, payload):
-                send_digest(peer, replace(item, digest=digest))
+            payloads = self._records[item.session_id].publisher._payloads[item.key]
+            if all(digests := [self.alter_digest(peer, payload) for payload in payloads]):
+                send_digest(peer, replace(item, digest=b"".join(digests)))
 
         def send_altered_payloads(peer, payloads):
             for payload in payloads:

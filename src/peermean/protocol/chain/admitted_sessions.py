@@ -165,7 +165,7 @@ class AdmittedSessions:
         for session_id in session_ids:
             self._apply_event(session_id, SessionEvent.GRACE_ENDED)
         if session_ids:
-            self._pipeline.snapshots.close_sessions(session_ids)
+            self._pipeline.freeze_sessions(session_ids)
 
     def start_summation(self, slot_number: int, value: SlotValue) -> None:
         """Sum the sessions that the decided `value` opens, as far as this member has their layouts."""

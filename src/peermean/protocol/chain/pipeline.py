@@ -39,6 +39,10 @@ class Pipeline:
         for component in self.components:
             component.open_session(session)
 
+    def freeze_sessions(self, session_ids: Sequence[bytes]) -> None:
+        self.snapshots.close_sessions(session_ids)
+        self.summation.poll_sources()
+
     def start_summation(self, slot_number: int, manifests: Sequence[SessionManifest | None]) -> None:
         """Call it only for a decided slot: the sums of two manifests would reveal their difference.
 

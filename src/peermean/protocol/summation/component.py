@@ -6,33 +6,44 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property, partial
 
+import numpy as np
+from numpy.typing import NDArray
+
 from peermean.crypto.field import ELEMENT_SIZE
 from peermean.crypto.hashing import DIGEST_SIZE
-from peermean.crypto.sharing.parameters import GROUPS_PER_SHARD, ROW_COUNT
+from peermean.crypto.sharing.layout import BatchCircuit
+from peermean.crypto.sharing.parameters import GROUPS_PER_SHARD, ROW_COUNT, SHARE_COUNT
 from peermean.decoding import ProtocolViolationError
+from peermean.membership.shards import LANE_MASK_SHARD_INDEX
 from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.components.session import AdmittedSession
-from peermean.protocol.core.timeouts import INVENTORY_INTERVAL_SECONDS, MAX_LAG_SECONDS
+from peermean.protocol.core.timeouts import INVENTORY_INTERVAL_SECONDS, MAX_LAG_SECONDS, PROPAGATION_SECONDS
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.services import Services
 from peermean.protocol.summation.exchange import JOB_PRIORITY, BatchTimer, Exchange
 from peermean.protocol.summation.frames import (
+    SHARE_KINDS,
     Key,
     Kind,
     Payload,
     Subscription,
     SummationPayloads,
     SummationUpdate,
+    ValueDigest,
 )
 from peermean.protocol.summation.publisher import Publisher
 from peermean.protocol.summation.receiver import SessionContext
 from peermean.protocol.summation.session_sum import SessionSum
-from peermean.protocol.summation.topology import Topology
+from peermean.protocol.summation.topology import Topology, list_standing_peers
 from peermean.statistics.vector.component import PassTotals
 
 MAX_STAGE_LEAD = 8
 """A subscription that is further ahead of this member's stage is dropped. Its sender repeats it."""
+POLL_PRIORITY = 2**62
+"""After the reports of the freeze."""
+INDEXES_PER_UPLOAD = 4
+"""The uploads of a holder grow with its share indexes, from this many on."""
 
 
 @dataclass
@@ -40,8 +51,11 @@ class _SessionRecord:
     publisher: Publisher
     summands: dict[Key, Sequence[SharingId]] = field(default_factory=dict)
     """The sharings in each of this member's shares. They never change: two sums reveal their difference."""
+    early_digests: dict[tuple[Key, int], ValueDigest] = field(default_factory=dict)
+    """By key and sender: those of the sum shares that arrived before the manifest."""
     early_shares: dict[tuple[Key, int], tuple[int, Payload]] = field(default_factory=dict)
-    """By key and share index, with their senders: those that arrived before the manifest."""
+    """Likewise, by key and share index, with their senders."""
+    source_positions: NDArray[np.intp] | None = None
     retry_at_seconds: float = 0.0
 
 
@@ -58,12 +72,18 @@ class SummationComponent(Component):
         self._records: dict[bytes, _SessionRecord] = {}
         self._summations: dict[bytes, SessionSum] = {}
         self._lost_peers: set[int] = set()
+        self._is_poll_queued = False
         self._idle_since_seconds = math.inf
         """The start of the current round, unless a payload has arrived in it."""
 
     @cached_property
     def topology(self) -> Topology:
         return Topology(self.services.roster.shard_assignment, self.services.own_index)
+
+    @cached_property
+    def _standing_peers(self) -> list[int]:
+        peers = list_standing_peers(self.services.roster.shard_assignment, self.services.own_index)
+        return sorted(filter(self.services.can_reach, peers))
 
     @property
     def is_active(self) -> bool:
@@ -75,6 +95,14 @@ class SummationComponent(Component):
     def open_session(self, session: AdmittedSession) -> None:
         if session.session_id not in self._records:
             self._records[session.session_id] = _SessionRecord(Publisher(self._exchange, session.session_id))
+            if LANE_MASK_SHARD_INDEX in self.topology.held_shard_indexes:
+                self._get_source_positions(session)  # It needs them for every session of a manifest.
+
+    def poll_sources(self) -> None:
+        """Call it at a freeze. By the manifest, the links are open and the absent sources are known."""
+        if not self._is_poll_queued:
+            self._is_poll_queued = True
+            self.services.job_queue.add_job(POLL_PRIORITY, self._poll_standing_peers)
 
     def finish_session(self, session_id: bytes) -> None:
         self._records.pop(session_id, None)
@@ -87,9 +115,12 @@ class SummationComponent(Component):
 
         Every member must give a session the same index, because that selects its replica group.
         """
-        clock, context = self.services.clock, self._entry.context
-        length = sum(context.get_aligned_length(session.session_id) for session in sessions if session)
-        timer = BatchTimer(clock, slot_number, ELEMENT_SIZE * length)
+        clock = self.services.clock
+        length = sum(session.layout.length for session in sessions if session)
+        roster = self.services.roster
+        indexes_per_member = SHARE_COUNT * len(roster.shard_assignment.shards) / roster.member_count
+        upload_factor = max(indexes_per_member / INDEXES_PER_UPLOAD, 1)
+        timer = BatchTimer(clock, slot_number, upload_factor * ELEMENT_SIZE * length)
         self._exchange.update_late_peers(timer)
         self._exchange.slot_number = max(self._exchange.slot_number, slot_number)
         for index, session in enumerate(sessions):
@@ -101,7 +132,7 @@ class SummationComponent(Component):
                 SessionContext(session_id, self._exchange, self.topology, timer, group_index),
                 session.layout,
                 session.light_input_count,
-                context,
+                partial(self._get_source_positions, session),
                 record.publisher,
                 partial(self._queue_totals, session_id),
             )
@@ -110,9 +141,8 @@ class SummationComponent(Component):
             summation.start()
             for key in record.summands:
                 self._queue_job(session_id, partial(self._publish_shares, session_id, key))
-            for peer, payload in record.early_shares.values():
-                self._queue_job(session_id, partial(summation.add_payload, peer, payload))
-            record.early_shares.clear()
+            if record.early_digests or record.early_shares:
+                self._queue_job(session_id, partial(self._add_early_shares, session_id))
         clock.set_active(True)
 
     def add_summands(self, session_id: bytes, shard_index: int, sharing_ids: Sequence[SharingId]) -> None:
@@ -138,6 +168,8 @@ class SummationComponent(Component):
         lost_peers, self._lost_peers = self._lost_peers, set()
         now_seconds = self.services.clock.get_seconds()
         self._update_timers(now_seconds)
+        for peer in sorted(lost_peers):
+            self._exchange.repeat_poll(peer)
         awaited_peers: defaultdict[BatchTimer, set[int]] = defaultdict(set)
         for session_id, summation in self._summations.items():
             record = self._records[session_id]
@@ -156,7 +188,7 @@ class SummationComponent(Component):
                 awaited_peers[summation.context.timer].update(receiver.list_awaited_peers())
                 receiver.update_sources()
         for timer, peers in awaited_peers.items():
-            self._exchange.poll_peers(sorted(peers), timer)
+            self._exchange.poll_awaited_peers(sorted(peers), timer)
 
     def _update_timers(self, now_seconds: float) -> None:
         """The idle time keeps one timeout from lengthening the next: it is no sign of slow links."""
@@ -166,6 +198,31 @@ class SummationComponent(Component):
                 timer.idle_seconds += max(now_seconds - idle_since_seconds, 0)
             self._exchange.update_late_peers(timer)
         self._idle_since_seconds = now_seconds
+
+    def _poll_standing_peers(self) -> None:
+        self._is_poll_queued = False
+        self._exchange.poll_peers(self._standing_peers, PROPAGATION_SECONDS)
+
+    def _get_source_positions(self, session: AdmittedSession) -> NDArray[np.intp]:
+        """Return each aligned element's position in the layout's vector."""
+        record = self._records[session.session_id]
+        if record.source_positions is None:
+            record.source_positions = BatchCircuit([session.layout.circuit]).list_source_positions(0)
+        return record.source_positions
+
+    def _add_early_shares(self, session_id: bytes) -> None:
+        """A share with an element beyond the field must not drop the others."""
+        record, summation = self._records[session_id], self._summations[session_id]
+        digests, shares = record.early_digests, record.early_shares
+        record.early_digests, record.early_shares = {}, {}
+        for (_, peer), item in digests.items():
+            summation.add_digest(peer, item)
+        for peer, payload in shares.values():
+            try:
+                summation.add_payload(peer, payload)
+            except ProtocolViolationError as error:
+                self.services.counters["protocol_violations"] += 1
+                self.services.record_observation(peer, str(error))
 
     def _queue_job(self, session_id: bytes, job: Callable[[], None]) -> None:
         def run_unless_finished() -> None:
@@ -199,10 +256,16 @@ class SummationComponent(Component):
         for subscription in dict.fromkeys(frame.subscriptions):
             self._handle_subscription(peer, subscription)
         for item in frame.digests:
-            if len(item.digest) != DIGEST_SIZE:
-                raise ProtocolViolationError(f"a digest has {len(item.digest)} bytes, expected {DIGEST_SIZE}")
+            key = item.key
+            digest_size = DIGEST_SIZE
+            if key.kind in SHARE_KINDS:
+                digest_size *= len(self.topology.list_share_indexes(key, peer))
+            if not item.digest or len(item.digest) != digest_size:
+                raise ProtocolViolationError(f"a digest has {len(item.digest)} bytes, expected {digest_size}")
             if item.session_id in self._summations:
                 self._summations[item.session_id].add_digest(peer, item)
+            elif item.session_id in self._records and key.kind is Kind.SUM_SHARE:
+                self._records[item.session_id].early_digests[key, peer] = item
 
     def _handle_subscription(self, peer: int, subscription: Subscription) -> None:
         key, session_id = subscription.key, subscription.session_id
@@ -228,7 +291,7 @@ class SummationComponent(Component):
         share_bytes = ELEMENT_SIZE * self._entry.context.get_aligned_length(session_id) // ROW_COUNT
         if (
             not self.topology.is_served(key)
-            or payload.share_index not in self.topology.select_shard(key).share_indexes.get(peer, ())
+            or payload.share_index not in self.topology.list_share_indexes(key, peer)
             or len(payload.data) != share_bytes
         ):
             raise ProtocolViolationError("an unsolicited share has a wrong shard, share_index or length")

@@ -1,7 +1,8 @@
 """One member's traffic for all sessions: shared frames, and which peers are not worth waiting for.
 
-A value can be late for a good reason, such as a repair, so no timer runs against a peer that replies. Each
-subscription is acknowledged at once, which finds absent peers while the value is still being computed.
+A value can be late for a good reason, such as a repair, so no timer runs against a peer that replies. A member
+polls its sources at the freeze, so it knows the absent ones when the manifest arrives. It polls again whenever
+an awaited source has been silent, which finds later failures while the value is still being computed.
 
 A false failure makes further members decode, so under overload it would cause more of them. Requests and
 acknowledgements therefore overtake the queued jobs, and a peer must be much slower than most to have failed.
@@ -43,9 +44,12 @@ MEDIAN_DELAY_FACTOR = 3
 
 
 class BatchTimer:
-    """The timeouts of the sessions of one manifest, whose vectors have `vector_bytes` together."""
+    """The timeouts of the sessions of one manifest, whose vectors have `vector_bytes` together.
 
-    def __init__(self, clock: Clock, slot_number: int, vector_bytes: int) -> None:
+    In a small roster, a member holds many share indexes, and the caller multiplies `vector_bytes` accordingly.
+    """
+
+    def __init__(self, clock: Clock, slot_number: int, vector_bytes: float) -> None:
         self.clock = clock
         self.slot_number = slot_number
         self.is_small = vector_bytes <= SMALL_BATCH_BYTES
@@ -54,7 +58,12 @@ class BatchTimer:
         """The length of the rounds in which this member, if it is a holder, has received no payload."""
         self.reply_timeout_seconds = REQUEST_ROUND_TRIPS * clock.round_trip_seconds
         self.late_peers: set[int] = set()
+        """Those that reply, but have not started this manifest in time."""
         self.upload_seconds = UPLOAD_VECTOR_COUNT * vector_bytes / MIN_UPLINK_BYTES_PER_SECOND
+
+    @property
+    def hedge_seconds(self) -> float:
+        return self.reply_timeout_seconds / REQUEST_ROUND_TRIPS
 
     def get_elapsed_seconds(self) -> float:
         return self.clock.get_seconds() - self.started_at_seconds
@@ -67,8 +76,7 @@ class BatchTimer:
         return STALL_ROUND_TRIPS * self.clock.round_trip_seconds + self.upload_seconds
 
     def has_hedge_expired(self, since_seconds: float) -> bool:
-        hedge_seconds = self.reply_timeout_seconds / REQUEST_ROUND_TRIPS + self.get_allowance_seconds()
-        return self.clock.get_seconds() - since_seconds > hedge_seconds
+        return self.clock.get_seconds() - since_seconds > self.hedge_seconds + self.get_allowance_seconds()
 
 
 @dataclass(slots=True)
@@ -79,6 +87,10 @@ class PeerRecord:
     """When the oldest update that it has not acknowledged was sent."""
     reply_seconds: float = 0.0
     """The delay of its latest acknowledgement."""
+    subscribed_at_seconds: float = -math.inf
+    """The start of the latest batch for which this member has subscribed to it."""
+    is_silent: bool = False
+    """Whether a request has timed out since its last frame."""
     is_overdue: bool = False
     """Whether a filter has timed out on it since its last digest."""
     has_lied: bool = False
@@ -98,13 +110,22 @@ class Exchange:
         self.services = services
         self.slot_number = -1
         self.peers: defaultdict[int, PeerRecord] = defaultdict(PeerRecord)
+        self.verdict_revision = 0
+        """It rises whenever `has_failed` may have become true for a peer."""
         self._outboxes: defaultdict[int, _Outbox] = defaultdict(_Outbox)
         self._urgent_peers: dict[int, None] = {}
         """Those whose update has a request or an acknowledgement."""
 
-    def send_subscription(self, peer: int, subscription: Subscription) -> None:
-        self._request_reply(peer)
-        self._get_outbox(peer).subscriptions.append(subscription)
+    def send_subscription(self, peer: int, subscription: Subscription, timer: BatchTimer) -> None:
+        """A live source of digests need not acknowledge it. A poll follows if that source stays silent."""
+        record = self.peers[peer]
+        record.subscribed_at_seconds = timer.started_at_seconds
+        self._queue_urgent_update(peer)
+        outbox = self._outboxes[peer]
+        outbox.subscriptions.append(subscription)
+        if record.heard_at_seconds < timer.started_at_seconds:
+            is_known = record.heard_at_seconds > timer.started_at_seconds - PROBE_INTERVAL_SECONDS
+            outbox.needs_reply |= subscription.needs_payload or not is_known
 
     def send_digest(self, peer: int, digest: ValueDigest) -> None:
         outbox = self._get_outbox(peer)
@@ -118,7 +139,7 @@ class Exchange:
         record, now_seconds = self.peers[peer], self.services.clock.get_seconds()
         if record.awaited_since_seconds < math.inf:
             record.reply_seconds = now_seconds - record.awaited_since_seconds
-        record.slot_number = slot_number
+        record.slot_number, record.is_silent = slot_number, False
         record.heard_at_seconds, record.awaited_since_seconds = now_seconds, math.inf
 
     def record_update(self, peer: int, update: SummationUpdate) -> None:
@@ -130,16 +151,30 @@ class Exchange:
 
     def record_lie(self, peer: int, counter_name: str, description: str) -> None:
         self.peers[peer].has_lied = True
+        self.verdict_revision += 1
         self.services.counters[counter_name] += 1
         self.services.record_observation(peer, description)
 
-    def poll_peers(self, peers: Iterable[int], timer: BatchTimer) -> None:
+    def record_overdue_peer(self, peer: int) -> None:
+        self.peers[peer].is_overdue = True
+        self.verdict_revision += 1
+
+    def repeat_poll(self, peer: int) -> None:
+        """Call it after a link loss, which may have dropped the request or its reply."""
+        if peer in self.peers and self.peers[peer].awaited_since_seconds < math.inf:
+            self._request_reply(peer)
+
+    def poll_awaited_peers(self, peers: Iterable[int], timer: BatchTimer) -> None:
         """Ask each of the awaited `peers` for a reply if it has been silent for a while."""
         interval_seconds = max(
             timer.reply_timeout_seconds,
             min(POLL_INTERVAL_SHARE * timer.get_elapsed_seconds(), PROBE_INTERVAL_SECONDS),
         )
-        silent_before_seconds = self.services.clock.get_seconds() - interval_seconds
+        if timer.get_elapsed_seconds() >= timer.hedge_seconds:
+            self.poll_peers(peers, interval_seconds)
+
+    def poll_peers(self, peers: Iterable[int], min_silent_seconds: float) -> None:
+        silent_before_seconds = self.services.clock.get_seconds() - min_silent_seconds
         for peer in peers:
             record = self.peers[peer]
             if record.awaited_since_seconds == math.inf and record.heard_at_seconds < silent_before_seconds:
@@ -149,16 +184,21 @@ class Exchange:
         """Judge each peer once per round. All receivers of the batch share the verdicts."""
         self._update_reply_timeout(timer)
         now_seconds, allowance_seconds = self.services.clock.get_seconds(), timer.get_allowance_seconds()
-        timer.late_peers.clear()
+        late_peers = set()
         for peer, record in self.peers.items():
             timeout_seconds = timer.reply_timeout_seconds
-            delay_seconds = now_seconds - record.awaited_since_seconds
-            if self.has_responded(peer, timer):
+            if record.heard_at_seconds >= timer.started_at_seconds:
                 timeout_seconds += allowance_seconds
-                if record.slot_number < timer.slot_number:
-                    delay_seconds = max(delay_seconds, record.heard_at_seconds - timer.started_at_seconds)
-            if delay_seconds > timeout_seconds:
-                timer.late_peers.add(peer)
+            if not record.is_silent and now_seconds - record.awaited_since_seconds > timeout_seconds:
+                record.is_silent = True
+                self.verdict_revision += 1
+            if (
+                record.slot_number < timer.slot_number
+                and record.heard_at_seconds - timer.started_at_seconds > timeout_seconds
+            ):
+                late_peers.add(peer)
+        self.verdict_revision += not late_peers <= timer.late_peers
+        timer.late_peers = late_peers
 
     def has_responded(self, peer: int, timer: BatchTimer) -> bool:
         return self.peers[peer].heard_at_seconds >= timer.started_at_seconds
@@ -168,6 +208,7 @@ class Exchange:
         record = self.peers[peer]
         return (
             record.has_lied
+            or record.is_silent
             or record.is_overdue
             or peer in timer.late_peers
             or not self.services.can_reach(peer)
@@ -180,6 +221,7 @@ class Exchange:
         delays = [
             elapsed_seconds
             if record.slot_number < timer.slot_number
+            and record.subscribed_at_seconds >= timer.started_at_seconds
             else max(record.reply_seconds, now_seconds - record.awaited_since_seconds)
             for record in self.peers.values()
         ]

@@ -25,10 +25,11 @@ class Key(NamedTuple):
 
 
 TOTALS_KEY = Key(Kind.TOTALS)
+SHARE_KINDS = (Kind.SUM_SHARE, Kind.MASK_SHARE)
 
 
 class Subscription(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """Asks for a value as soon as the receiver has it. A share has a payload and no digest."""
+    """Asks for the digest of a value as soon as the receiver has it."""
 
     session_id: bytes
     key: Key
@@ -39,6 +40,7 @@ class ValueDigest(msgspec.Struct, array_like=True, frozen=True, gc=False):
     session_id: bytes
     key: Key
     digest: bytes
+    """For shares, the digests of all of the sender's share indexes, in ascending order."""
 
 
 class Payload(msgspec.Struct, array_like=True, frozen=True, gc=False):

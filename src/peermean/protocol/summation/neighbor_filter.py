@@ -7,14 +7,14 @@ decide that, so one member sends the payload, and another one does if that is la
 A group has failed if 6 equal copies cannot arrive, or if a hedge has passed since F + 1 of it answered.
 """
 
-from collections import Counter
 from collections.abc import Callable
+from itertools import filterfalse, islice
 
+from peermean.crypto.sharing.opening import hash_value
 from peermean.crypto.sharing.parameters import GROUP_THRESHOLD
 from peermean.membership.roster import FAULT_BOUND
 from peermean.membership.shards import Group
 from peermean.protocol.summation.frames import Key, Payload
-from peermean.protocol.summation.publisher import hash_value
 from peermean.protocol.summation.receiver import Receiver, SessionContext
 
 
@@ -70,13 +70,15 @@ class NeighborFilter(Receiver):
         if self._accepted_digest is not None:
             self._fetch_payload()
             return
+        if not self._have_verdicts_changed() and not self._digests:
+            return
         for group in self._groups[self._group_index :]:
             if self._services.own_index in group:
                 break
             self._subscribe_to_group(group)
             if not self._has_group_failed(group):
-                usable_peers = [peer for peer in group if not self._has_failed(peer)]
-                for peer in usable_peers[: 2 if self._timer.is_small else 1]:
+                usable_peers = filterfalse(self._has_failed, group)
+                for peer in islice(usable_peers, 2 if self._timer.is_small else 1):
                     self._request_payload(peer)
                 return
             self._poll_remaining_groups()
@@ -93,7 +95,7 @@ class NeighborFilter(Receiver):
         for group in self._groups[self._group_index + 1 :]:
             if self._services.own_index in group:
                 return
-            self._exchange.poll_peers(group, self._timer)
+            self._exchange.poll_peers(group, self._timer.reply_timeout_seconds)
 
     def _subscribe_to_group(self, group: Group) -> None:
         for peer in group:
@@ -108,23 +110,23 @@ class NeighborFilter(Receiver):
     def _has_quorum(self, peer: int, digest: bytes) -> bool:
         """Count each group by itself, because the cheaters of several could add up to the threshold."""
         return len(self._digests) >= GROUP_THRESHOLD and any(
-            sum(self._digests.get(member) == digest for member in group) >= GROUP_THRESHOLD
+            list(map(self._digests.get, group)).count(digest) >= GROUP_THRESHOLD
             for group in self._groups
             if peer in group
         )
 
     def _has_group_failed(self, group: Group) -> bool:
-        counts = Counter(self._digests[peer] for peer in group if peer in self._digests)
+        digests = [self._digests[peer] for peer in group if peer in self._digests]
         awaited_peers = [peer for peer in group if peer not in self._digests and not self._has_failed(peer)]
-        if max(counts.values(), default=0) + len(awaited_peers) < GROUP_THRESHOLD:
+        if max(map(digests.count, digests), default=0) + len(awaited_peers) < GROUP_THRESHOLD:
             return True
-        if counts.total() <= FAULT_BOUND:
+        if len(digests) <= FAULT_BOUND:
             return False
         answered_at_seconds = self._answer_times.setdefault(group, self._timer.clock.get_seconds())
         if not self._timer.has_hedge_expired(answered_at_seconds):
             return False
         for peer in awaited_peers:
-            self._exchange.peers[peer].is_overdue = True
+            self._exchange.record_overdue_peer(peer)
         return True
 
     def _deliver_value(self) -> None:

@@ -4,14 +4,9 @@ import math
 from collections import defaultdict
 from collections.abc import Mapping
 
-from blake3 import blake3
-
+from peermean.crypto.sharing.opening import hash_value
 from peermean.protocol.summation.exchange import Exchange
 from peermean.protocol.summation.frames import Key, Payload, ValueDigest
-
-
-def hash_value(data: bytes) -> bytes:
-    return blake3(data).digest()
 
 
 class Publisher:
@@ -39,21 +34,24 @@ class Publisher:
             subscribers[peer] = needs_payload or subscribers.get(peer, False)
 
     def publish_value(self, key: Key, data: bytes, digest: bytes) -> None:
-        self._digests[key] = ValueDigest(self._session_id, key, digest)
-        self.publish_payloads(key, {0: data})
+        self._publish_parts(key, [(0, data)], digest)
 
-    def publish_payloads(self, key: Key, parts: Mapping[int, bytes]) -> None:
-        """`parts` has the data of each share index."""
-        self._payloads[key] = [Payload(self._session_id, key, index, data) for index, data in parts.items()]
-        for peer, needs_payload in self._subscribers.pop(key, {}).items():
-            self._send_value(peer, key, needs_payload)
+    def publish_shares(self, key: Key, shares: Mapping[int, bytes]) -> None:
+        """`shares` has the data of each own share index."""
+        parts = sorted(shares.items())
+        self._publish_parts(key, parts, b"".join(hash_value(data) for _, data in parts))
 
     def handle_link_loss(self, peer: int) -> None:
         self._upload_times.pop(peer, None)
 
+    def _publish_parts(self, key: Key, parts: list[tuple[int, bytes]], digest: bytes) -> None:
+        self._digests[key] = ValueDigest(self._session_id, key, digest)
+        self._payloads[key] = [Payload(self._session_id, key, index, data) for index, data in parts]
+        for peer, needs_payload in self._subscribers.pop(key, {}).items():
+            self._send_value(peer, key, needs_payload)
+
     def _send_value(self, peer: int, key: Key, needs_payload: bool) -> None:
-        if key in self._digests:
-            self._exchange.send_digest(peer, self._digests[key])
+        self._exchange.send_digest(peer, self._digests[key])
         if needs_payload:
             now_seconds, upload_times = self._exchange.services.clock.get_seconds(), self._upload_times[peer]
             if now_seconds - upload_times.get(key, -math.inf) >= self.resend_interval_seconds:

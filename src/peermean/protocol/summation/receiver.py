@@ -29,6 +29,11 @@ class Receiver(ABC):
         self._key = key
         self._subscriptions: dict[int, bool] = {}
         """The peers that have not answered in full, and whether each was asked for the payload."""
+        self._verdict_revision = -1
+
+    @abstractmethod
+    def add_digest(self, peer: int, digest: bytes) -> None:
+        """The caller has checked the length of `digest`."""
 
     @abstractmethod
     def add_payload(self, peer: int, payload: Payload) -> None: ...
@@ -52,7 +57,13 @@ class Receiver(ABC):
 
     def _subscribe_to_peer(self, peer: int, needs_payload: bool) -> None:
         self._subscriptions[peer] = needs_payload
-        self._exchange.send_subscription(peer, Subscription(self._session_id, self._key, needs_payload))
+        subscription = Subscription(self._session_id, self._key, needs_payload)
+        self._exchange.send_subscription(peer, subscription, self._timer)
+
+    def _have_verdicts_changed(self) -> bool:
+        """Return whether `_has_failed` may have changed for a peer since the previous call."""
+        revision, self._verdict_revision = self._verdict_revision, self._exchange.verdict_revision
+        return revision != self._verdict_revision
 
     def _has_failed(self, peer: int) -> bool:
         return self._exchange.has_failed(peer, self._timer)

@@ -4,19 +4,20 @@ from collections.abc import Callable
 from functools import partial
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peermean.crypto.field import ELEMENT_SIZE, FieldVector, encode_vector, sum_vectors
-from peermean.crypto.sharing.parameters import READ_QUORUM
+from peermean.crypto.sharing.opening import hash_value
+from peermean.crypto.sharing.parameters import READ_QUORUM, ROW_COUNT
 from peermean.decoding import ProtocolViolationError
 from peermean.membership.shards import LANE_MASK_SHARD_INDEX
-from peermean.protocol.entry.context import EntryContext
 from peermean.protocol.entry.running_sums import Shares
 from peermean.protocol.summation.frames import TOTALS_KEY, Key, Kind, Payload, ValueDigest
 from peermean.protocol.summation.lane_stages import LaneStages, count_bitmap_bytes, decode_totals
 from peermean.protocol.summation.neighbor_filter import NeighborFilter
-from peermean.protocol.summation.publisher import Publisher, hash_value
+from peermean.protocol.summation.publisher import Publisher
 from peermean.protocol.summation.receiver import Receiver, SessionContext
-from peermean.protocol.summation.share_collector import ShareCollector
+from peermean.protocol.summation.share_collector import ShareCollector, list_push_sources
 from peermean.statistics.layout import Layout
 from peermean.statistics.vector.component import PassTotals
 
@@ -29,19 +30,19 @@ class SessionSum:
         context: SessionContext,
         layout: Layout,
         light_input_count: int,
-        entry_context: EntryContext,
+        get_source_positions: Callable[[], NDArray[np.intp]],
         publisher: Publisher,
         on_totals: Callable[[PassTotals], None],
     ) -> None:
         self.context = context
         self._layout = layout
         self._light_input_count = light_input_count
-        self._entry_context = entry_context
+        self._get_source_positions = get_source_positions
         self._publisher = publisher
         self._on_totals = on_totals
         self._graph = context.topology.graph
-        self._length = entry_context.get_aligned_length(context.session_id)
-        self._max_payload_bytes = ELEMENT_SIZE * max(self._length, layout.length) + count_bitmap_bytes(layout)
+        self._max_payload_bytes = ELEMENT_SIZE * ROW_COUNT * layout.length + count_bitmap_bytes(layout)
+        """Padding makes a region of the aligned vector at most `ROW_COUNT` times as long."""
         self._values: dict[Key, bytes] = {}
         """Those that have passed the filter, or that this member has computed from such values or shares."""
         self._filters: dict[Key, NeighborFilter] = {}
@@ -70,17 +71,18 @@ class SessionSum:
             return None
         for key, collector in self._collectors.items():
             subject = f"the sum of shard {key.block}" if key.kind is Kind.SUM_SHARE else "the lane masks"
-            share_count = len(collector.share_indexes)
+            share_count = len(collector.decoder.answered_indexes)
             return f"Waiting for {READ_QUORUM} consistent shares of {subject}; {share_count} have arrived."
         return f"Waiting for the totals, which need {READ_QUORUM} shares from the holders of each shard."
 
     def publish_sum_shares(self, shard_index: int, shares: Shares) -> None:
-        """Send `shares` to the replicas without a subscription, which saves a hop."""
-        key = Key(Kind.SUM_SHARE, block=shard_index)
-        for replica in self.context.topology.select_shard(key).groups[self.context.replica_group_index]:
-            self._publisher.add_subscriber(replica, key, needs_payload=True)
-        parts = {index: encode_vector(share) for index, share in shares.items()}
-        self._publisher.publish_payloads(key, parts)
+        """Send `shares` or their digests to the replicas without a subscription, which saves a hop."""
+        context, key = self.context, Key(Kind.SUM_SHARE, block=shard_index)
+        shard, own_index = context.topology.select_shard(key), context.exchange.services.own_index
+        for replica in shard.groups[context.replica_group_index]:
+            is_source = own_index in list_push_sources(context, shard, replica)
+            self._publisher.add_subscriber(replica, key, needs_payload=is_source)
+        self._publisher.publish_shares(key, {index: encode_vector(share) for index, share in shares.items()})
 
     def set_mask_shares(self, shares: Shares) -> None:
         """`shares` cover all positions of the lane masks' sum. Only those of selected stages ever leave."""
@@ -94,8 +96,8 @@ class SessionSum:
             self.require_value(key)
 
     def add_digest(self, peer: int, item: ValueDigest) -> None:
-        if item.key in self._filters:
-            self._filters[item.key].add_digest(peer, item.digest)
+        if receiver := self._collectors.get(item.key) or self._filters.get(item.key):
+            receiver.add_digest(peer, item.digest)
 
     def add_payload(self, peer: int, payload: Payload) -> None:
         if len(payload.data) > self._max_payload_bytes:
@@ -116,14 +118,12 @@ class SessionSum:
 
     def _compute_value(self, key: Key) -> None:
         if key == TOTALS_KEY:
-            batch = self._entry_context.get_batch((self.context.session_id,))
-            self._stages = LaneStages(self._layout, batch.list_source_positions(0), self._light_input_count)
+            self._stages = LaneStages(self._layout, self._get_source_positions(), self._light_input_count)
             self.require_value(self._graph.last_state_key)
             self.require_value(Key(Kind.MASKS))
         elif share_key := _find_share_key(key):
-            length = self._length
-            if self._stages and key.kind is Kind.MASKS:
-                length = len(self._stages.positions[key.step])
+            is_stage = self._stages and key.kind is Kind.MASKS
+            length = len(self._stages.positions[key.step] if is_stage else self._get_source_positions())
             collector = ShareCollector(self.context, share_key, length, partial(self._accept_value, key))
             self._collectors[share_key] = collector
             self.context.exchange.services.counters["summation_decodings"] += 1
@@ -169,7 +169,7 @@ class SessionSum:
         if self._stages and self._mask_shares:
             positions = self._stages.positions[stage]
             parts = {index: encode_vector(share[positions]) for index, share in self._mask_shares.items()}
-            self._publisher.publish_payloads(Key(Kind.MASK_SHARE, stage), parts)
+            self._publisher.publish_shares(Key(Kind.MASK_SHARE, stage), parts)
 
     def _get_vector(self, key: Key) -> FieldVector:
         return np.frombuffer(self._values[key], "<u4")

@@ -1,18 +1,51 @@
-"""A replica's opening of one shared vector: 36 shares on one polynomial, despite 16 false ones."""
+"""A replica's opening of one shared vector: 36 shares on one polynomial, despite 16 false ones.
+
+Every holder sends the digests of its shares. Only the *sources* send the shares themselves: enough to
+determine the polynomial, and a few spare ones. All holders become sources if one is false or late.
+"""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from functools import lru_cache
 
-from peermean.crypto.field import encode_vector
+from peermean.crypto.field import FieldVector, encode_vector
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.crypto.sharing.opening import ShareDecoder
-from peermean.crypto.sharing.parameters import READ_QUORUM, ROW_COUNT
+from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD, READ_QUORUM, ROW_COUNT
 from peermean.decoding import ProtocolViolationError
+from peermean.membership.shards import Shard
 from peermean.protocol.summation.frames import Key, Kind, Payload
 from peermean.protocol.summation.receiver import Receiver, SessionContext
+from peermean.protocol.summation.topology import order_holders
 
-INITIAL_SHARE_COUNT = READ_QUORUM + 8
-"""Unpacked shares are as large as their vector, so a replica first asks only for this many."""
+SPARE_SHARE_COUNT = 4
+"""They replace 4 late shares, or correct 2 false ones, without a further hop."""
+PUSH_TIMEOUT_FACTOR = 2
+"""After this many reply timeouts without a quorum, a replica subscribes to the shares that it expected."""
+
+
+def select_sources(shard: Shard, holders: Iterable[int], row_count: int) -> list[int]:
+    """Return the first of `holders` whose shares determine a polynomial, and the spare ones."""
+    basis_size, sources, share_count = PRIVACY_THRESHOLD + row_count, [], 0
+    for holder in holders:
+        weight = len(shard.share_indexes[holder])
+        if share_count >= basis_size and share_count + weight > basis_size + SPARE_SHARE_COUNT:
+            break
+        sources.append(holder)
+        share_count += weight
+    return sources
+
+
+def list_push_sources(context: SessionContext, shard: Shard, replica: int) -> Iterable[int]:
+    """Return the holders that send their sum shares to `replica` unasked. The others send digests."""
+    if context.timer.is_small:
+        return shard.share_indexes
+    return _select_default_sources(shard, replica, context.replica_group_index)
+
+
+@lru_cache(maxsize=1024)
+def _select_default_sources(shard: Shard, replica: int, replica_group_index: int) -> frozenset[int]:
+    return frozenset(select_sources(shard, order_holders(shard, replica, replica_group_index), ROW_COUNT))
 
 
 class ShareCollector(Receiver):
@@ -23,53 +56,94 @@ class ShareCollector(Receiver):
     ) -> None:
         super().__init__(context, key)
         services, is_packed = context.exchange.services, key.kind is Kind.SUM_SHARE
-        self._shard = context.topology.select_shard(key)
-        self._holders = context.topology.list_holders(self._shard)
+        shard = self._shard = context.topology.select_shard(key)
+        self._holders = order_holders(shard, services.own_index, context.replica_group_index)
         self._on_value = on_value
-        random_seed = services.host.generate_random_bytes(DIGEST_SIZE)
-        self._decoder = ShareDecoder(length, ROW_COUNT if is_packed else 1, random_seed)
-        self.share_indexes: set[int] = set()
-        """Those whose share has arrived."""
-        self._is_pushed = is_packed and services.own_index in self._shard.groups[context.replica_group_index]
-        self._needs_all = not self._is_pushed and (is_packed or self._timer.is_small)
-        self._hedged_since_seconds = self._timer.started_at_seconds if self._is_pushed else math.inf
+        self._row_count = ROW_COUNT if is_packed else 1
+        self.decoder = ShareDecoder(length, self._row_count, services.host.generate_random_bytes(DIGEST_SIZE))
+        self._sources: set[int] = set()
+        self._quorum_at_seconds = self._half_basis_at_seconds = math.inf
+        """When 36 indexes had answered, and when half of the necessary shares had arrived."""
+        self._is_pushed = is_packed and services.own_index in shard.groups[context.replica_group_index]
+        if self._is_pushed:
+            self._sources.update(list_push_sources(context, shard, services.own_index))
+            self._subscriptions = {holder: holder in self._sources for holder in self._holders}
+        else:
+            self._request_shares(self._select_sources())
+            for holder in self._holders:
+                if holder not in self._sources:
+                    self._subscribe_to_peer(holder, needs_payload=False)
+
+    def add_digest(self, peer: int, digest: bytes) -> None:
+        share_indexes = self._shard.share_indexes[peer]
+        if peer not in self._sources:
+            self._subscriptions.pop(peer, None)
+        for start, share_index in zip(range(0, len(digest), DIGEST_SIZE), share_indexes, strict=True):
+            vector = self.decoder.add_digest(share_index, digest[start : start + DIGEST_SIZE])
+        self._handle_answer(vector)
 
     def add_payload(self, peer: int, payload: Payload) -> None:
-        if payload.share_index not in self._shard.share_indexes.get(peer, ()):
+        share_indexes = self._shard.share_indexes.get(peer, ())
+        if payload.share_index not in share_indexes:
             raise ProtocolViolationError(f"member {peer} does not hold share_index {payload.share_index}")
-        vector = self._decoder.add_share(payload.share_index, payload.data)
-        self.share_indexes.add(payload.share_index)
-        self._hedged_since_seconds = min(self._hedged_since_seconds, self._timer.clock.get_seconds())
-        if self._has_answered(peer):
+        vector = self.decoder.add_share(payload.share_index, payload.data)
+        if all(map(self.decoder.shares.__contains__, share_indexes)):
+            self._sources.add(peer)
             self._subscriptions.pop(peer, None)
+        self._handle_answer(vector)
+
+    def update_sources(self) -> None:
+        timer = self._timer
+        if self._has_hedge_expired():
+            self.subscribe_to_all()
+        elif self._have_verdicts_changed():
+            self._request_shares(self._select_sources())
+        if (
+            self._is_pushed
+            and self._quorum_at_seconds == math.inf
+            and timer.get_elapsed_seconds() > PUSH_TIMEOUT_FACTOR * timer.reply_timeout_seconds
+        ):
+            self._is_pushed = False  # The frames may have preceded this member's start.
+            self.repeat_subscriptions()
+
+    def subscribe_to_all(self) -> None:
+        if len(self._sources) < len(self._holders):
+            self._exchange.services.counters["summation_share_hedges"] += 1
+            self._request_shares(self._holders)
+
+    def _select_sources(self) -> Iterable[int]:
+        if self._timer.is_small:
+            return self._holders
+        usable_holders = (holder for holder in self._holders if not self._has_failed(holder))
+        return select_sources(self._shard, usable_holders, self._row_count)
+
+    def _request_shares(self, holders: Iterable[int]) -> None:
+        for holder in holders:
+            if holder not in self._sources:
+                self._sources.add(holder)
+                self._subscribe_to_peer(holder, needs_payload=True)
+
+    def _handle_answer(self, vector: FieldVector | None) -> None:
+        decoder = self.decoder
         if vector is not None:
-            for index in self._decoder.false_indexes:
+            for index in decoder.false_indexes:
                 self._exchange.record_lie(
                     self._shard.holders[index], "summation_false_shares", "opened a false share"
                 )
             self._on_value(encode_vector(vector))
-        elif len(self.share_indexes) == INITIAL_SHARE_COUNT and not self._is_pushed:
+            return
+        if self._quorum_at_seconds == math.inf and len(decoder.answered_indexes) >= READ_QUORUM:
+            self._quorum_at_seconds = self._timer.clock.get_seconds()
+        if self._half_basis_at_seconds == math.inf and 2 * len(decoder.shares) >= decoder.basis_size:
+            self._half_basis_at_seconds = self._timer.clock.get_seconds()
+        if decoder.is_disputed and all(map(self._has_failed, self._sources & self._subscriptions.keys())):
             self.subscribe_to_all()
 
-    def update_sources(self) -> None:
-        if self._needs_all or self._timer.has_hedge_expired(self._hedged_since_seconds):
-            self.subscribe_to_all()
-        elif not self._is_pushed:
-            share_count = 0
-            for holder in self._holders:
-                self._request_shares(holder)
-                if self._has_answered(holder) or not self._has_failed(holder):
-                    share_count += len(self._shard.share_indexes[holder])
-                if share_count >= INITIAL_SHARE_COUNT:
-                    return
-
-    def subscribe_to_all(self) -> None:
-        for holder in self._holders:
-            self._request_shares(holder)
-
-    def _request_shares(self, holder: int) -> None:
-        if holder not in self._subscriptions and not self._has_answered(holder):
-            self._subscribe_to_peer(holder, needs_payload=True)
-
-    def _has_answered(self, holder: int) -> bool:
-        return self.share_indexes.issuperset(self._shard.share_indexes[holder])
+    def _has_hedge_expired(self) -> bool:
+        """The second half of the shares may take as long as the first, which shows the uplinks' speed."""
+        timer = self._timer
+        if self._quorum_at_seconds == math.inf:
+            return False
+        half_basis_seconds = max(self._half_basis_at_seconds - self._quorum_at_seconds, 0)
+        upload_seconds = min(2 * half_basis_seconds, timer.upload_seconds)
+        return timer.clock.get_seconds() - self._quorum_at_seconds > timer.hedge_seconds + upload_seconds

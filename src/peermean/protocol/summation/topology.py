@@ -9,6 +9,7 @@ its block replaces it.
 """
 
 import math
+from functools import lru_cache
 from itertools import accumulate
 from operator import mul
 
@@ -18,6 +19,7 @@ from peermean.protocol.summation.frames import TOTALS_KEY, Key, Kind
 
 MAX_RADIX = 8
 """A round costs one hop, and a replica uploads one state per adjacent shard."""
+MAX_CACHED_KEY_COUNT = 256
 
 
 def choose_radices(shard_count: int) -> list[int]:
@@ -60,6 +62,8 @@ class Topology:
     def __init__(self, assignment: ShardAssignment, member: int) -> None:
         self.graph = HammingGraph(len(assignment.shards))
         self.held_shard_indexes = assignment.list_held_shard_indexes(member)
+        self.is_served = lru_cache(MAX_CACHED_KEY_COUNT)(self._is_served)
+        self.list_groups = lru_cache(MAX_CACHED_KEY_COUNT)(self._list_groups)
         self._shards = assignment.shards
         self._totals_group_index: int | None = None
         """A member without shares gets all totals from one group, which takes 8 links instead of 64."""
@@ -74,10 +78,15 @@ class Topology:
             self._vertex = vertices[vertex_index]
             self._offset, self._totals_group_index = divmod(rank, GROUPS_PER_SHARD)
 
-    def is_served(self, key: Key) -> bool:
+    def _is_served(self, key: Key) -> bool:
         """Return whether this member is a source of `key`."""
         shard_indexes = self.graph.list_shards(key)
         return any(index in shard_indexes for index in self.held_shard_indexes)
+
+    def list_share_indexes(self, key: Key, holder: int) -> tuple[int, ...]:
+        """Return the indexes of `holder` among the shares `key`. There are none if `key` is invalid."""
+        shard_indexes = self.graph.list_shards(key)
+        return self._shards[shard_indexes[0]].share_indexes.get(holder, ()) if shard_indexes else ()
 
     def select_shard(self, key: Key) -> Shard:
         """Return the first own shard that serves the valid `key`, or else the adjacent one."""
@@ -86,15 +95,21 @@ class Topology:
         own_indexes = (index for index in self.held_shard_indexes if index in shard_indexes)
         return self._shards[next(own_indexes, adjacent_index)]
 
-    def list_groups(self, key: Key, replica_group_index: int) -> list[Group]:
+    def _list_groups(self, key: Key, replica_group_index: int) -> list[Group]:
         first_index = replica_group_index
         if key == TOTALS_KEY and self._totals_group_index is not None:
             first_index = self._totals_group_index
         groups = self.select_shard(key).groups
         return [_rotate_members(group, self._offset) for group in groups[first_index:] + groups[:first_index]]
 
-    def list_holders(self, shard: Shard) -> list[int]:
-        return list(dict.fromkeys(_rotate_members(shard.holders, self._offset * GROUP_SIZE)))
+
+@lru_cache(maxsize=1024)
+def order_holders(shard: Shard, decoder: int, replica_group_index: int) -> tuple[int, ...]:
+    """Return the holders in the order in which `decoder` prefers their shares. Its own come first."""
+    group, holders = shard.groups[replica_group_index], tuple(shard.share_indexes)
+    rank = group.index(decoder) if decoder in group else decoder
+    rotated = _rotate_members(holders, rank * len(holders) // GROUP_SIZE + replica_group_index)
+    return tuple(sorted(rotated, key=lambda holder: holder != decoder))
 
 
 def list_standing_peers(assignment: ShardAssignment, member: int) -> set[int]:

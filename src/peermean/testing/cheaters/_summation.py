@@ -4,14 +4,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from peermean.crypto.field import ELEMENT_SIZE, add_vectors, decode_vector, encode_vector
+from peermean.crypto.sharing.opening import hash_value
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.summation.frames import Kind, Payload, SummationPayloads, SummationUpdate, ValueDigest
 from peermean.protocol.summation.lane_stages import count_bitmap_bytes
-from peermean.protocol.summation.publisher import hash_value
 from peermean.testing.cheaters._engine import InterceptingCheater
 
 BIAS = 3
-SHARE_KINDS = (Kind.SUM_SHARE, Kind.MASK_SHARE)
 
 
 class BiasingCheater(InterceptingCheater):
@@ -32,8 +31,8 @@ class BiasingCheater(InterceptingCheater):
     def alter_digest(self, peer: int, item: ValueDigest) -> ValueDigest:
         if (record := self.chain.pipeline.summation._records.get(item.session_id)) is None:
             return item
-        (payload,) = record.publisher._payloads[item.key]
-        return replace(item, digest=hash_value(self._add_bias(peer, payload).data))
+        payloads = (self._add_bias(peer, payload) for payload in record.publisher._payloads[item.key])
+        return replace(item, digest=b"".join(hash_value(payload.data) for payload in payloads))
 
     def _add_bias(self, peer: int, payload: Payload) -> Payload:
         size, session = len(payload.data), self.entry.context.sessions.get(payload.session_id)

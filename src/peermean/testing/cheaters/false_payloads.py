@@ -3,8 +3,8 @@
 Defense: a receiver hashes the payload, and fetches it from another member with the accepted digest.
 """
 
-from peermean.protocol.summation.frames import Payload, ValueDigest
-from peermean.testing.cheaters._summation import BIAS, SHARE_KINDS, BiasingCheater
+from peermean.protocol.summation.frames import SHARE_KINDS, Payload, ValueDigest
+from peermean.testing.cheaters._summation import BIAS, BiasingCheater
 
 
 class CheatingEngine(BiasingCheater):
