@@ -4,7 +4,8 @@ A caller may repeat `send_request` as often as it likes, with any source. A peer
 answer has ended, and no other peer is asked while the request *is served*: while chunks arrive from a source.
 
 A cheater could send chunks forever. So a source serves a request for a limited time, after which another is
-asked too, until F + 1 are sending. That time halves whenever a source was awaited in vain.
+asked too, until F + 1 are sending. That time doubles as the reply nears its end, because another source would
+restart it. It halves whenever a source was awaited in vain.
 """
 
 from collections import defaultdict
@@ -57,6 +58,7 @@ class _Download:
     started_at_seconds: float
     """The time of the request, and then of the first chunk."""
     has_started: bool = False
+    received_share: float = 0.0
     data: bytearray = field(default_factory=bytearray)
 
 
@@ -110,7 +112,8 @@ class Downloader:
             channel = self._channels[get_channel_key(peer, request)]
             download = channel.downloads[request]
             if round_trip_count < channel.stalls_at_round_trips and (includes_queued or download.data):
-                if now_seconds - download.started_at_seconds < max_seconds * 0.5**channel.failure_count:
+                allowed_seconds = max_seconds * (1 + download.received_share) * 0.5**channel.failure_count
+                if now_seconds - download.started_at_seconds < allowed_seconds:
                     channel.awaited_request = request
                     return True
                 sender_count += bool(download.data)
@@ -169,6 +172,7 @@ class Downloader:
         if not download.has_started:
             download.started_at_seconds, download.has_started = channel.chunk_at_seconds, True
         download.data += chunk.data
+        download.received_share = len(download.data) / chunk.total_size
         self._buffered_size += len(chunk.data)
         self._host.send_frame(peer, encode(ChunkAcknowledgement(chunk.request, len(download.data))))
         if len(download.data) == chunk.total_size:
