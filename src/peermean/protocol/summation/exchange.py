@@ -1,8 +1,8 @@
 """One member's traffic for all sessions: shared frames, and which peers are not worth waiting for.
 
-A value can be late for a good reason, such as a repair, so no timer runs against a peer that replies. A member
-polls its sources at the freeze, so it knows the absent ones when the manifest arrives. It polls again whenever
-an awaited source has been silent, which finds later failures while the value is still being computed.
+A value can be late for a good reason, such as a repair, so no timer runs against a peer that replies.
+A member polls its sources at the freeze, so it knows the absent ones when the manifest arrives. It polls an
+awaited source again after a silence, which finds later failures while the value is still being computed.
 
 A false failure makes further members decode, so under overload it would cause more of them. Requests and
 acknowledgements therefore overtake the queued jobs, and a peer must be much slower than most to have failed.
@@ -46,7 +46,7 @@ MEDIAN_DELAY_FACTOR = 3
 class BatchTimer:
     """The timeouts of the sessions of one manifest, whose vectors have `vector_bytes` together.
 
-    In a small roster, a member holds many share indexes, and the caller multiplies `vector_bytes` accordingly.
+    In a small roster a member holds many share indexes, and the caller scales `vector_bytes` accordingly.
     """
 
     def __init__(self, clock: Clock, slot_number: int, vector_bytes: float) -> None:

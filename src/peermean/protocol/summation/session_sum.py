@@ -122,8 +122,10 @@ class SessionSum:
             self.require_value(self._graph.last_state_key)
             self.require_value(Key(Kind.MASKS))
         elif share_key := _find_share_key(key):
-            is_stage = self._stages and key.kind is Kind.MASKS
-            length = len(self._stages.positions[key.step] if is_stage else self._get_source_positions())
+            if self._stages and key.kind is Kind.MASKS:
+                length = len(self._stages.positions[key.step])
+            else:
+                length = len(self._get_source_positions())
             collector = ShareCollector(self.context, share_key, length, partial(self._accept_value, key))
             self._collectors[share_key] = collector
             self.context.exchange.services.counters["summation_decodings"] += 1
