@@ -32,20 +32,22 @@ It assumes at most 2 cheaters per neighborhood, with crashes, restores and parti
 | 10 | Beyond the limit of forks, an expelled organizer's session was neither refused nor deferred, and blocked its period for good. A distant `closes_at` also kept one open | It is deferred. `closes_at` counts only within 90 days |
 | 11 | The board's admissions raised its allowance: 2 instead of 1 at 20 members, and 48 instead of 45 at 900. So did a rounding error | It uses the count before its first change, and fractions |
 | 12 | An announcement that had waited for a seal then got 503 from the new chain | It also waits for that chain |
-| 13 | After an offline amendment, the old chain proposed its seal for good: 65 frames per member and second | Without a session it stops after 120 s, which leaves 14. It still never retires |
+| 13 | After an offline amendment, the old chain proposed its seal for good: 65 frames per member and second | Without a session it stops after 120 s, and so do its rounds. View changes leave 1.3. It cannot retire, because a returning quorum may bring a session |
 
 The simplest fix for fault 3 was that a file voids every pending proposal. That would discard days of approvals in an emergency.
 For fault 4, showing a blocked proposal's changes would not be enough, since an operator has no reason to veto what cannot apply.
 
+Two further faults were fixed later. Deferrals stayed until the deferred session ended, so an organizer with 256 open sessions in an older chain could fill the 1,024, and block those periods.
+A slot with a new deferral now folds the ended ones into one bitmap per session. Replacing all of a session's deferrals at once would deadlock three chains: a second deferral can be what lets the first one's session end.
+And a member could [block an addition with a copied key](bugs/copied-public-keys.md).
+
 ## Open
 
-These have tests in `tests/open_bugs`:
+This has a test in `tests/open_bugs`:
 
-- **Deferrals stay until the deferred session ends.** An organizer with 256 open sessions in an older chain can fill the 1,024, and those periods then wait for it, until 7 days after its expulsion.
-  Ended deferrals should fold into one bitmap per session.
 - **An expelled organizer can announce in a retired chain** if a member forwards that. Every member stores each session, and a slot refuses it.
   Ignoring them is not enough: a member that had taken one before it knew of the expulsion would never get a quorum to refuse it.
-- **Nothing proves the possession of an exchange key.** Once a week, a member can rotate to that of a pending request, which blocks the request. The reason names that member.
+  A limit on their total has the same flaw, because a member that is catching up must take more than the others. A limit on the sequence number fails for sessions from before release 0.3.0, which no checkpoint has.
 
 These were only read:
 

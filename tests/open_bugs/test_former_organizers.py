@@ -1,8 +1,7 @@
-"""An organizer can still add sessions to a sealed chain, and block a period with one that it leaves open."""
+"""An organizer can still add sessions to a sealed chain."""
 
-from peermean.protocol.chain.amendment_rules import AmendmentRules
 from tests.open_bugs.support import parametrize_trigger, require_condition
-from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
+from tests.protocol.amendments.support import MEMBERS, Network
 
 ORGANIZER = 1
 
@@ -21,20 +20,3 @@ def test_expelled_organizer_adds_nothing_to_a_retired_chain(announcement_count):
     network.heal()
     network.run_for(10)
     assert not engine.lifecycle.registry.list_records()
-
-
-@parametrize_trigger("repeat_count", 1, 2, "a deferral stays until the deferred session ends")
-def test_open_session_of_a_rival_blocks_no_later_period(repeat_count, monkeypatch):
-    """The real limit needs 256 open sessions of the rival, and 4 later ones of their periods."""
-    monkeypatch.setattr(f"{AmendmentRules.__module__}.MAX_DEFERRAL_COUNT", 2)
-    network = Network()
-    network.announce_session("1", ORGANIZER)
-    network.amend_roster(policy=NEW_POLICY)
-    for index in range(repeat_count):
-        empty_id = network.announce_session("1", ORGANIZER, closes_at=2e9 + index)
-        network.close_session(empty_id, ORGANIZER)
-        network.wait_until_ended(empty_id, MEMBERS)
-    network.submit_inputs(session_id := network.announce_session("1"))
-    network.close_session(session_id)
-    network.run_for(30)
-    assert network.find_status(0, session_id).is_final

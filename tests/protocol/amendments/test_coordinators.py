@@ -94,6 +94,9 @@ def test_sealed_chain_takes_no_new_session_no_amendment_and_no_unfounded_item(st
     assert (
         rules.derive_value(0, build_agenda(deferrals=(Deferral(session_id, 2, later_id, bytes(2)),))) is None
     )
+    deferral = Deferral(session_id, 2, later_id, bytes(2))
+    with pytest.raises(ProtocolViolationError, match="ends a deferral that"):
+        rules.derive_value(0, build_agenda(refused_ids=(late_id,), ended_deferrals=(deferral,)))
     with pytest.raises(ProtocolViolationError, match="amends a sealed chain"):
         rules.derive_value(0, build_agenda(next_roster_id=bytes(32)))
 

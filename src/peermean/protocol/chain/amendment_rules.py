@@ -7,12 +7,14 @@
 | Overtaken session | A seal that has not reserved it                    | Consumed as refused             |
 | Abandoned session | A seal; its expelled organizer has not closed it   | Consumed as refused             |
 | Deferral          | A seal; a later session of its period is closed    | Its manifest follows that one's |
+| Ended deferral    | Its later session is consumed                      | Becomes a bitmap of members     |
 | Expelled members  | A decided version has no record of them            | The slot's manifests drop them  |
 """
 
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
@@ -26,6 +28,7 @@ from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.chain.other_chains import OtherChains
 from peermean.protocol.chain.values import Agenda, RepeatConsent, RosterItems
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap
+from peermean.protocol.core.slots import MAX_SESSION_COUNT
 from peermean.protocol.core.timeouts import (
     MAX_LAG_SECONDS,
     OUTAGE_SECONDS,
@@ -83,10 +86,18 @@ class AmendmentRules:
         """
         if (change := self._find_change()) is None or not self._is_sealing(change):
             return change
-        is_idle = self._others.find_own_summary() is not None and not self._registry.unfinished
-        if is_idle and self._others.has_known(self._version, OUTAGE_SECONDS):
+        if self.is_seal_suspended():
             return None
         return change if self._others.has_known(self._version, PROPAGATION_SECONDS) else None
+
+    def is_seal_suspended(self) -> bool:
+        """Return whether a file has replaced this chain, which has no session and has failed to seal."""
+        return (
+            self.state.seal is None
+            and not self._registry.unfinished
+            and self._others.find_own_summary() is not None
+            and self._others.has_known(self._version, OUTAGE_SECONDS)
+        )
 
     def needs_renewal(self) -> bool:
         """Return whether a new session of this chain would not have the current light members."""
@@ -136,7 +147,9 @@ class AmendmentRules:
             return
         known_ids = {item.later_session_id for item in seal.deferrals if item.session_id == session_id}
         for version, later in self._others.iterate_waiting_sessions(record):
-            if later.session_id not in known_ids and len(seal.deferrals) < MAX_DEFERRAL_COUNT:
+            if later.session_id not in known_ids and (
+                len(seal.deferrals) < MAX_DEFERRAL_COUNT or self._list_ended_deferrals()
+            ):
                 repeaters = encode_bitmap(self._others.convert_ids(later.repeater_ids))
                 yield Deferral(session_id, version, later.session_id, repeaters)
 
@@ -144,9 +157,13 @@ class AmendmentRules:
         """Return whom other chains have counted for the period, or None if the manifest must wait."""
         if (self._others.find_expelled_mask() & ~self._find_expelled_mask()).any():
             return None  # Their version is decided first, so that the manifest can drop them.
-        deferrals = self.state.seal.deferrals if self.state.seal else ()
-        own_deferrals = [item for item in deferrals if item.session_id == record.session_id]
-        return self._others.find_counted_mask(record, own_deferrals)
+        mask, seal = self._others.find_counted_mask(record), self.state.seal
+        if mask is None or seal is None:
+            return mask
+        deferrals = (item for item in seal.deferrals if item.session_id == record.session_id)
+        if (dropped := self._fold_deferrals(seal, deferrals)) is None:
+            return None
+        return mask | decode_bitmap(bitmap, len(mask)) if (bitmap := dropped.get(record.session_id)) else mask
 
     def build_items(
         self,
@@ -163,6 +180,8 @@ class AmendmentRules:
             for record in other_records
             if record.session_id not in refused_ids
         )
+        new_deferrals = tuple(filter(None, deferrals))
+        ended_deferrals = self._list_ended_deferrals() if new_deferrals else ()
         free_count = MAX_DEFERRAL_COUNT - len(self.state.seal.deferrals if self.state.seal else ())
         expelled = self._find_expelled_mask() if agenda.closed_ids else None
         reserved_ids = []
@@ -173,8 +192,9 @@ class AmendmentRules:
             change.roster.roster_id if change else None,
             tuple(reserved_ids[:MAX_RESERVED_COUNT]),
             refused_ids,
-            tuple(filter(None, deferrals))[:free_count],
+            new_deferrals[: free_count + len(ended_deferrals)],
             encode_bitmap(expelled) if expelled is not None and expelled.any() else b"",
+            ended_deferrals,
         )
 
     def derive_state(
@@ -192,14 +212,18 @@ class AmendmentRules:
         if not self._can_confirm_expulsions(agenda):
             return None
         if seal is None:
-            if items.refused_ids or items.deferrals:
+            if items.refused_ids or items.deferrals or items.ended_deferrals:
                 raise ProtocolViolationError("the agenda has items that need an earlier seal")
             return self._apply_change(state, agenda, amendment)
         if items.next_roster_id is not None:
             raise ProtocolViolationError("the agenda amends a sealed chain")
-        if len(seal.deferrals) + len(items.deferrals) > MAX_DEFERRAL_COUNT:
+        if not set(seal.deferrals).issuperset(items.ended_deferrals):
+            raise ProtocolViolationError("the agenda ends a deferral that the chain does not have")
+        deferrals = [item for item in seal.deferrals if item not in items.ended_deferrals]
+        if len(deferrals) + len(items.deferrals) > MAX_DEFERRAL_COUNT:
             raise ProtocolViolationError(f"the chain would have more than {MAX_DEFERRAL_COUNT} deferrals")
-        if not self._can_confirm_items(agenda):
+        dropped = self._fold_deferrals(seal, items.ended_deferrals)
+        if dropped is None or not self._can_confirm_items(agenda):
             return None
         ended_ids = {
             *agenda.closed_ids,
@@ -211,10 +235,29 @@ class AmendmentRules:
         seal = Seal(
             seal.roster_id,
             tuple(key for key in seal.reserved_ids if key not in started_ids),
-            tuple(item for item in seal.deferrals + items.deferrals if item.session_id not in ended_ids),
+            tuple(item for item in (*deferrals, *items.deferrals) if item.session_id not in ended_ids),
             seal.repeaters + tuple((item.session_id, item.members) for item in consents),
+            tuple(item for item in dropped.items() if item[0] not in ended_ids),
         )
         return replace(state, seal=seal)
+
+    def _list_ended_deferrals(self) -> tuple[Deferral, ...]:
+        """Return as many as one agenda can end."""
+        deferrals = self.state.seal.deferrals if self.state.seal else ()
+        ended = (item for item in deferrals if self._others.find_dropped_mask(item) is not None)
+        return tuple(islice(ended, MAX_SESSION_COUNT))
+
+    def _fold_deferrals(self, seal: Seal, deferrals: Iterable[Deferral]) -> dict[bytes, bytes] | None:
+        """Return `seal.dropped` with the members that `deferrals` exclude, or None until all have ended."""
+        dropped = dict(seal.dropped)
+        for deferral in deferrals:
+            if (mask := self._others.find_dropped_mask(deferral)) is None:
+                return None
+            if bitmap := dropped.get(deferral.session_id):
+                mask |= decode_bitmap(bitmap, len(mask))
+            if mask.any():
+                dropped[deferral.session_id] = encode_bitmap(mask)
+        return dropped
 
     def _may_propose_refusal(self, record: SessionRecord) -> bool:
         """Beyond its organizer's limit of forks, a session is never refused, but is still deferred."""

@@ -104,8 +104,8 @@ class OtherChains:
                 if session.period_digest == record.compute_period_digest():
                     yield version, session
 
-    def find_counted_mask(self, record: SessionRecord, deferrals: Sequence[Deferral]) -> MemberMask | None:
-        """Return whom the earlier chains and the sessions of `deferrals` count, or None if that is open."""
+    def find_counted_mask(self, record: SessionRecord) -> MemberMask | None:
+        """Return whom the earlier chains count for the period, or None if that is open."""
         if not self.exchange.has_all_summaries or self._find_blocking_session(record):
             self.exchange.is_awaited = True
             return None
@@ -115,13 +115,15 @@ class OtherChains:
         )
         for summary, session in sessions:
             counted_ids.update(summary.list_counted_ids(session))
-        mask = self.convert_ids(counted_ids)
-        for deferral in deferrals:
-            chain = self._lineage.chains.get(deferral.later_version)
-            if chain is None or (later_ids := chain.find_counted_ids(deferral.later_session_id)) is None:
-                return None
-            mask |= self.convert_ids(later_ids) & ~decode_bitmap(deferral.repeaters, len(mask))
-        return mask
+        return self.convert_ids(counted_ids)
+
+    def find_dropped_mask(self, deferral: Deferral) -> MemberMask | None:
+        """Return whom the later session has counted without `allow_repeat`, or None until it has ended."""
+        chain = self._lineage.chains.get(deferral.later_version)
+        if chain is None or (later_ids := chain.find_counted_ids(deferral.later_session_id)) is None:
+            return None
+        mask = self.convert_ids(later_ids)
+        return mask & ~decode_bitmap(deferral.repeaters, len(mask))
 
     def describe_wait(self, record: SessionRecord) -> str | None:
         if blocking := self._find_blocking_session(record):

@@ -48,6 +48,7 @@ class RosterItems(msgspec.Struct, array_like=True, frozen=True):
     deferrals: Annotated[tuple[Deferral, ...], _AGENDA_LIMIT] = ()
     expelled: bytes = b""
     """A bitmap over the members, or empty."""
+    ended_deferrals: Annotated[tuple[Deferral, ...], _AGENDA_LIMIT] = ()
 
 
 class Agenda(msgspec.Struct, array_like=True, frozen=True):

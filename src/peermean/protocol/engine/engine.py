@@ -138,13 +138,23 @@ class Engine(Runtime):
             )
 
     def _handle_round(self) -> None:
-        if self.is_retired and not (self.lifecycle.catch_up.is_fetching or super().is_active):
+        if (self.is_retired or self._is_dormant()) and not (
+            self.lifecycle.catch_up.is_fetching or super().is_active
+        ):
             self._request_counts.clear()
             self.lifecycle.uploader.handle_round()
             self._clock.set_active(False)
             self._clock.suspend_rounds()
         else:
             super()._handle_round()
+
+    def _is_dormant(self) -> bool:
+        """A chain that a file has replaced can still get a session, if its quorum returns."""
+        return (
+            self.chain.head.agreement.rules.amendments.is_seal_suspended()
+            and not (self.chain.is_active or self.lifecycle.registry.skipped)
+            and not self.lifecycle.outcomes.list_lost_ids()
+        )
 
     def _notify_round(self) -> None:
         self.lifecycle.handle_round()

@@ -11,7 +11,8 @@ those that it has, with its own shards, voters and witnesses. So no session ever
 2. A voter for the manifest of S2 has a summary of every earlier chain. It drops the counted members, and
    waits while S1 is pending. An outdated summary therefore only delays its vote.
 3. It stops waiting if the chain of S1 has decided a `Deferral` of S1 behind S2. From then on a voter for
-   the manifest of S1 waits for the end of S2, and drops the members that S2 has counted.
+   the manifest of S1 waits for the end of S2, and drops the members that S2 has counted. A later slot may
+   replace the deferral with the bitmap of those members.
 
 A member derives a summary from its own copy of that chain, or takes one that F + 1 neighbors offer.
 

@@ -10,7 +10,7 @@ from peermean.membership.roster import Roster
 
 MAX_RESERVED_COUNT = 16_384
 MAX_DEFERRAL_COUNT = 1024
-"""Beyond it, a later chain's session waits for the earlier ones of its period."""
+"""Beyond it, a later chain's session waits until one of those deferrals has ended."""
 
 
 class Deferral(msgspec.Struct, array_like=True, frozen=True, order=True):
@@ -31,6 +31,8 @@ class Seal(msgspec.Struct, array_like=True, frozen=True):
     deferrals: Annotated[tuple[Deferral, ...], msgspec.Meta(max_length=MAX_DEFERRAL_COUNT)] = ()
     repeaters: tuple[tuple[bytes, bytes], ...] = ()
     """Per session that was opened after the seal, the bitmap of the members counted with `allow_repeat`."""
+    dropped: tuple[tuple[bytes, bytes], ...] = ()
+    """Per unconsumed session, the bitmap of the members that its ended deferrals exclude."""
 
 
 class Succession(msgspec.Struct, array_like=True, frozen=True):
