@@ -39,9 +39,10 @@ def validate_draft(draft: RosterDraft) -> None:
     records = draft.list_active_records() + draft.list_suspended_records()
     if len(records) - len(draft.members + draft.suspended) > MAX_LIGHT_MEMBER_COUNT:
         raise InvalidInputError(f"the roster has more than {MAX_LIGHT_MEMBER_COUNT} light members")
-    for field in ("name", "signing_key", "exchange_key"):
+    # A record can copy another's exchange_key or vote_key. That gains its member nothing, and rejecting it
+    # would let any member block a pending request (journal/bugs/copied-public-keys.md).
+    for field in ("name", "signing_key"):
         _require_distinct(records, field)
-    _require_distinct(draft.members + draft.suspended, "vote_key")
 
 
 def _require_distinct(records: tuple[Record, ...], field: str) -> None:
