@@ -87,5 +87,5 @@ A retired chain adds about 5 ms of CPU to a start. A session took 0.082 s from c
 
 ## What remains of the earlier mechanisms
 
-The chain no longer depends on `node/lookups`. The period lookup still spares a member an input that would be dropped, and guards standing submissions against a lost withdrawal.
+The chain no longer depends on `node/lookups`. The period lookup still spares a member an input that would be dropped, guards standing submissions against a lost withdrawal, and is the only guard against a second count where a summary is lost.
 Late sessions and endorsements in `roster_transition` apply only after a file. Both could go if summaries listed withdrawals, and a file waited for its seal.

@@ -1,8 +1,8 @@
-"""Periods that count a member twice, or take no input from it, after it has replaced its key."""
+"""A member with a replaced key can give no input while an earlier neighbor is down."""
 
 import contextlib
 
-from peermean.errors import ConflictError, UnavailableError
+from peermean.errors import UnavailableError
 from tests.alliance.support import create_file, run_alliance
 from tests.alliance.test_live_changes import kill_nodes
 from tests.alliance.test_periods_across_versions import create_node, run_new_nodes
@@ -11,32 +11,6 @@ from tests.open_bugs.test_exposure import is_rejected
 from tests.open_bugs.test_statistics import expect_failure
 
 LOST_SUMMARY_METRIC = 'peermean_engine_events_total{event="lost_chain_summaries"}'
-
-
-@expect_failure("two remaining neighbors of an earlier version need not answer, because both could cheat")
-def test_period_stays_locked_while_the_last_two_earlier_neighbors_are_down(tmp_path):
-    with run_alliance(tmp_path, node_count=9) as alliance, contextlib.ExitStack() as resources:
-        alliance.submit_costs(first_id := alliance.announce_session("van"))
-        alliance.finish_session(first_id)
-        pairs = [create_node(alliance, tmp_path, f"new-{index}") for index in range(6)]
-        new_nodes, founders = [node for node, _ in pairs], alliance.nodes
-        owner, request = create_node(alliance, tmp_path, founders[-1].name)
-        roster = alliance.assemble_amendment(
-            added=[item for _, item in pairs],
-            updated=[request],
-            suspended=[node.name for node in founders[2:-1]],
-        )
-        kill_nodes(founders[2:])
-        resources.enter_context(run_new_nodes(roster, [owner, *new_nodes], founders[:2]))
-        client = resources.enter_context(owner.create_client())
-        session_id = alliance.announce_session("van", indexes=[0], grace_seconds=1)
-        other_id = alliance.announce_session("reefer", indexes=[0])
-        client.wait_for_announcement(other_id, TIMEOUT_SECONDS)
-        wait_until(lambda: client.submit_file(other_id, create_file(2000)))
-        kill_nodes(founders[:2])
-        assert is_rejected(
-            (ConflictError, UnavailableError), client.submit_file, session_id, create_file(2000)
-        )
 
 
 @expect_failure("without a summary of the earlier chain, all three of its remaining members must answer")

@@ -4,8 +4,9 @@ A node can lack such sessions for long: after a lost disk it fetches each versio
 that may have left, and with a replaced key it runs no earlier version at all. Until it has them, it asks
 before it takes an input or announces. It asks its neighbors in every version that lists it, and believes
 F + 1 of one version, of whom one is honest. It needs 2F + 1 answers from those of the version in which it
-wants to act, and of each version that it cannot run, as far as they are still members. A node that has lost
-state or a roster file may lack the newest versions, so it always asks about those.
+wants to act, and of each version that it cannot run, as far as they are still members. If at most F of those
+remain, all may cheat, so only a first input awaits them, and only if the chain lacks a summary. A node that
+has lost state or a roster file may lack the newest versions, so it always asks about those.
 
 Fewer answers do not suffice even if they are identical, because an honest neighbor may lack the version too.
 A report of fewer than F + 1 neighbors counts if `period_evidence` verifies it.
@@ -209,10 +210,11 @@ class PeriodLookup:
         if not may_lack_sessions:
             latest_version = self._engines.installed_rosters[-1].version
             return [item for item in sessions if item.roster_version > latest_version]
+        is_last_guard = verifies_reports and not self._is_checked_by_chain(version)
         required_counts = {version.roster.version: 2 * FAULT_BOUND + 1} | {
             number: min(len(group), 2 * FAULT_BOUND + 1)
             for number, group in earlier_groups.items()
-            if len(group) > FAULT_BOUND
+            if len(group) > FAULT_BOUND or is_last_guard
         }
         for number, required_count in required_counts.items() if needs_replies else ():
             _require_replies(number, len(groups[number] & replies.keys()), required_count)
