@@ -150,6 +150,9 @@ class MemoryContext(HarnessContext):
 
         self.call_after_ticks(0.1, sync)
 
+    def can_vote(self):
+        return True
+
     def call_when_vote_witnessed(self, callback):
         self.call_when_durable(lambda: self.call_after_ticks(0.2, callback))
 

@@ -45,7 +45,12 @@ class Proposer(Generic[Value]):
             self.clock.request_skip(view)
             return
         self.context.store(key, b"%d" % view)
-        self.context.call_when_durable(partial(self._choose_value, view))
+        # An unchecked or old disk may lack a proposal for this view, and a second one looks like cheating.
+        context = self.context
+        call_when_stored = (
+            context.call_when_durable if context.can_vote() else context.call_when_vote_witnessed
+        )
+        call_when_stored(partial(self._choose_value, view))
 
     def sign_proposal(self, view: int, value: bytes, justification: Certificate | None) -> Proposal:
         context, role = self.context, self.subject.role

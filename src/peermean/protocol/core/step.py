@@ -102,6 +102,9 @@ class Context(Protocol):
     def call_when_durable(self, callback: Callback) -> None:
         """Call `callback` once everything stored so far is on stable storage."""
 
+    def can_vote(self) -> bool:
+        """Return whether the disk has passed its check, and lacks no action in this slot."""
+
     def call_when_vote_witnessed(self, callback: Callback) -> None:
         """Call `callback` once everything stored so far is durable and a rollback of it is detectable.
 

@@ -151,6 +151,11 @@ class InstanceContext:
     def call_when_durable(self, callback: Callback) -> None:
         self._services.clock.call_when_durable(self._defer_callback(callback))
 
+    def can_vote(self) -> bool:
+        witnesses = self._services.vote_witnesses
+        is_lost = any(detector.is_state_lost(self.slot_number) for detector in witnesses.detectors)
+        return witnesses.can_vote and not is_lost
+
     def call_when_vote_witnessed(self, callback: Callback) -> None:
         self._services.vote_witnesses.call_when_witnessed(self.slot_number, self._defer_callback(callback))
 
