@@ -18,6 +18,7 @@ from functools import partial
 import numpy as np
 
 from peermean.node.runtime.memory import configure_garbage_collector
+from peermean.testing.cheaters import SERVICE_STRATEGIES, STRATEGIES
 from peermean.testing.fault_run import FaultRun, RunOptions, RunReport
 from peermean.testing.history import Violation
 
@@ -59,6 +60,7 @@ def main() -> None:
         options.organizers,
         options.incidents,
         read_fault_count=options.read_faults,
+        strategies=(*STRATEGIES, *SERVICE_STRATEGIES),
     )
     reports = []
     with multiprocessing.Pool(options.processes, configure_garbage_collector) as pool:

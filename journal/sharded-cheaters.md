@@ -55,5 +55,15 @@ With 2% such cheaters, that hits 2% of the manifests, and as many admissions. It
 ## Not covered
 
 - Cheaters that adapt to each other, or to what they receive. A coalition only shares its constants.
-- Attacks on prekeys, tunnels, register reads, admission requests and amendments, beyond corrupted and fuzzed frames. Their components have their own tests. So have false exchange keys and reused receipts.
+- Attacks on register reads and admission requests, beyond corrupted and fuzzed frames. Their components have their own tests. So have false exchange keys and reused receipts.
 - Rosters above 50 members, and privacy, which `tests/privacy` covers.
+
+## Prekeys, tunnels and amendments
+
+| Strategy | Attack |
+|---|---|
+| `false-prekeys` | Signs another bundle for each neighbor, with invalid or copied keys, and forwards no other |
+| `false-relay` | Drops, corrupts, replays or reflects the segments of a tunnel |
+| `false-amendments` | Signs approvals with invalid votes, sends false seeds and certificates, and forwards no opinion |
+
+They are outside `STRATEGIES`, because another length of that tuple would change the coalition of every seeded test. `benchmarks.fault_sweep` adds them.

@@ -80,6 +80,8 @@ class RunOptions:
     """In this share of the runs, the size thresholds are so low that the code for large alliances runs."""
     read_fault_count: int = 0
     """The number of further faults, during each of which a share of some members' reads fails."""
+    strategies: tuple[str, ...] = STRATEGIES
+    """Those of the cheaters that are neither organizers nor placed as coordinators."""
 
 
 DEFAULT_OPTIONS = RunOptions()
@@ -118,7 +120,8 @@ class FaultRun:
         self._damaged_members: list[int] = []
         if self.scenario != "quarter":
             self._place_coalition(
-                roster, [item for item in STRATEGIES if item not in workload_class.excluded_strategies]
+                roster,
+                [item for item in options.strategies if item not in workload_class.excluded_strategies],
             )
         self.network = RecordedNetwork(
             member_count,

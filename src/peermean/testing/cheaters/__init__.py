@@ -58,6 +58,8 @@ STRATEGIES = (
     "false-load",
     "request-flood",
 )
+SERVICE_STRATEGIES = ("false-prekeys", "false-relay", "false-amendments")
+"""They attack what spans sessions. The last two act only with outbound-only members or a roster proposal."""
 ORGANIZER_STRATEGY = "equivocating-organizer"
 ORGANIZER_STRATEGIES = (ORGANIZER_STRATEGY, "forking-organizer")
 STRATEGY_ALIASES = {
@@ -73,7 +75,7 @@ STRATEGY_ALIASES = {
     "forging-proposer": "forging-coordinator",
 }
 """The names of release 0.4.0, each with the strategy that attacks the mechanism's successor."""
-CLUSTER_STRATEGIES = (*STRATEGIES, "flood", *ORGANIZER_STRATEGIES, *STRATEGY_ALIASES)
+CLUSTER_STRATEGIES = (*STRATEGIES, *SERVICE_STRATEGIES, "flood", *ORGANIZER_STRATEGIES, *STRATEGY_ALIASES)
 """With those that attack the transport, which the simulator replaces, or that need to be an organizer."""
 
 
