@@ -61,7 +61,7 @@ The history now also has each lane's optimum without constraints, which every me
 | The median ratio of each free optimum to its expected value, in protected sessions with the same objective | Chosen. It needs 10 lanes and half of those with a recent price, so that an organizer cannot select them. The next session corrects its error |
 
 A move under 10% is ignored, so a calm market's substitute is a price that a result shows. A price under the same binding constraints does not follow the market, because the limit does not.
-This adds 29 bytes per lane to a price topic's history. The fault checker still expects the last published price, which holds for its constant constraints and calm markets.
+This adds 29 bytes per lane to a price topic's history. The fault checker expects the last published price, or one that has moved as some other lane has. After a change of the constraints it takes the listed one, since no result has the free optima.
 
 ## Limits
 

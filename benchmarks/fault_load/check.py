@@ -8,7 +8,7 @@
 | `protection` | A result ignores a history that most members had before its announcement |
 | `explanation` | A member's `is_counted` or `exclusion_reason` differs from the result |
 | `deadline` | A node accepts a new file that was sent after `closes_at` or after the final status |
-| `schedule` | A session closes before its `closes_at`, or only once its organizer has returned |
+| `schedule` | A session closes before its `closes_at`, or live members await its organizer's return |
 | `grace` | A session with a long grace period excludes a submitter that was back in time |
 | `exposure` | A node reports fewer uses of an unchanged file or lane than the results that counted it |
 """
@@ -117,13 +117,26 @@ def _check_schedules(replay: Replay, availability: Availability) -> Iterator[Vio
     for session_id, (close_seconds, _) in replay.intervals.items():
         session, deadline_seconds = replay.sessions[session_id], replay.get_deadline_seconds(session_id)
         if session.kind == "scheduled":
-            faults = availability.list_faults(session.organizer, deadline_seconds, deadline_seconds)
+            due_seconds = _find_report_time(replay, availability, deadline_seconds)
+            faults = availability.list_faults(session.organizer, due_seconds, due_seconds)
             is_late = any(
                 item.kind == ORGANIZER_OUTAGE and item.end_seconds < close_seconds for item in faults
             )
             if is_late or close_seconds < deadline_seconds - CLOCK_MARGIN_SECONDS:
                 description = f"it closed at {close_seconds} s, and closes_at is {deadline_seconds:.1f} s"
                 yield Violation("schedule", session_id, description)
+
+
+def _find_report_time(replay: Replay, availability: Availability, deadline_seconds: float) -> float:
+    """Return when an honest member could first report the close. In a total outage, none can."""
+    members = [item for item in replay.history.honest_members if item != replay.settings.scheduling_organizer]
+    return_times = (
+        fault.end_seconds for fault in availability.faults if fault.end_seconds > deadline_seconds
+    )
+    for seconds in sorted({deadline_seconds, *return_times}):
+        if not all(availability.list_faults(item, seconds, seconds + RESTART_SECONDS) for item in members):
+            break
+    return seconds + RESTART_SECONDS
 
 
 def _check_grace_periods(replay: Replay, availability: Availability) -> Iterator[Violation]:

@@ -34,6 +34,8 @@ POLL_SECONDS = 2.0
 ORGANIZER_POLL_SECONDS = 0.5
 REVISION_COUNT = 8
 """After a backup, an owner corrects or withdraws this many inputs."""
+MIN_OPEN_SECONDS = 1.0
+"""A repeated announcement that no member knows gets a new `closes_at` if less than this remains."""
 RESULT_BODY_COPIES = 2
 MAX_SESSIONS_PER_CERTIFICATE = 40
 """An owner verifies the outcome of one session in this many, or more in a small cluster."""
@@ -125,6 +127,8 @@ class Owner:
         self._submitted_ids: set[str] = set()
         self._answered_ids: set[str] = set()
         self._cancelled_ids: set[str] = set()
+        self._closing_times: dict[int, float] = {}
+        """Per scheduled session's number, the `closes_at` of its latest announcement request."""
         self._late_submission_ids: set[str] = set()
         self._pending_revision_ids: set[str] = set()
         self._racing_revision_ids: set[str] = set()
@@ -272,10 +276,17 @@ class Owner:
                     tasks.create_task(_attempt_request(self._cancel_session(state.id)))
 
     async def _announce_session(self, session: PlannedSession) -> None:
+        """A repeated request has the same document, so the node must return the same session."""
         if session.kind == "scheduled":
             open_seconds = session.close_seconds - self._context.recorder.get_seconds()
-            closes_at = time.time() + max(open_seconds, self._context.settings.open_seconds / 2)
-            session = session.apply_announcement(session.period, round(closes_at, 1))
+            closes_at = round(time.time() + max(open_seconds, self._context.settings.open_seconds / 2), 1)
+            earlier_closes_at = self._closing_times.setdefault(session.number, closes_at)
+            if earlier_closes_at > time.time() + MIN_OPEN_SECONDS:
+                closes_at = earlier_closes_at
+            elif any(item.number == session.number for item in self._context.sessions.values()):
+                return
+            self._closing_times[session.number] = closes_at
+            session = session.apply_announcement(session.period, closes_at)
         body = await self._fetch_body("POST", "", session.document)
         self._context.add_session(msgspec.json.decode(body)["id"], session.document)
 

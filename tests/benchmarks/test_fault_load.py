@@ -175,10 +175,7 @@ def test_run_passes_and_reports_what_it_exercised(records):
     close_seconds = select_events(records[0], record.Closed)[0].seconds
     partitions = [Partition(0.0, 0.1, (0,)), Partition(close_seconds, close_seconds, (0,))]
     report = build_report(replay, Availability(replay, partitions))
-    # An interrupted announcement of the scheduled session is repeated with a later `closes_at`.
-    repeat_count = sum(session.kind == "scheduled" for session in replay.sessions.values()) - 1
-    assert repeat_count >= 0
-    assert report["sessions"] == 17 + repeat_count
+    assert report["sessions"] == 17
     assert report["done"] == len(replay.results)
     refused_kinds = {session.kind for key, session in replay.sessions.items() if key not in replay.results}
     # A slow host can miss `closes_at`. The `refusal` check requires a result of enough acknowledged inputs.
@@ -340,6 +337,19 @@ def test_scheduled_session_must_close_while_its_organizer_is_off(records, offset
     append_events(records, outage, record.FaultEnd(organizer, seconds=seconds + 10))
     replay.intervals[session_id] = seconds + offset_seconds, seconds + 20
     assert [violation.check for violation in list_violations(replay)] == ["schedule"] * is_reported
+
+
+@pytest.mark.parametrize(("return_offset_seconds", "is_reported"), [(2, True), (9, False), (10.5, False)])
+def test_total_outage_excuses_a_late_close_only_while_it_lasts(records, return_offset_seconds, is_reported):
+    replay = Replay(records)
+    session_id = find_session_id(replay, "scheduled")
+    organizer, seconds = replay.settings.scheduling_organizer, replay.get_deadline_seconds(session_id)
+    outage = record.FaultStart(organizer, faults.ORGANIZER_OUTAGE, seconds=seconds - 5)
+    append_events(records, outage, record.FaultEnd(organizer, seconds=seconds + 10))
+    replay.intervals[session_id] = seconds + 11, seconds + 20
+    availability = Availability(replay, [Partition(seconds - 1, seconds + return_offset_seconds, (0, 1))])
+    checks = [violation.check for violation in find_violations(replay, availability)]
+    assert checks == ["schedule"] * is_reported
 
 
 @pytest.mark.parametrize(("pause_seconds", "is_reported"), [(1, True), (6, False)])

@@ -1,9 +1,10 @@
-"""The history checker accepts a substitute price only if a result of the topic published it."""
+"""The history checker accepts a substitute price only if the topic's results explain it."""
 
 import json
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from peermean.statistics.spec import decode_spec
 from peermean.testing.history import History
@@ -83,3 +84,31 @@ def test_only_the_last_prices_of_merged_histories_are_accepted(history_id, subst
     assert list_failed_checks(history_id, substitute, ("concurrent",)) == (
         [] if is_accepted else ["exactness"]
     )
+
+
+@pytest.mark.parametrize(
+    ("first_spec", "later_mode", "substitute", "expected_price"),
+    [
+        (SPEC, "protected", 2000, 2000),
+        (SPEC, "protected", 2500, 1000),
+        (SPEC, "protected", 1500, 1000),
+        (SPEC, "exact", 2000, 1000),
+        (replace(SPEC, objective=replace(SPEC.objective, constraints=())), "exact", 1500, 1500),
+    ],
+)
+def test_substitute_may_follow_the_market_or_undo_other_constraints(
+    first_spec, later_mode, substitute, expected_price
+):
+    history = History(ROSTER, {})
+    for session_id, earlier_id, spec, prices in [
+        ("first", None, first_spec, {"A": 1000, "B": 1000, "C": 1000}),
+        ("later", "first", replace(SPEC, mode=later_mode), {"A": 1900, "C": 2100}),
+    ]:
+        lanes = [{"lane": name, "price": price} for name, price in prices.items()]
+        earlier = {"id": session_id, "topic": "prices", "history_session": earlier_id, "lanes": lanes}
+        history.record_session(session_id, spec)
+        history.record_result(0, session_id, json.dumps(earlier).encode())
+    history.record_session("last", SPEC)
+    protections = {"substitute_prices": {"B": substitute}}
+    result = {"id": "last", "topic": "prices", "history_session": "later", "protections": protections}
+    assert find_previous_prices(history, SPEC, result)[1] == expected_price * SPEC.scale
