@@ -138,7 +138,7 @@ def test_session_of_release_0_2_is_found_by_its_document():
     simulation.crash(0)
     node = simulation.nodes[0]
     node.disk = {
-        key: value for key, value in node.disk.items() if not key.startswith(("period/", "own-periods"))
+        key: value for key, value in node.disk.items() if not key.startswith(("period/", "chain-started"))
     }
     node.disk["announced-spec/" + bytes(32).hex()] = bytes.fromhex(session.id)
     simulation.restart(0)

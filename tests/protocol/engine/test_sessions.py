@@ -208,7 +208,6 @@ def test_outcome_deletes_the_shares(network, is_restarted):
         "finished",
         "lock",
         "outcome",
-        "own-periods-indexed",
     }
     assert list_key_kinds() - initial_kinds == permanent_kinds | {"period", "result-count", "submission"}
 

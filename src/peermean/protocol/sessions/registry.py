@@ -22,7 +22,6 @@ from peermean.statistics.validation import count_sums
 
 PERIOD_DIGEST_SIZE = 12
 _INVALID_PREFIX = "invalid-announcement/"
-_PERIOD_INDEX_KEY = "own-periods-indexed"
 MAX_UNFINISHED_SESSIONS = 256
 """Per organizer. A member admits twice as many while it lacks a consumed one. Invalid ones count too."""
 MAX_UNFINISHED_SUMS = 2_000_000
@@ -58,8 +57,6 @@ class SessionRecord(msgspec.Struct):
     """Whether an earlier protocol version may have opened or cancelled it; see `migration`."""
     denial: bytes = b""
     """This member's; see `outcome_poll`."""
-    is_closed_without_input: bool = False
-    """Whether a process that had checked its disk found no input after the submissions had ended."""
     sum_count: int = 0
     """Its separately opened sums, or 0 if an earlier release has stored it."""
     early_submitter: str | None = None
@@ -137,7 +134,6 @@ class Registry:
 
     def find_own_session(self, own_index: int, spec: SessionSpec) -> SessionRecord | None:
         """Return the latest session of this member with the decoded `spec`, unless refused or cancelled."""
-        self._index_own_periods()
         session_ids = self.list_period_sessions(compute_period_digest(spec.topic, spec.period))
         records = sorted(map(self.read_required_record, session_ids), key=lambda record: -record.sequence)
         own_records = (
@@ -350,12 +346,6 @@ class Registry:
             if record.organizer == organizer
             and not (record.is_fork or record.is_backfilled or session_id in forked_ids)
         ]
-
-    def _index_own_periods(self) -> None:
-        """Run `index_finished_periods` once. A store after `migrate_to_shards` does not need it."""
-        if self._host.read(_PERIOD_INDEX_KEY) is None:
-            self.index_finished_periods()
-            self._host.write(_PERIOD_INDEX_KEY, b"")
 
     def _set_announcement_count(self, organizer: int, count: int) -> None:
         self.announcement_counts[organizer] = count
