@@ -26,7 +26,7 @@ So a detected loss always causes the read. After a joint restore, which exceeds 
 | Wait for every member to report that nothing is pending | One absent member costs the whole period |
 | **Wait 3 round trips, and then while a member reports a pending request** | Chosen. A report is 64 small frames per second, only for sessions with a grace period |
 
-A request that its node takes while it is cut off from its home shard is no longer awaited, and gets 409 or 503. The test of a request in flight therefore cuts the link after the first frames, not before them.
+A request that its node takes while it is cut off from its home shard is no longer awaited, and gets 409 or 503. No rule can await it without awaiting every member that is switched off: no other member has had a frame of that request, so the two look the same. The test of a request in flight therefore cuts the link after the first frames, not before them.
 A false report delays the result by the grace period, and by 20 s at most.
 
 ### A burst on slow uplinks
@@ -49,7 +49,7 @@ With 40 sessions, calls still fail twice (`tests/open_bugs/test_slow_uplink_burs
 | Test | Regression against 0.4.0 | Decision |
 |---|---|---|
 | A grace period is always awaited | Yes | Repaired. The released bound of 3 s holds again |
-| After a restore of all nodes, open sessions must be cancelled | Yes: members could submit again | A stated limit. A holder cannot tell whether the others were restored too, so it cannot start from an empty table |
+| After a restore of all nodes, open sessions must be cancelled | Yes: members could submit again | They are now [refused and announced again](lost-sessions.md). A holder cannot tell whether the others were restored too, so it cannot start from an empty table |
 | The burst on 20 Mbit/s has 3 sessions | Yes. Submitted in turn, 21 sessions count everybody, but take 2 to 9 s each, and **49 s from close to result instead of 5.9 s**. It was 42 s before lane masks yielded (one run each) | A known issue |
 | Errors at 110 of 662 accesses | None found | `python -m benchmarks.error_injection` fails each one. None of 627 broke a promise |
 | A withdrawal without a write quorum keeps its period locked | Yes: 5 neighbors sufficed | A stated limit. The input may still count, so a second one would be acknowledged and then dropped |

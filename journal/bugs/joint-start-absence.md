@@ -13,6 +13,21 @@
 | Larger groups of witnesses | 24% to 28% | The running tolerance falls from 33% to 27 or 29%; see [fencing.md](../fencing.md#a-start-of-everybody) |
 | Every member is a witness | As while running | A vote takes 1,000 frames and commits instead of 8 |
 
+The sharded engine also needs 36 reports per shard. The table has the absent share with which 95% of the sessions of 1,000 members finish, computed for independent groups. A vote needs either threshold, and a start must pass both checks.
+
+| Witnesses of a vote | After a joint start | While running | Finished with 30% absent, while running | Votes that need the second group with 5% paused |
+|---|---|---|---|---|
+| 5 of 8 neighbors, or of a substitute group (kept) | 12.5% | 29.5% | 95% | 0.04% |
+| 5 of 8, or 41 of 64 | 17.5% | 29% | 91% | 0.04% |
+| 6 of 8, or 41 of 64 | 23% | 28% | 79% | 0.6% |
+| 7 of 8, or 40 of 64 | 26% | 28% | 78% | 5.7% |
+| 7 of 8, or 39 of 64 | 25% | 28.5% | 88% | 5.7% |
+| 40 of 64 only | 27% | 27.5% | 62% | All |
+
+So a safe design with a quarter exists, but none of these also finishes 95% with 30% absent. Every vote would wait for the 7th of 8 commits instead of the 5th, and the first start after an upgrade would still need 6 answers. None was built.
+Acting on a partial check after a timeout was rejected again: with all `B` cheaters, one old disk could then give two decisions.
+Nothing is lost meanwhile. The session is `delayed`, says that the node has reached too few members since its start, and continues when enough return.
+
 - **What operators can do.** Restart nodes in turn, and suspend absent members in the amendment that starts the version.
 - **Test.** Open: `test_session_and_correction_complete_after_a_joint_start_with_a_quarter_absent` in `tests/faults/test_absence_limits.py`.
 

@@ -140,6 +140,23 @@ def run_doctor(node, expected_code=ExitCode.SUCCESS):
     return {item["subject"]: item["code"] for item in findings if item["code"] not in ("ok", "disk-low")}
 
 
+def test_doctor_finds_a_running_node_with_a_stale_roster_until_it_installs_the_next(tmp_path):
+    with run_cluster(tmp_path, node_count=12) as cluster:
+        observer, stale = cluster.nodes[0], cluster.nodes[4]
+        others = [node for node in cluster.nodes if node is not stale]
+        seed_signers = [name for name in observer.neighbors if name != stale.name][:3]
+        roster = adopt_changes(others, RosterChanges(policy={"minimum_inputs": 6}), seed_signers)
+        with run_with_own_rosters(stale):
+            # Only a running node spreads a file, so the stopped observer alone has the next version.
+            with run_with_own_rosters(observer):
+                pass
+            install_roster([observer], roster)
+            assert run_doctor(observer, ExitCode.FAILURE)[stale.name] == "stale-peer-roster"
+            with run_node(observer):
+                wait_for_version(cluster.nodes, 2)
+                assert run_doctor(observer) == run_doctor(stale) == {}
+
+
 def test_doctor_tells_failures_apart(tmp_path):
     with run_cluster(tmp_path, node_count=12) as cluster:
         observer, stopped, paused, rekeyed, stale = cluster.nodes[:5]

@@ -141,12 +141,15 @@ def remove_version(alliance, version):
     get_roster_path(alliance.cluster.directory / "late-rosters", version).unlink()
 
 
-@pytest.mark.parametrize("absent_count", [2])
-def test_member_without_the_first_version_takes_an_input_with_neighbors_down(tmp_path, absent_count):
-    with run_alliance(tmp_path, node_count=9, late_indexes=[8]) as alliance:
+@pytest.mark.parametrize(("node_count", "absent_count"), [(9, 2), (20, 5)])
+def test_member_without_the_first_version_takes_an_input_with_neighbors_down(
+    tmp_path, node_count, absent_count
+):
+    """An acknowledgement needs three quarters of the members, so more absent ones need a larger alliance."""
+    with run_alliance(tmp_path, node_count=node_count, late_indexes=[8]) as alliance:
         alliance.submit_costs(first_id := alliance.announce_session("van"))
         alliance.finish_session(first_id)
-        alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
+        alliance.install_version(roster := alliance.assemble_amendment("exposure_budget=61"))
         remove_version(alliance, 1)
         alliance.replace_state(8)
         alliance.start_nodes()
@@ -157,7 +160,7 @@ def test_member_without_the_first_version_takes_an_input_with_neighbors_down(tmp
         alliance.start_nodes()
         repeat_id = alliance.announce_session("van", grace_seconds=1)
         session_id = alliance.announce_session("van", "2027-02")
-        kill_nodes(alliance.nodes[8 - absent_count : 8])
+        kill_nodes(select_neighbors(roster, alliance.nodes[8].name, alliance.nodes)[-absent_count:])
         receipt = None
         with contextlib.suppress(UnavailableError):
             receipt = alliance.clients[8].submit_file(session_id, create_file(2000))
@@ -233,19 +236,6 @@ def assert_period_locked(node, session_id, first_id):
         client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
         with pytest.raises(ConflictError, match=f"already have a submission in session {first_id}"):
             wait_until(lambda: client.submit_file(session_id, create_file(2000)))
-
-
-def submit_without_neighbors(tmp_path, policy_setting):
-    """Add a member, and let it submit again after all its neighbors have stopped."""
-    with run_alliance(tmp_path) as alliance:
-        node, request = create_node(alliance, tmp_path, "new")
-        roster = alliance.assemble_amendment(policy_setting, added=[request])
-        with run_new_nodes(roster, [node], alliance.nodes), node.create_client() as client:
-            session_ids = [alliance.announce_session("van", period) for period in ("2027-01", "2027-02")]
-            client.wait_for_announcement(session_ids[1], TIMEOUT_SECONDS)
-            wait_until(lambda: client.submit_file(session_ids[0], create_file(2000)))
-            kill_nodes(select_neighbors(roster, "new", alliance.nodes))
-            return client.submit_file(session_ids[1], create_file(2100))
 
 
 def test_replaced_key_among_new_neighbors_is_not_counted_twice(tmp_path):

@@ -179,3 +179,17 @@ def test_member_that_is_suspended_with_a_rotation_finishes_its_session(tmp_path)
         alliance.install_version(alliance.assemble_amendment(suspended=[removed.name], updated=[request]))
         alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
         assert removed.name in alliance.finish_session(session_id).counted
+
+
+def test_endorsed_session_takes_a_withdrawal_that_needs_suspended_holders(tmp_path):
+    with run_alliance(tmp_path, node_count=13) as alliance:
+        alliance.submit_costs(session_id := alliance.announce_session("van"))
+        suspended_names = alliance.nodes[5].neighbors[-4:]
+        request = open_directory(alliance.nodes[0]).rotate_key()
+        alliance.install_version(alliance.assemble_amendment(suspended=suspended_names, updated=[request]))
+        alliance.replace_state(5)
+        alliance.start_nodes()
+        alliance.clients[5].wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        alliance.submit_cost(session_id, 5, base_cost=3000)
+        wait_until(lambda: alliance.clients[5].withdraw_input(session_id) or True)
+        assert list(alliance.finish_session(session_id).excluded) == [alliance.nodes[5].name]

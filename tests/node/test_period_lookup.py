@@ -12,8 +12,10 @@ from peermean.node.lookups.period_evidence import fetch_counted_names, has_succe
 from peermean.node.lookups.period_lookup import PeriodLookup, PeriodSession, list_attested_sessions
 from peermean.protocol.core.frames import encode
 from peermean.statistics.names import normalize_session_name
+from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
+from tests.protocol.engine.support import MEMBER, MEMBER_COUNT, drop_frames
 
 
 @pytest.mark.parametrize(
@@ -107,11 +109,20 @@ def test_roster_without_approvals_proves_no_later_version():
     assert not asyncio.run(has_successor(requests, "peer", roster))
 
 
-def restore_locks(reply, has_input=False, mode="protected", earlier_engine=None, **options):
-    """Return the neighbors whose request timed out, on a node with a lost disk. Neighbor `7` is silent."""
+def restore_locks(
+    reply,
+    has_input=False,
+    mode="protected",
+    earlier_engine=None,
+    silent_names="7",
+    has_summaries=False,
+    **options,
+):
+    """Return those of `silent_names` whose request timed out, on a node with a lost disk."""
     engines, version, timed_out_names = MagicMock(own_name="member"), MagicMock(), []
     engines.versions, engines.installed_rosters, version.roster.version = [version], [version.roster], 2
     version.list_live_neighbors.return_value = set("01234567")
+    engines.lineage.summaries.list_missing_versions.return_value = [] if has_summaries else [1]
     version.engine.chain.is_session_closed.return_value = False
     version.engine.owner.get_spec.return_value.mode = mode
     record = MagicMock(topic="van", period="2027-01", has_input=has_input)
@@ -124,7 +135,7 @@ def restore_locks(reply, has_input=False, mode="protected", earlier_engine=None,
         record.compute_period_digest = earlier_record.compute_period_digest
 
     async def send_request(name, *_):
-        if name != "7":
+        if name not in silent_names:
             return encode(reply)
         for _ in range(100):
             await asyncio.sleep(0)
@@ -150,3 +161,29 @@ def test_only_an_exact_repeat_overrides_an_open_session_of_a_previous_key(mode, 
     is_allowed = allow_repeat and mode == "exact"
     with nullcontext() if is_allowed else pytest.raises(ConflictError, match="is open"):
         restore_locks([PeriodSession(bytes(32), 1, "open")], mode=mode, allow_repeat=allow_repeat)
+
+
+@pytest.mark.parametrize("has_summaries", [False, True])
+def test_input_needs_no_neighbor_if_the_chain_drops_repeats(has_summaries):
+    with nullcontext() if has_summaries else pytest.raises(UnavailableError, match="0 neighbors"):
+        assert sorted(restore_locks([], silent_names="01234567", has_summaries=has_summaries)) == list(
+            "01234567"
+        )
+
+
+@pytest.mark.parametrize("has_input", [False, True])
+def test_first_input_awaits_the_register_of_an_earlier_version(has_input):
+    """The earlier session has the member's lost input, and its neighbors report it as open."""
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    session_id = network.open_session()
+    stop_dropping = drop_frames(network, "RegisterAnswer")
+    network.replace_disk(MEMBER, {})
+    network.wait_until_known(session_id, [MEMBER])
+    reply, engine = [PeriodSession(bytes.fromhex(session_id), 1, "open")], network.get_engine(MEMBER)
+    with nullcontext() if has_input else pytest.raises(UnavailableError, match="has yet to learn"):
+        restore_locks(reply, has_input, earlier_engine=engine)
+    stop_dropping()
+    network.simulation.run_until(lambda: network.get_status(MEMBER, session_id).input_state == "committed")
+    restore_locks(reply, has_input, earlier_engine=engine)
+    network.close_session(session_id)
+    assert MEMBER in network.wait_for_result(session_id)

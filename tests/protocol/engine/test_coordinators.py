@@ -11,6 +11,8 @@ from peermean.protocol.chain.values import Agenda, decode_slot_value
 from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.quorum import encode_bitmap
+from peermean.protocol.sessions.outcome import decode_outcome
+from peermean.statistics.versions import FORMAT_VERSION
 from peermean.testing.checked_network import CheckedNetwork
 from tests.protocol.engine.support import (
     MEMBER,
@@ -102,6 +104,26 @@ def test_forged_value_is_rejected(network, name):
     assert network.wait_for_result(session_id) == MEMBERS
     observations = network.get_status(MEMBER, session_id).observations
     assert any(expected_observation in item.description for item in observations)
+
+
+@pytest.mark.parametrize("format_version", [3, 4])
+def test_coordinator_cannot_admit_a_session_in_an_earlier_format(network, format_version):
+    agreement = get_first_agreement(network)
+    build_value = agreement.build_value
+
+    def forge_value():
+        value = build_value()
+        return value and replace(
+            value, admissions=(replace(value.admissions[0], format_version=format_version),)
+        )
+
+    agreement.build_value = forge_value
+    session_id = network.open_session()
+    assert agreement.proposed_views == {0, 1}
+    network.close_session(session_id)
+    assert network.wait_for_result(session_id) == MEMBERS
+    outcome = decode_outcome(network.get_engine(MEMBER).owner.get_outcome(session_id))
+    assert outcome.progress.format_version == FORMAT_VERSION
 
 
 def test_value_with_a_surplus_field_is_rejected(network):

@@ -1,0 +1,34 @@
+# Sessions whose holders have lost their disks
+
+## Problem
+
+A holder with a lost or old disk abstains in the sessions that were open ([rule 20](model-check.md#rules-for-the-engine)). With 29 of a shard's 64 indexes abstaining, no snapshot exists.
+A restore of all nodes from backups did that at once, and single losses added up to it. The session stayed `delayed` and locked its period until its organizer cancelled it. Release 0.4.0 let members submit again.
+
+## Options
+
+They were compared by argument. Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A holder catches up, and rejoins | Its shares are gone: they derive from a prekey that only its disk had. Interpolating them needs a private exchange with 36 others per sharing. Its registers also need [fault 2](model-check.md#faults-of-the-first-design) repaired: writers and verifiers would have to discard the answers of its earlier disk, and it would have to read 45 indexes to learn each promise. After a joint restore, nobody is left to read |
+| Restored holders keep their tables | It revives a withdrawal that came after the backups |
+| They start from empty tables | If only some were restored, an acknowledged input is lost silently |
+| The chain admits the session again under its ID | Every acknowledgement becomes void, but the status stays `open`. A member that is off is then omitted from a result, although it was told that it could switch off |
+| The holders tell the organizer, which cancels | It needs that organizer |
+| **The holders flood signed abstentions, and a slot refuses the session** | Chosen. The refusal is final, visible to every member, and releases the locks. The organizer's node announces an open session again, as it does an overtaken one |
+
+An abstention names a slot, not sessions, so each member keeps one per holder. A refusal before the manifest is always safe, so no model changed.
+Cheaters gain nothing: with 16 indexes they need 13 lost ones, and could then stall the session by not reporting. The history checker reports such a refusal if every shard has 36 intact, honest indexes.
+
+## Limits
+
+- Inputs to the refused session must be submitted again. After a joint restore the standing submissions of that period stay paused, because a withdrawal may be lost.
+- With 20 to 28 abstaining indexes a shard takes no input, and the session still ends with those that it has. Refusing there would let 16 cheating indexes and 4 lost ones void a session.
+- Absent holders and replaced keys send no abstention, so a session waits if only they complete the 29.
+- Disks that are lost after the manifest can still stall the opening or [the prices](bugs/lost-disks-stop-chain.md). A refusal could then contradict a result.
+- A joint restore also forgets results that came after the backups, so such a period can run again, as in 0.4.0.
+
+## Tests
+
+`tests/faults/test_lost_sessions.py`: joint restores of 12 and 24 members, 6 of 12 disks lost in turn, an absent organizer, restarts between the losses, and false or forged abstentions.
