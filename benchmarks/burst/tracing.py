@@ -81,7 +81,7 @@ class _Tracer:
 
         def send_traced_frame(peer: int, data: bytes) -> None:
             key = (
-                _get_type_name(self.decode_frame(data)),
+                get_type_name(self.decode_frame(data)),
                 round(time.time() / self._settings.resolution_seconds),
             )
             totals = self.trace.traffic.setdefault(key, [0, 0])
@@ -105,7 +105,7 @@ class _Tracer:
         self.trace = Trace()
 
 
-def _get_type_name(frame: object) -> str:
+def get_type_name(frame: object) -> str:
     body = getattr(frame, "body", None)
     # A message is a MessagePack array whose first element is its tag.
     return type(frame).__name__ if body is None else _get_message_name(type(frame), memoryview(body)[1])
