@@ -116,13 +116,13 @@ def test_an_added_light_member_moves_nobody():
     )
     assert third.light_members == tuple(LIGHT)
     assert third.light_liar_bound == 2
-    placements = list(map(second.compute_light_placement, range(8)))
-    assert list(map(third.compute_light_placement, range(8))) == placements
+    placements = list(second.placements)[second.member_count :]
+    assert list(third.placements)[third.member_count :][:8] == placements
     assert all(item.home_shard_index != item.mask_shard_index for item in placements)
     fourth = amend(third, expelled=[LIGHT[0].name, "m07"], suspended=[LIGHT[1].name])
     assert fourth.light_members == tuple(LIGHT[2:])
     assert fourth.find_light_index(LIGHT[2].name) == 0
-    assert fourth.compute_light_placement(0).home_shard_index == placements[2].home_shard_index
+    assert fourth.placements[fourth.member_count].home_shard_index == placements[2].home_shard_index
 
 
 def test_proposals_apply_in_either_order_and_only_once():

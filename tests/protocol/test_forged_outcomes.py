@@ -82,7 +82,7 @@ def test_altered_prices_bands_or_members_are_rejected(outcome):
     for progress in (
         raise_prices(outcome),
         change_opening(outcome, prices=b""),
-        change_opening(outcome, exclusions=()),
+        change_opening(outcome, exclusions=((ABSENT, "expelled"),)),
         replace(outcome.progress, history=b"other bands"),
     ):
         assert_rejected(outcome, "does not match its certificate", progress=progress)

@@ -55,19 +55,30 @@ def aggregate_signatures(signatures: Iterable[bytes]) -> bytes:
     return sum(map(_decode_signature, signatures), G1Point.identity()).to_xy_bytes_be()
 
 
+class _SubsetSums(dict[int, G2Point]):
+    """The sums within each group of `_KEY_GROUP_SIZE` consecutive keys, by group index and bitmap.
+
+    Each costs one addition at its first use, because a superseded roster verifies only a few certificates.
+    """
+
+    def __init__(self, keys: Sequence[G2Point]) -> None:
+        self._keys = keys
+
+    def __missing__(self, subset: int) -> G2Point:
+        group, bitmap = divmod(subset, 1 << _KEY_GROUP_SIZE)
+        last_bit = bitmap.bit_length() - 1
+        key = self._keys[group * _KEY_GROUP_SIZE + last_bit]
+        self[subset] = key if bitmap == 1 << last_bit else key + self[subset ^ 1 << last_bit]
+        return self[subset]
+
+
 class VoteKeys:
     """The vote keys of one roster. The caller has verified each key's proof of possession."""
 
     def __init__(self, public_keys: Sequence[bytes]) -> None:
         self._keys = [G2Point.from_xy_bytes_unchecked_be(public_key) for public_key in public_keys]
         self._total_key = sum(self._keys, G2Point.identity())
-        self._subset_sums: list[G2Point] = []
-        """For each group of `_KEY_GROUP_SIZE` consecutive keys, the sum of each subset, ordered by bitmap."""
-        for start in range(0, len(self._keys), _KEY_GROUP_SIZE):
-            sums = [G2Point.identity()]
-            for key in self._keys[start : start + _KEY_GROUP_SIZE]:
-                sums += [key, *(key + other for other in sums[1:])]
-            self._subset_sums += sums
+        self._subset_sums = _SubsetSums(self._keys)
 
     def verify(self, digest: bytes, signers: NDArray[np.bool_], signature: bytes) -> bool:
         """Return whether `signature` aggregates the votes for `digest` of exactly the mask `signers`."""

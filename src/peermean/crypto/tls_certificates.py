@@ -5,6 +5,8 @@ member can choose a subject that shadows another member's in a trust store. The 
 1970 to 9999: the roster decides who may connect, and the clock does not.
 """
 
+from functools import lru_cache
+
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import PUBLIC_KEY_SIZE, SIGNATURE_SIZE
 
@@ -15,6 +17,7 @@ _ED25519_ALGORITHM = bytes.fromhex("300506032b6570")
 _COMMON_NAME_IDENTIFIER = bytes.fromhex("0603550403")
 
 
+@lru_cache(maxsize=2**18)
 def compute_subject_name(public_key: bytes) -> str:
     """Return the certificate's common name, which is also a valid DNS label."""
     return "key-" + compute_digest("certificate subject", public_key)[:20].hex()

@@ -4,6 +4,9 @@ No signer chooses any of them: each verifier derives them again. Stored rosters 
 change to a result here needs a new roster format.
 """
 
+from operator import attrgetter
+
+import numpy as np
 from msgspec import UNSET
 
 from peermean.crypto.hashing import compute_digest
@@ -85,9 +88,11 @@ def _derive_light_seeds(draft: RosterDraft, seed: bytes, previous: Roster | None
     """A light member keeps its seed for as long as it is active."""
     kept_seeds = {}
     if previous is not None:
-        members = enumerate(previous.light_members)
-        kept_seeds = {member.name: previous.get_light_seed(index) for index, member in members}
+        seeds = np.frombuffer(previous.document.light_seeds or b"", f"V{LIGHT_SEED_SIZE}").tolist()
+        kept_seeds = dict(zip(map(attrgetter("name"), previous.light_members), seeds, strict=True))
     return b"".join(
-        kept_seeds.get(member.name) or compute_digest("light seed", seed, member.name)[:LIGHT_SEED_SIZE]
-        for member in draft.get_extension().light_members
+        [
+            kept_seeds.get(member.name) or compute_digest("light seed", seed, member.name)[:LIGHT_SEED_SIZE]
+            for member in draft.get_extension().light_members
+        ]
     )

@@ -75,6 +75,7 @@ def convert_record(request: Mapping[str, Any]) -> Record:
         raise InvalidInputError(f"not a valid join request: {error}") from error
 
 
+@lru_cache(maxsize=MAX_MEMBER_COUNT + MAX_LIGHT_MEMBER_COUNT)
 def compute_member_id(name: str) -> bytes:
     """Return the ID that is the same in every roster version and format, and after a key rotation.
 

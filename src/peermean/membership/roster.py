@@ -32,6 +32,7 @@ from peermean.membership.derivation import derive_graph as derive_graph
 from peermean.membership.graph import FAULT_BOUND as FAULT_BOUND
 from peermean.membership.identity import Identity
 from peermean.membership.member import Member as Member
+from peermean.membership.member import Record, verify_member
 from peermean.membership.policy import Policy as Policy
 from peermean.membership.validation import validate_draft as validate_draft
 from peermean.membership.validation import validate_structure, verify_draft, verify_link
@@ -137,7 +138,9 @@ def _verify_committee_founding(document: RosterDocument) -> None:
 def verify_document(document: RosterDocument) -> Roster:
     """Return the roster after all checks that need no predecessor. Cached, also across a fork."""
     draft = document.draft
-    verify_draft(draft)
+    validate_draft(draft)
+    for record in _list_uncertified_records(document):
+        verify_member(record)
     validate_structure(document)
     roster = Roster(document)
     if draft.has_seed_committee:
@@ -147,6 +150,17 @@ def verify_document(document: RosterDocument) -> Roster:
     elif document.decision:
         _verify_decided_id(roster, document.decision)
     return roster
+
+
+def _list_uncertified_records(document: RosterDocument) -> Sequence[Record]:
+    """Return the records whose own signatures a reader must check. 10,000 of them take seconds.
+
+    An honest signer of a version has checked them all. A decision names the roster's ID, so it also exposes
+    damage. So do the approvals of version 1, but they prove something only with valid keys of its members.
+    """
+    if document.draft.version == 1:
+        return document.draft.members + document.draft.suspended
+    return () if document.decision else list(document.draft.map_records().values())
 
 
 def get_roster_path(directory: Path, version: int) -> Path:

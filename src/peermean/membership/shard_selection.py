@@ -6,15 +6,12 @@ journal/shards.md has the alternatives and their measurements.
 
 from collections import Counter
 from collections.abc import Sequence, Set
-from functools import lru_cache
 from itertools import product
 
 import numpy as np
 
-from peermean.crypto.hashing import compute_digest
 from peermean.crypto.sharing.parameters import GROUP_SIZE, GROUPS_PER_SHARD
 from peermean.membership.graph import Neighbors, RandomStream
-from peermean.membership.member import MAX_LIGHT_MEMBER_COUNT
 from peermean.membership.shards import Group, Placement, Shard, ShardAssignment
 
 MIN_SHARD_COUNT = 4
@@ -87,29 +84,6 @@ def update_shards(
         issuer_loads[issuers[0]] += not kept
         placements[member] = Placement(home_index, mask_index, issuers)
     return ShardAssignment(shards, tuple(placements[member] for member in range(len(neighbors))))
-
-
-def place_light_member(assignment: ShardAssignment, seed: bytes) -> Placement:
-    """Return the placement of the light member with `seed`, which depends on no other light member.
-
-    Rendezvous hashing ranks the shards, so an added shard moves only the members that rank it high.
-    The issuers are a group of a third shard: they share a neighborhood, and amendments keep them.
-    """
-    home_index, mask_index, issuer_index, group_index, *order = _draw_light_indexes(
-        seed, len(assignment.shards)
-    )
-    group = assignment.shards[issuer_index].groups[group_index]
-    return Placement(home_index, mask_index, tuple(map(group.__getitem__, order)))
-
-
-@lru_cache(maxsize=MAX_LIGHT_MEMBER_COUNT)
-def _draw_light_indexes(seed: bytes, shard_count: int) -> bytes:
-    """Return three shard indexes, a group index and the order of that group. Roster versions share them."""
-    ranking = sorted(range(shard_count), key=lambda index: compute_digest("light shard", seed, index))
-    stream = RandomStream("light issuers", seed)
-    return bytes(
-        [*ranking[:3], stream.draw_index(GROUPS_PER_SHARD), *stream.shuffle_items(range(GROUP_SIZE))]
-    )
 
 
 def _order_issuers(

@@ -4,7 +4,7 @@ A draft with an `extension` has format 2. Unset fields are not encoded, so forma
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import cached_property, lru_cache, partial
 
 import msgspec
@@ -19,11 +19,11 @@ from peermean.membership import founding
 from peermean.membership.decisions import RosterDecision
 from peermean.membership.graph import FAULT_BOUND, Neighbors, compute_distances
 from peermean.membership.member import LightMember, Member, Record, compute_member_id
+from peermean.membership.placements import LIGHT_SEED_SIZE as LIGHT_SEED_SIZE
+from peermean.membership.placements import Placements
 from peermean.membership.policy import Policy
-from peermean.membership.shard_selection import place_light_member, select_shards
-from peermean.membership.shards import Placement, ShardAssignment
-
-LIGHT_SEED_SIZE = 8
+from peermean.membership.shard_selection import select_shards
+from peermean.membership.shards import ShardAssignment
 
 
 class AppliedProposal(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -139,10 +139,11 @@ class Roster:
     """One roster version with its derived constants. Members are addressed by their index in `members`.
 
     Those are the full members. In `all_members`, the light members follow them. An input's owner, and a
-    bit in a bitmap of inputs, is an index there.
+    bit in a bitmap of inputs, is an index there. A node keeps every version, so large values are derived
+    only on demand. A caller that has computed `roster_id` passes it.
     """
 
-    def __init__(self, document: RosterDocument) -> None:
+    def __init__(self, document: RosterDocument, roster_id: bytes | None = None) -> None:
         self.document = document
         self.draft = document.draft
         self.version = self.draft.version
@@ -150,24 +151,34 @@ class Roster:
         self.member_count = len(self.members)
         self.policy = self.draft.policy
         self.light_members = self.draft.get_extension().light_members
-        self.all_members: tuple[Record, ...] = self.members + self.light_members
-        self.total_member_count = len(self.all_members)
+        self.total_member_count = self.member_count + len(self.light_members)
         self.light_liar_bound = math.floor(
             self.policy.membership_policy.light_liar_share * len(self.light_members)
         )
         self.neighbors = document.neighbors
-        self.roster_id = compute_roster_id(document)
+        self.roster_id = roster_id or compute_roster_id(document)
         self.byzantine_bound = FAULT_BOUND * self.member_count // self.policy.degree
         self.quorum = (self.member_count + self.byzantine_bound) // 2 + 1
-        self.neighbor_array: NDArray[np.int32] = np.array(self.neighbors, dtype=np.int32)
-        self.neighbor_array.flags.writeable = False
         self._indexes = {member.name: index for index, member in enumerate(self.members)}
         self.organizers = frozenset(map(self.get_index, self.policy.organizers))
-        self._get_cached_distances = lru_cache(maxsize=256)(partial(compute_distances, self.neighbor_array))
+
+    @cached_property
+    def all_members(self) -> tuple[Record, ...]:
+        return self.members + self.light_members
+
+    @cached_property
+    def neighbor_array(self) -> NDArray[np.int32]:
+        array = np.array(self.neighbors, dtype=np.int32)
+        array.flags.writeable = False
+        return array
 
     @property
     def vote_keys(self) -> VoteKeys:
-        return _create_vote_keys(self)
+        return _get_vote_keys(self)
+
+    @cached_property
+    def _get_cached_distances(self) -> Callable[[int], NDArray[np.uint8]]:
+        return lru_cache(maxsize=256)(partial(compute_distances, self.neighbor_array))
 
     @cached_property
     def shard_assignment(self) -> ShardAssignment:
@@ -182,10 +193,9 @@ class Roster:
         return tuple(compute_member_id(member.name) for member in self.all_members)
 
     @cached_property
-    def placements(self) -> tuple[Placement, ...]:
+    def placements(self) -> Placements:
         """One for each of `all_members`."""
-        light_placements = map(self.compute_light_placement, range(len(self.light_members)))
-        return (*self.shard_assignment.placements, *light_placements)
+        return Placements(self.shard_assignment, self.document.light_seeds or b"")
 
     @cached_property
     def _light_indexes(self) -> dict[str, int]:
@@ -212,15 +222,7 @@ class Roster:
 
     def list_gateways(self, member: int) -> list[int]:
         """Return the nodes that the light `member` dials: its issuers with an address."""
-        issuers = self.compute_light_placement(member - self.member_count).issuers
-        return [issuer for issuer in issuers if self.members[issuer].address]
-
-    def get_light_seed(self, light_index: int) -> bytes:
-        start = light_index * LIGHT_SEED_SIZE
-        return (self.document.light_seeds or b"")[start : start + LIGHT_SEED_SIZE]
-
-    def compute_light_placement(self, light_index: int) -> Placement:
-        return place_light_member(self.shard_assignment, self.get_light_seed(light_index))
+        return [issuer for issuer in self.placements[member].issuers if self.members[issuer].address]
 
     def get_key_generation(self, name: str) -> int:
         """Return how often `name` has changed its key. It is 0 in format 1, where the count starts."""
@@ -248,6 +250,10 @@ class Roster:
 
 
 @lru_cache(maxsize=16)
-def _create_vote_keys(roster: Roster) -> VoteKeys:
+def _get_vote_keys(roster: Roster) -> VoteKeys:
     """Only the versions in use keep theirs, because they take 1.3 MB per 1,000 members."""
-    return VoteKeys([member.vote_key for member in roster.members])
+    return _create_vote_keys(tuple(member.vote_key for member in roster.members))
+
+
+_create_vote_keys = lru_cache(maxsize=4)(VoteKeys)
+"""Consecutive versions mostly have the same keys."""

@@ -13,8 +13,8 @@ import msgspec
 
 from peermean.api.documents import MemberRecord, ParticipationReport, SessionInfo
 from peermean.node.owner.sessions import SessionService
-from peermean.protocol.chain.slot import NO_INPUT_REASON
 from peermean.protocol.core.quorum import decode_bitmap
+from peermean.protocol.instance.results import NO_INPUT_REASON
 from peermean.protocol.sessions.outcome import Outcome, decode_outcome, is_frozen_outcome
 from peermean.storage.session_table import SessionRow
 

@@ -32,7 +32,6 @@ from peermean.protocol.status import Observation
 from peermean.statistics.plan import PassTotals
 from peermean.statistics.versions import FORMAT_VERSION
 
-NO_INPUT_REASON = "no input"
 EXPELLED_REASON = "a later roster version has expelled it"
 REPEAT_REASON = "an earlier session with this topic and period has counted it"
 
@@ -170,16 +169,18 @@ class Slot(Endpoint):
     def _build_opening(self, value: SlotValue, opening: Opening, totals: PassTotals) -> SessionOpening:
         """The summation has left the unopened elements of `totals` at zero."""
         member_count = self.context.roster.total_member_count
-        excluded_members = np.flatnonzero(~decode_bitmap(opening.counted, member_count)).tolist()
-        reasons = dict.fromkeys(excluded_members, NO_INPUT_REASON)
-        if dropped_members := np.flatnonzero(decode_bitmap(opening.dropped, member_count)).tolist():
-            is_expelled = decode_expelled(value.agenda.roster_items, member_count)
-            for member in reasons.keys() & dropped_members:
-                reasons[member] = EXPELLED_REASON if is_expelled[member] else REPEAT_REASON
+        is_dropped = decode_bitmap(opening.dropped, member_count) & ~decode_bitmap(
+            opening.counted, member_count
+        )
+        is_expelled = decode_expelled(value.agenda.roster_items, member_count)
+        exclusions = tuple(
+            (member, EXPELLED_REASON if is_expelled[member] else REPEAT_REASON)
+            for member in np.flatnonzero(is_dropped).tolist()
+        )
         return SessionOpening(
             self.context.consensus_id,
             opening.counted,
-            tuple(reasons.items()),
+            exclusions,
             encode_vector(totals.total),
             encode_bitmap(totals.opened_groups),
             prices=b"",

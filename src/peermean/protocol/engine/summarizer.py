@@ -91,7 +91,7 @@ class Summarizer:
             last_version,
             state.seal is not None,
             self._chain.head.number,
-            self._roster.member_ids,
+            b"".join(self._roster.member_ids),
             tuple(sessions[session_id] for session_id in sorted(sessions)),
         )
 

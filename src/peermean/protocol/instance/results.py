@@ -9,6 +9,8 @@ import msgspec
 from peermean.crypto.hashing import compute_digest
 from peermean.frozen import IMPLICIT_FORMAT_VERSION
 
+NO_INPUT_REASON = "no input"
+
 
 class SessionOpening(msgspec.Struct, array_like=True, frozen=True):
     """The opened sum of a session. `counted` and `opened_groups` are bitmaps."""
@@ -16,7 +18,7 @@ class SessionOpening(msgspec.Struct, array_like=True, frozen=True):
     instance_id: bytes
     counted: bytes
     exclusions: tuple[tuple[int, str], ...]
-    """Every other member, with the reason."""
+    """The other members with their reasons. From format 5 on, it omits those with `NO_INPUT_REASON`."""
     total: bytes
     opened_groups: bytes
     prices: bytes

@@ -66,7 +66,7 @@ class PredecessorFetcher:
         return any(
             summary.first_version < self._rosters[-1].version
             and summary.pending_ids
-            and self._own_id in summary.member_ids
+            and self._own_id in summary.list_member_ids()
             for summary in self._lineage.summaries.summaries.values()
         )
 

@@ -6,8 +6,10 @@ from functools import cached_property
 from itertools import compress
 
 import msgspec
+import numpy as np
 
 from peermean.crypto.hashing import compute_digest
+from peermean.membership.member import MEMBER_ID_SIZE
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.core.quorum import decode_bitmap
@@ -33,7 +35,8 @@ class ChainSummary(msgspec.Struct, array_like=True, frozen=True, dict=True):
     last_version: int
     is_sealed: bool
     slot_count: int
-    member_ids: tuple[bytes, ...]
+    member_ids: bytes
+    """Concatenated, because a member keeps the summary of every chain."""
     sessions: tuple[SessionSummary, ...]
 
     @cached_property
@@ -55,10 +58,15 @@ class ChainSummary(msgspec.Struct, array_like=True, frozen=True, dict=True):
         opened_count = len(self.sessions) - pending_count
         return self.is_sealed, self.slot_count, opened_count, pending_count * (-1 if self.is_sealed else 1)
 
+    def list_member_ids(self) -> list[bytes]:
+        member_ids: list[bytes] = np.frombuffer(self.member_ids, f"V{MEMBER_ID_SIZE}").tolist()
+        return member_ids
+
     def list_counted_ids(self, session: SessionSummary) -> list[bytes]:
         if session.counted is None:
             return []
-        return list(compress(self.member_ids, decode_bitmap(session.counted, len(self.member_ids))))
+        member_ids = self.list_member_ids()
+        return list(compress(member_ids, decode_bitmap(session.counted, len(member_ids))))
 
 
 class SummaryStore:

@@ -21,7 +21,7 @@ from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.quorum import decode_bitmap
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.instance.results import SessionOpening, SessionProgress
+from peermean.protocol.instance.results import NO_INPUT_REASON, SessionOpening, SessionProgress
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.sessions.announcement import Announcement, verify_announcement
@@ -97,7 +97,10 @@ class VerifiedOutcome:
         """Return why the result does not count `member`, or None if it does. `refusal` must be None."""
         if self.decoded is None:
             return version1.compute_result(roster, self.encoded).excluded.get(roster.members[member].name)
-        return dict(_get_opening(self.decoded).exclusions).get(member)
+        is_implied = self.decoded.format_version > LAST_FROZEN_VERSION and member not in self.contributors
+        return dict(_get_opening(self.decoded).exclusions).get(
+            member, NO_INPUT_REASON if is_implied else None
+        )
 
     def find_history_rank(self, roster: Roster) -> HistoryRank | None:
         """Return the rank of the history that the session leaves, if it leaves one."""
@@ -222,12 +225,16 @@ def compute_result(roster: Roster, data: bytes) -> SessionResult:
         )
     part = msgspec.msgpack.decode(data, type=Outcome).create_part(roster)
     plan, opening, totals = part.plan, part.opening, part.totals
+    reasons = dict(opening.exclusions)
+    excluded: list[int] = (~decode_bitmap(opening.counted, roster.total_member_count)).nonzero()[0].tolist()
     return SessionResult(
         id=part.progress.session_id.hex(),
         topic=plan.spec.topic,
         period=plan.spec.period,
         counted=[roster.all_members[member].name for member in list_counted(roster, opening)],
-        excluded={roster.all_members[member].name: reason for member, reason in opening.exclusions},
+        excluded={
+            roster.all_members[member].name: reasons.get(member, NO_INPUT_REASON) for member in excluded
+        },
         lanes=plan.decode_lanes(totals, roster.byzantine_bound, opening.prices),
         protections=plan.describe_protections(totals, opening.prices),
         history_session=part.progress.history_id.hex() or None,
