@@ -61,9 +61,10 @@ class Placements:
 
 def _expand_seeds(seeds: NDArray[np.uint64], word_count: int) -> NDArray[np.uint64]:
     """Return the first outputs of SplitMix64 for each seed. It is a bijection, so a row has no two equal."""
-    words = seeds[:, np.newaxis] + np.arange(1, word_count + 1, dtype=np.uint64) * np.uint64(
-        0x9E3779B97F4A7C15
-    )
+    words: NDArray[np.uint64] = seeds[:, np.newaxis] + np.arange(
+        1, word_count + 1, dtype=np.uint64
+    ) * np.uint64(0x9E3779B97F4A7C15)
     words = (words ^ words >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
     words = (words ^ words >> np.uint64(27)) * np.uint64(0x94D049BB133111EB)
-    return words ^ words >> np.uint64(31)
+    words ^= words >> np.uint64(31)
+    return words

@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
+from itertools import product
 
 from peermean.decoding import ProtocolViolationError
 from peermean.errors import UnavailableError
@@ -169,8 +170,11 @@ class EngineGroup(EngineSet):
         """Start the versions in `rosters`, oldest first, that are newer than the installed ones."""
         self.lineage.set_rosters(rosters)
         is_new_member = self.store.read(NEW_MEMBER_KEY) is not None
+        running_count = len(self.versions)
         self.start_engines(is_new_member)
         self._update_members()
+        for version, name in product(self.versions[running_count:], self._dropped_frame_senders):
+            self.transport.send_frames(name, [encode(Batch(get_roster_tag(version.roster), []))])
         if is_new_member and self.versions:
             self.store.delete_prefix(NEW_MEMBER_KEY)
             if self.versions[0].roster.version > 1 or self.versions[0].is_key_replaced:
@@ -254,10 +258,7 @@ class EngineGroup(EngineSet):
         self._versions_by_tag[get_roster_tag(roster)] = version
         self.scheduler.sources.append(engine)
         engine.start()
-        self._update_members()
         self.scheduler.wake()
-        for name in self._dropped_frame_senders:
-            self.transport.send_frames(name, [encode(Batch(get_roster_tag(roster), []))])
         logger.info("roster version started", extra={"version": roster.version})
 
     def _handle_status_change(self, version: RosterEngine, _session_id: str) -> None:
