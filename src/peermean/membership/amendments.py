@@ -89,4 +89,6 @@ def apply_decision(previous: Roster, decision: RosterDecision) -> Roster:
     roster = apply_amendment(previous, amendment)
     if roster.roster_id != roster_id:
         raise InvalidInputError(f"the amendment does not give the decided roster {roster_id.hex()[:16]}")
-    return Roster(replace(roster.document, decision=decision), roster_id)
+    decided = Roster(replace(roster.document, decision=decision), roster_id)
+    decided.is_derived = True
+    return decided

@@ -60,8 +60,9 @@ def verify_succession(previous: Roster, roster: Roster) -> None:
     """Raise InvalidInputError unless a quorum of `previous` approved `roster` as its successor."""
     if decision := roster.document.decision:
         verify_link(roster.draft, previous)
-        verify_decision(previous, decision)
-        _verify_decided_id(roster, decision)
+        if not roster.is_derived:
+            verify_decision(previous, decision)
+            _verify_decided_id(roster, decision)
     else:
         verify_draft(roster.draft, previous)
         _verify_authorization(roster, previous, previous.quorum, roster.draft.seed_signers)

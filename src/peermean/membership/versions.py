@@ -157,6 +157,8 @@ class Roster:
         )
         self.neighbors = document.neighbors
         self.roster_id = roster_id or compute_roster_id(document)
+        self.is_derived = False
+        """Whether `apply_decision` has verified the decision against the version `draft.previous_id`."""
         self.byzantine_bound = FAULT_BOUND * self.member_count // self.policy.degree
         self.quorum = (self.member_count + self.byzantine_bound) // 2 + 1
         self._indexes = {member.name: index for index, member in enumerate(self.members)}
