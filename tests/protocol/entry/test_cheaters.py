@@ -224,6 +224,33 @@ def test_two_cheating_issuers_delay_only_the_first_submission(network, session_i
     assert list({frame.request_id: peer for peer, frame in requests}.values()) == [*issuers[:3], issuers[2]]
 
 
+@pytest.mark.parametrize("attack", ISSUER_ATTACKS)
+@pytest.mark.parametrize(("session_count", "max_seconds"), [(1, 1.0), (20, 1.6)])
+def test_cheating_issuer_costs_about_a_second(session_count, max_seconds, attack):
+    network = EntryNetwork(9, lane_count=500)
+    session_ids = [network.open_session() for _ in range(session_count)]
+    network.simulation.run_until(lambda: all(map(network.has_lane_masks, session_ids)))
+    altered = alter_type(network, list_issuers(network)[0], *ISSUER_ATTACKS[attack])
+    requests = [network.submit_input(OWNER, session_id) for session_id in session_ids]
+    assert set(network.wait_for_results(requests, max_seconds)) == {WriteResult.COMMITTED}
+    assert altered
+
+
+def test_issuer_that_satisfies_only_five_verifiers_is_replaced_after_two_groups():
+    network = EntryNetwork(72)
+    session_id, served = open_ready_session(network), set()
+
+    def serve_five_verifiers(peer, frame):
+        if len(served) < 5:
+            served.add(peer)
+        return frame if peer in served else None
+
+    alter_type(network, list_issuers(network)[0], frames.Certify, serve_five_verifiers)
+    evidence = record_type(network, OWNER, frames.Certify)
+    assert network.wait_for_results([network.submit_input(OWNER, session_id)], 2) == [WriteResult.COMMITTED]
+    assert 8 < len({peer for peer, _ in evidence}) <= 16
+
+
 def falsify_tags(peer, receipt):
     return replace(receipt, tags={index: tags[::-1] for index, tags in receipt.tags.items()})
 

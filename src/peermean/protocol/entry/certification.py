@@ -1,7 +1,6 @@
 """An owner's choice of verifiers for one header, and the collection of their signatures."""
 
 from collections import defaultdict
-from collections.abc import Collection
 
 from peermean.crypto.sharing.parameters import GROUP_SIZE, GROUP_THRESHOLD, GROUPS_PER_SHARD
 from peermean.membership.shards import Group
@@ -9,31 +8,50 @@ from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS
 from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.entry.certificates import SignatureCollector
 from peermean.protocol.entry.context import EntryContext
+from peermean.protocol.entry.distribution import MAX_LOAD_SECONDS, Distribution
 from peermean.protocol.entry.frames import Cause
-from peermean.protocol.entry.header import Header, compute_certificate_statement
+from peermean.protocol.entry.header import compute_certificate_statement
+
+LOAD_FACTOR = 2
+"""The verifiers are holders, so a timeout grows by this multiple of the time that their receipts took."""
+MAX_SUSPECTED_GROUP_COUNT = 2
 
 
 class Certification:
     """Asks 6 members of the most responsive group, and after each timeout 1, 2, 4 and then 8 whole groups.
 
-    `receipt_indexes` is a live view of the share indexes of the verifiers' shard that have given a receipt.
+    `distribution` is the complete one to the verifiers' shard. With `suspects_issuer`, replacing the issuer
+    is cheaper than further proofs: nobody is added until an honest member has signed, and then two groups.
     """
 
-    def __init__(self, context: EntryContext, header: Header, receipt_indexes: Collection[int]) -> None:
+    def __init__(
+        self, context: EntryContext, distribution: Distribution, suspects_issuer: bool = False
+    ) -> None:
+        header = distribution.header
         roster, scope = context.roster, header.scope
         statement = compute_certificate_statement(roster, header.digest, scope.is_lane_mask)
         self.collector = SignatureCollector(roster, scope.get_verifier_shard_index(roster), statement)
-        self._backoff = Backoff(context.services.clock, DOWN_ROUND_TRIPS)
         self._context = context
+        self._suspects_issuer = suspects_issuer
+        self._load_seconds = min(LOAD_FACTOR * distribution.quorum_seconds, MAX_LOAD_SECONDS)
+        self._backoff = self._create_backoff(0.0)
         self._scope = scope
         self._shard = context.get_verifier_shard(scope)
-        self._receipt_indexes = receipt_indexes
+        self._receipt_indexes = distribution.receipts.keys()
         self._rejecting_verifiers: defaultdict[Cause, set[int]] = defaultdict(set)
         self._group_count = 1
         group = self._rank_groups()[0]
         rotation = scope.owner // GROUPS_PER_SHARD % GROUP_SIZE
         members = sorted(group[rotation:] + group[:rotation], key=self._is_responsive, reverse=True)
         self._verifiers = set(members[:GROUP_THRESHOLD])
+
+    @property
+    def awaits_other_verifiers(self) -> bool:
+        """Whether a suspected issuer has satisfied an honest verifier, and further ones are still due."""
+        has_honest_signature = len(self.collector.signatures) > GROUP_SIZE - GROUP_THRESHOLD
+        return (
+            self._suspects_issuer and has_honest_signature and self._group_count <= MAX_SUSPECTED_GROUP_COUNT
+        )
 
     def list_awaited_verifiers(self) -> tuple[int, ...]:
         return tuple(sorted(self._verifiers - self.collector.signatures.keys()))
@@ -42,10 +60,12 @@ class Certification:
         """Add verifiers if the timeout has passed, and return whether it has."""
         if self._context.count_round_trips_since_evidence() < 0 or not self._backoff.consume_expiry():
             return False
+        if self._suspects_issuer and not self.awaits_other_verifiers:
+            return True
         self._verifiers.update(*self._rank_groups()[: self._group_count])
         if self._group_count == 1:  # Further groups would only delay an issuer that is still uploading.
-            upload_round_trips = self._context.estimate_upload_round_trips(sum(self._scope.aligned_lengths))
-            self._backoff = Backoff(self._context.services.clock, DOWN_ROUND_TRIPS + upload_round_trips)
+            max_upload = self._context.estimate_upload_round_trips(sum(self._scope.aligned_lengths))
+            self._backoff = self._create_backoff(self._context.upload_time_share * max_upload)
         self._group_count = min(2 * self._group_count, GROUPS_PER_SHARD)
         self._context.services.counters["entry_verifier_timeouts"] += 1
         return True
@@ -55,6 +75,12 @@ class Certification:
         self._rejecting_verifiers[cause].add(verifier)
         counts = (len(self._rejecting_verifiers[cause].intersection(group)) for group in self._shard.groups)
         return max(counts) > GROUP_SIZE - GROUP_THRESHOLD
+
+    def _create_backoff(self, upload_round_trips: float) -> Backoff:
+        clock = self._context.services.clock
+        return Backoff(
+            clock, DOWN_ROUND_TRIPS + upload_round_trips + self._load_seconds / clock.round_trip_seconds
+        )
 
     def _rank_groups(self) -> list[Group]:
         """Break ties by the owner's index, which spreads the proofs over the groups."""

@@ -53,8 +53,10 @@ class EntryContext:
         """Those with a verified fraud proof. They get no further receipts."""
         self.silent_holders: dict[int, float] = {}
         """For each holder that owes a receipt, the clock's round trip count at the first unanswered share."""
+        self.upload_time_share = 1.0
+        """The time of this member's latest sharing, relative to the slowest supported uplink. At most 1."""
         self._evidence_sent_at_seconds = 0.0
-        """The clock's time by which this member's proofs and offsets have left a slow uplink."""
+        """The clock's time by which this member's proofs and offsets have left its uplink."""
         self._aligned_lengths: dict[bytes, int] = {}
         self._batches: dict[tuple[tuple[bytes, ...], bool], BatchCircuit] = {}
         """By the arguments of `get_batch`. The least recently used comes first."""
@@ -173,7 +175,9 @@ class EntryContext:
 
     def record_evidence_bytes(self, byte_count: int) -> None:
         start_seconds = max(self._evidence_sent_at_seconds, self.services.clock.get_seconds())
-        self._evidence_sent_at_seconds = start_seconds + estimate_upload_seconds(byte_count)
+        self._evidence_sent_at_seconds = start_seconds + self.upload_time_share * estimate_upload_seconds(
+            byte_count
+        )
 
     def end_evidence_upload(self) -> None:
         """Note that verifiers have answered. On a fast uplink, the estimates would otherwise accumulate."""

@@ -14,7 +14,7 @@ from peermean.crypto.sharing.parameters import GROUP_THRESHOLD, READ_QUORUM, SHA
 from peermean.crypto.sharing.receipts import RECEIPT_SIZE, extract_tag
 from peermean.crypto.sharing.verifier import Evidence
 from peermean.decoding import ProtocolViolationError
-from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, MIN_ROUND_TRIP_SECONDS
+from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, INPUT_CALL_SECONDS, MIN_ROUND_TRIP_SECONDS
 from peermean.protocol.entry.context import CONCURRENT_SHARING_COUNT, EntryContext, estimate_upload_seconds
 from peermean.protocol.entry.frames import Cause, Certify, EvidenceRequest, Receipt, Rejection, Share
 from peermean.protocol.entry.header import Header, SharingId
@@ -23,6 +23,8 @@ MAX_OFFSET_BYTES_PER_FRAME = 8 * 2**20
 """In a `Certify`. The verifier requests the other offsets."""
 MIN_RECEIPT_WAIT_SECONDS = MIN_ROUND_TRIP_SECONDS / 4
 """After the 36th receipt, a dealer waits as long again. Each further one saves an offset per verifier."""
+MAX_LOAD_SECONDS = INPUT_CALL_SECONDS / 10
+"""The most that slow receipts add to a wait, besides the upload. An outage may have delayed them."""
 
 
 @dataclass
@@ -47,6 +49,8 @@ class Distribution:
         self.receipts: dict[int, bytes] = {}
         """By share index."""
         self.is_complete = False
+        self.quorum_seconds = 0.0
+        """The time from the first share until a read quorum had given receipts."""
         self.shard = context.get_shard(header.scope, dealer.context.role)
         self._context = context
         self._dealer = dealer
@@ -89,15 +93,10 @@ class Distribution:
         self._awaited_holders.discard(holder)
         if len(self.receipts) < READ_QUORUM:
             return
+        if not had_quorum:
+            self._handle_quorum()
         if not self._awaited_holders:
             self._complete_receipts()
-        elif not had_quorum:
-            clock = self._context.services.clock
-            wait_seconds = clock.get_seconds() - self.started_at_seconds
-            upload_seconds = estimate_upload_seconds(SHARE_COUNT * self._offset_bytes)
-            max_seconds = clock.round_trip_seconds + CONCURRENT_SHARING_COUNT * upload_seconds
-            wait_seconds = min(max(wait_seconds, MIN_RECEIPT_WAIT_SECONDS), max_seconds)
-            clock.call_later(wait_seconds, self._extend_receipt_wait)
 
     def handle_evidence_request(self, verifier: int, request: EvidenceRequest) -> None:
         """Answer a verifier's first request at once, and later ones with the next `send_frames`."""
@@ -116,6 +115,16 @@ class Distribution:
             self._share_loss_counts.pop(peer, None)
         elif peer in self._verifiers:
             self._verifiers[peer] = _VerifierState(request_count=1)
+
+    def _handle_quorum(self) -> None:
+        clock = self._context.services.clock
+        self.quorum_seconds = clock.get_seconds() - self.started_at_seconds
+        upload_seconds = estimate_upload_seconds(SHARE_COUNT * self._offset_bytes)
+        self._context.upload_time_share = min(self.quorum_seconds / upload_seconds, 1.0)
+        if self._awaited_holders:
+            max_seconds = MAX_LOAD_SECONDS + CONCURRENT_SHARING_COUNT * upload_seconds
+            wait_seconds = min(max(self.quorum_seconds, MIN_RECEIPT_WAIT_SECONDS), max_seconds)
+            clock.call_later(wait_seconds, self._extend_receipt_wait)
 
     def _extend_receipt_wait(self) -> None:
         """If the missing offsets are large, wait as long as their upload to the verifiers would take."""

@@ -1,5 +1,6 @@
 """One attempt's way from the mask request to the group's certificate. Its secrets are never stored."""
 
+import math
 from collections.abc import Callable, Sequence
 
 from peermean.crypto.circuit import Witness
@@ -34,6 +35,8 @@ class InputDealing:
         self._context = context
         self._distributions = distributions
         self._on_receipts = on_receipts
+        self._awaited_since_round_trips = math.inf
+        """When the first request of the issuer's current step left."""
         context.request_keys(context.get_shard(scope, Role.INPUT))
 
     def send_frames(self) -> None:
@@ -41,6 +44,8 @@ class InputDealing:
         services, issuer = self._context.services, self.scope.issuer
         if self.distribution is None:
             if self._context.has_prekeys(self.scope, Role.INPUT):
+                now = services.clock.count_round_trips()
+                self._awaited_since_round_trips = min(self._awaited_since_round_trips, now)
                 self._context.channel.offer_key(issuer)
                 services.send_frame(issuer, MaskRequest(self.request_id, self.scope))
             return
@@ -69,10 +74,17 @@ class InputDealing:
         self.distribution = self._distributions.start_distribution(header, dealer, self._on_receipts)
         self.distribution.proof = dealer.prove_ranges(statement)
 
-    def begin_certification(self) -> None:
-        if self.distribution is not None:
-            header, receipts = self.distribution.header, self.distribution.receipts
-            self.certification = Certification(self._context, header, receipts.keys())
+    def begin_certification(self, suspects_issuer: bool = False) -> None:
+        if distribution := self.distribution:
+            self.certification = Certification(self._context, distribution, suspects_issuer)
+            self._awaited_since_round_trips = self._context.services.clock.count_round_trips()
+
+    def count_awaited_round_trips(self) -> float:
+        """Return for how long the issuer may have been the only cause of the wait for its current step."""
+        if self.certification and self.certification.awaits_other_verifiers:
+            return 0.0
+        elapsed = self._context.services.clock.count_round_trips() - self._awaited_since_round_trips
+        return min(elapsed, self._context.count_round_trips_since_evidence())
 
     def release_secrets(self) -> None:
         self._context.services.send_frame(self.scope.issuer, MaskRelease(self.request_id))

@@ -77,8 +77,7 @@ class LaneDealing:
 
     def _certify_if_complete(self) -> None:
         if all(distribution.is_complete for distribution in self._distributions):
-            receipt_indexes = self._distributions[0].receipts.keys()
-            self._certification = Certification(self._context, self.header, receipt_indexes)
+            self._certification = Certification(self._context, self._distributions[0])
             self._send_frames()
 
     def _send_frames(self) -> None:

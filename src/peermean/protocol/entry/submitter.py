@@ -15,6 +15,7 @@ from functools import partial
 
 from peermean.decoding import ProtocolViolationError
 from peermean.errors import ConflictError, LimitExceededError
+from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.timeouts import (
     REPORT_ROUND_TRIPS,
     REQUEST_ROUND_TRIPS,
@@ -32,15 +33,13 @@ from peermean.protocol.entry.header import create_register_shard
 from peermean.protocol.entry.input_dealing import InputDealing, is_offer_valid
 from peermean.protocol.entry.issuer import MAX_MASKS_PER_OWNER
 from peermean.protocol.entry.issuer_order import IssuerOrder
+from peermean.protocol.entry.issuer_timeouts import compute_issuer_timeout
 from peermean.protocol.entry.register_reader import RegisterReader
 from peermean.protocol.entry.store import apply_writes
 from peermean.protocol.register.attempts import Attempt, Stage, WriteResult
 from peermean.protocol.register.versions import Rank
 from peermean.protocol.register.writer import InputState, Writer, WriterEffects
 
-OFFER_ROUND_TRIPS = 2 * STALL_ROUND_TRIPS
-CERTIFICATE_ROUND_TRIPS = REPORT_ROUND_TRIPS
-"""After either, an issuer that answers probes is replaced. Both double with each failed issuer."""
 _CAUSE_RESULTS = {Cause.INVALID: WriteResult.UNAVAILABLE, Cause.OVER_BUDGET: WriteResult.OVER_BUDGET}
 
 
@@ -333,13 +332,15 @@ class Submitter:
         elif operation.dealing.distribution and operation.dealing.distribution.is_complete:
             self.writer.begin_certification(attempt)
             operation.backoff = Backoff(self._services.clock, REQUEST_ROUND_TRIPS)
-            operation.dealing.begin_certification()
+            scope = operation.dealing.scope
+            failed_count = len(self._issuers.find_failed_issuers(scope.session_ids))
+            operation.dealing.begin_certification(scope.issuer != scope.owner and failed_count < FAULT_BOUND)
             self._send_requests(operation)
 
     def _check_timeouts(self, operation: _Operation) -> None:
         attempt, dealing, age = operation.attempt, operation.dealing, operation.backoff.elapsed_round_trips
         calls = self._calls.list_first_calls(attempt)
-        if attempt.stage is Stage.REGISTERING and age > CERTIFICATE_ROUND_TRIPS:
+        if attempt.stage is Stage.REGISTERING and age > REPORT_ROUND_TRIPS:
             for call in calls:  # Without a write quorum, a later call can still become pending.
                 if len(self._calls.list_calls(call.session_id)) > 1:
                     self._finish_call(call, WriteResult.UNDECIDED)
@@ -349,18 +350,18 @@ class Submitter:
             self._check_issuer(operation, dealing)
 
     def _check_issuer(self, operation: _Operation, dealing: InputDealing) -> None:
-        context, scope = self._context, dealing.scope
-        has_offered = operation.attempt.stage is not Stage.NUMBERED
-        timeout = CERTIFICATE_ROUND_TRIPS if has_offered else OFFER_ROUND_TRIPS
-        timeout *= 2 ** len(self._issuers.find_failed_issuers(scope.session_ids))
-        age = min(operation.backoff.elapsed_round_trips, context.count_round_trips_since_evidence())
-        age -= CONCURRENT_SHARING_COUNT * context.estimate_upload_round_trips(sum(scope.aligned_lengths))
-        is_down = self._services.failure_detector.watch_peer(scope.issuer).is_down
-        if is_down and not has_offered:
+        context, scope, distribution = self._context, dealing.scope, dealing.distribution
+        state = self._services.failure_detector.watch_peer(scope.issuer)
+        if state.is_down and distribution is None:
             self._issuers.record_outage(scope)
             self._remove_operation(operation)
-        elif age > (0 if is_down else timeout):
-            if not (is_down or has_offered):  # After the offer, the holders can be the cause too.
+            return
+        failed_count = len(self._issuers.find_failed_issuers(scope.session_ids))
+        quorum_seconds = distribution.quorum_seconds if distribution else 0.0
+        if dealing.count_awaited_round_trips() > compute_issuer_timeout(
+            context, scope, quorum_seconds, failed_count
+        ):
+            if not (state.is_suspected or distribution):  # After the offer, the holders can be the cause too.
                 self._services.delays.append((scope.issuer, "mask issuer"))
             self._replace_issuer(operation, dealing, Cause.INVALID)
 

@@ -17,7 +17,7 @@ from peermean.protocol.consensus.views import VOTING_TIMEOUT_SHARE
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS, VIEW_ROUND_TRIPS
 from peermean.protocol.entry import frames
-from peermean.protocol.entry.submitter import CERTIFICATE_ROUND_TRIPS, OFFER_ROUND_TRIPS
+from peermean.protocol.entry.issuer_timeouts import ISSUER_ROUND_TRIPS
 from peermean.protocol.snapshot.frames import SnapshotOffer, SnapshotReport, SnapshotSignature
 from peermean.protocol.summation.frames import SummationPayloads, SummationUpdate
 from peermean.testing.cheaters._engine import InterceptingCheater, record_attack
@@ -29,7 +29,7 @@ from peermean.testing.cheaters._leadership import (
 DELAY_SHARE = 0.8
 """Of each timeout."""
 TIMEOUT_ROUND_TRIPS: dict[type[BaseFrame], float] = {
-    frames.MaskOffer: OFFER_ROUND_TRIPS,
+    frames.MaskOffer: ISSUER_ROUND_TRIPS,
     frames.Receipt: 1,
     frames.Signature: 2 * REQUEST_ROUND_TRIPS,
     frames.RegisterReply: REQUEST_ROUND_TRIPS,
@@ -61,7 +61,7 @@ class CheatingEngine(InterceptingCheater):
 
     def send_frame(self, peer: int, frame: BaseFrame, send: Callable[[Any], None]) -> None:
         is_issuer_evidence = isinstance(frame, frames.Certify) and frame.role is Role.MASK
-        if timeout := CERTIFICATE_ROUND_TRIPS if is_issuer_evidence else TIMEOUT_ROUND_TRIPS.get(type(frame)):
+        if timeout := ISSUER_ROUND_TRIPS if is_issuer_evidence else TIMEOUT_ROUND_TRIPS.get(type(frame)):
             record_attack(self.services)
             delay_seconds = DELAY_SHARE * timeout * self.services.clock.round_trip_seconds
             self.services.host.call_later(delay_seconds, partial(send, frame))
