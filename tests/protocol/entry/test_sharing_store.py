@@ -2,10 +2,12 @@
 
 from peermean.crypto.field import encode_vector
 from peermean.crypto.sharing.commitment import Role
+from peermean.crypto.sharing.opening import sum_shares
+from peermean.protocol.entry import frames
+from peermean.protocol.entry.expected_summands import LANE_MASK_COUNT
 from peermean.protocol.entry.header import SharingId
 from peermean.testing.entry_network import EntryNetwork
-
-OWNER = 1
+from tests.protocol.entry.support import OWNER, drop_type, open_ready_session
 
 
 def store_batch():
@@ -65,3 +67,26 @@ def test_restart_builds_the_running_sums_again():
     assert {index: share.tolist() for index, share in actual.items()} == {
         index: share.tolist() for index, share in expected.items()
     }
+
+
+def test_running_sum_drops_replaced_versions_and_surplus_lane_masks_before_the_manifest():
+    network = EntryNetwork(72)
+    shard_index = network.assignment.placements[OWNER].home_shard_index
+    shard = network.assignment.shards[shard_index]
+    first_dealer, holder = shard.holders[0], shard.holders[-1]
+    drop_type(network, first_dealer, frames.Certify)
+    session_id = open_ready_session(network)
+    for _ in range(2):
+        network.check_committed(network.submit_input(OWNER, session_id))
+    shares = network.get_component(holder).shares
+    stored_ids = [
+        key for key in shares.list_sharings(session_id) if shares.origins[key].shard_index == shard_index
+    ]
+    packed_ids = [key for key in stored_ids if key.role is Role.PACKED_LANE_MASK]
+    assert len(packed_ids) > LANE_MASK_COUNT
+    selected_ids = [key for key in packed_ids if shares.origins[key].owner in shard.holders[:LANE_MASK_COUNT]]
+    selected_ids.append(SharingId(network.find_committed_version(OWNER, session_id).digest, Role.INPUT))
+    index = shard.share_indexes[holder][0]
+    expected = sum_shares([shares.read_shares(session_id, key)[index] for key in selected_ids])
+    shares.read_part = None  # A read would raise.
+    assert shares.sums.compute_sum(session_id, selected_ids)[index].tolist() == expected.tolist()

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from peermean.crypto.sharing.commitment import Role
-from peermean.crypto.sharing.parameters import GROUP_SIZE, GROUP_THRESHOLD, ROW_COUNT
+from peermean.crypto.sharing.parameters import ROW_COUNT
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.core.timeouts import (
     DOWN_ROUND_TRIPS,
@@ -24,12 +24,13 @@ from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.entry.context import MAX_BATCH_LENGTH, EntryContext
 from peermean.protocol.entry.debouncer import MAX_HOLD_SECONDS, Debouncer
 from peermean.protocol.entry.distribution import Distributions
+from peermean.protocol.entry.expected_summands import LANE_MASK_COUNT as LANE_MASK_COUNT
+from peermean.protocol.entry.expected_summands import select_lane_masks
 from peermean.protocol.entry.frames import MAX_IDS_PER_FRAME, LaneMaskNotice, LaneMaskQuery, Signature
 from peermean.protocol.entry.header import LaneMask, verify_lane_mask_certificate
 from peermean.protocol.entry.lane_dealing import LaneDealing
 from peermean.protocol.entry.store import SharingStore
 
-LANE_MASK_COUNT = GROUP_SIZE - GROUP_THRESHOLD + 1
 TURN_ROUND_TRIPS = STALL_ROUND_TRIPS
 """Between the starts of two further dealers."""
 QUERIED_HOLDER_COUNT = 2
@@ -80,12 +81,8 @@ class LaneMasks:
 
     def find_selection(self, session_id: bytes, shard_index: int) -> tuple[LaneMask, ...] | None:
         """Return the lane masks of three members of one group, if this holder knows as many."""
-        masks = self._masks.get((session_id, shard_index), {})
-        for group in self._context.roster.shard_assignment.shards[shard_index].groups:
-            selection = tuple(masks[member] for member in group if member in masks)
-            if len(selection) >= LANE_MASK_COUNT:
-                return selection[:LANE_MASK_COUNT]
-        return None
+        groups = self._context.roster.shard_assignment.shards[shard_index].groups
+        return select_lane_masks(groups, self._masks.get((session_id, shard_index), {}))
 
     def open_session(self, session_id: bytes) -> None:
         clock = self._services.clock

@@ -1,6 +1,6 @@
 """A holder's sums of the shares that it has stored, so that a manifest needs no pass over the disk.
 
-A manifest selects nearly all stored sharings. Its sum is then the running sum, corrected by the few that
+A running sum has the sharings that a manifest will probably select. It is then corrected by the few that
 differ. The running sums are only a cache in memory: none is ever sent, and a restart builds them again.
 """
 
@@ -43,6 +43,16 @@ class RunningSums:
             for index, share in shares.items():
                 accumulate_share(running.shares[index], share, -1 if sharing_id.role is Role.MASK else 1)
             running.sharing_ids.add(sharing_id)
+
+    def remove_shares(self, session_id: bytes, shard_index: int, sharing_id: SharingId) -> None:
+        """Undo `add_shares`, unless the shares have become unreadable."""
+        running = self._sums[session_id].get((shard_index, sharing_id.role is Role.UNPACKED_LANE_MASK))
+        if running is None or sharing_id not in running.sharing_ids:
+            return
+        if shares := self._read_shares(session_id, sharing_id):
+            for index, share in shares.items():
+                accumulate_share(running.shares[index], share, 1 if sharing_id.role is Role.MASK else -1)
+            running.sharing_ids.remove(sharing_id)
 
     def delete_session(self, session_id: bytes) -> None:
         self._sums.pop(session_id, None)

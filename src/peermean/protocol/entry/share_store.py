@@ -16,10 +16,10 @@ from peermean.crypto.sharing.fingerprints import Sharing
 from peermean.crypto.sharing.offsets import Offset
 from peermean.membership.roster import Roster
 from peermean.protocol.core.host import Host
+from peermean.protocol.entry.expected_summands import ExpectedSummands, SharingOrigin
 from peermean.protocol.entry.header import Header, SharingId
-from peermean.protocol.entry.running_sums import RunningSums
+from peermean.protocol.entry.running_sums import RunningSums, Shares
 from peermean.protocol.entry.store import SharingStore
-from peermean.protocol.register.versions import Version
 
 _ELEMENT_TYPE = np.dtype("<u4")
 
@@ -63,15 +63,6 @@ class ShareSource(NamedTuple):
     """Those whose committed share is false, and is not recovered yet."""
 
 
-class SharingOrigin(NamedTuple):
-    """What the repair needs of a stored sharing's header."""
-
-    version: Version
-    owner: int
-    shard_index: int
-    verifier_shard_index: int
-
-
 class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
     """`has_part` is also true for a false share, for which `read_shares` returns None until its recovery."""
 
@@ -79,6 +70,7 @@ class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
         self.sums = RunningSums(self.read_shares)
         self.origins: dict[SharingId, SharingOrigin] = {}
         self._roster = roster
+        self._expected = ExpectedSummands(roster, self.origins)
         self._false_ids: dict[bytes, set[SharingId]] = {}
         super().__init__(host, "shares", ShareRecord, dict[int, SharePart])
 
@@ -124,6 +116,7 @@ class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
     def delete_session(self, session_id: bytes) -> None:
         super().delete_session(session_id)
         self.sums.delete_session(session_id)
+        self._expected.delete_session(session_id)
         self._false_ids.pop(session_id, None)
 
     def write_recovered_share(
@@ -146,11 +139,20 @@ class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
         )
         for session_id, part in parts.items():
             if shares := _decode_shares(part):
-                self.sums.add_shares(session_id, shard_index, sharing_id, shares)
+                self._update_sums(session_id, sharing_id, shares)
                 if session_id in self._false_ids:
                     self._false_ids[session_id].discard(sharing_id)
             else:
                 self._false_ids.setdefault(session_id, set()).add(sharing_id)
+
+    def _update_sums(self, session_id: bytes, sharing_id: SharingId, shares: Shares) -> None:
+        shard_index = self.origins[sharing_id].shard_index
+        added_ids, removed_ids = self._expected.add_sharing(session_id, sharing_id)
+        for added_id in added_ids:
+            if added := shares if added_id == sharing_id else self.read_shares(session_id, added_id):
+                self.sums.add_shares(session_id, shard_index, added_id, added)
+        for removed_id in removed_ids:
+            self.sums.remove_shares(session_id, shard_index, removed_id)
 
     def _delete_value(self, sharing_id: SharingId) -> None:
         super()._delete_value(sharing_id)

@@ -1,0 +1,71 @@
+"""Which stored sharings a session's manifest will probably select, so that the running sums follow early.
+
+A wrong guess costs only a read after the manifest.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple, TypeVar
+
+from peermean.crypto.sharing.commitment import Role
+from peermean.crypto.sharing.parameters import GROUP_SIZE, GROUP_THRESHOLD
+from peermean.membership.roster import Roster
+from peermean.membership.shards import Group
+from peermean.protocol.entry.header import SharingId
+from peermean.protocol.register.versions import Version
+
+LANE_MASK_COUNT = GROUP_SIZE - GROUP_THRESHOLD + 1
+
+_Mask = TypeVar("_Mask")
+
+
+class SharingOrigin(NamedTuple):
+    """What the sums and the repair need of a stored sharing's header."""
+
+    version: Version
+    owner: int
+    shard_index: int
+    verifier_shard_index: int
+
+
+def select_lane_masks(groups: Iterable[Group], masks: Mapping[int, _Mask]) -> tuple[_Mask, ...] | None:
+    """Return the first three of `masks`, which are by dealer, of the first group that has as many."""
+    for group in groups:
+        selection = tuple(masks[member] for member in group if member in masks)
+        if len(selection) >= LANE_MASK_COUNT:
+            return selection[:LANE_MASK_COUNT]
+    return None
+
+
+class ExpectedSummands:
+    """Expects each owner's highest version, and the lane masks that a proposer with all of them selects."""
+
+    def __init__(self, roster: Roster, origins: Mapping[SharingId, SharingOrigin]) -> None:
+        self._shards = roster.shard_assignment.shards
+        self._origins = origins
+        self._sharings: defaultdict[bytes, defaultdict[tuple[Role, int], dict[int, SharingId]]]
+        self._sharings = defaultdict(lambda: defaultdict(dict))
+        """By session, then by role and certifying shard, and then by owner."""
+
+    def add_sharing(
+        self, session_id: bytes, sharing_id: SharingId
+    ) -> tuple[list[SharingId], list[SharingId]]:
+        """Return the sharings that become expected, and those that cease to be."""
+        version, owner, _, shard_index = self._origins[sharing_id]
+        sharings = self._sharings[session_id][sharing_id.role, shard_index]
+        earlier_id = sharings.get(owner)
+        if earlier_id and self._origins[earlier_id].version >= version:
+            return [], []
+        if sharing_id.role in (Role.INPUT, Role.MASK):
+            sharings[owner] = sharing_id
+            return [sharing_id], [earlier_id] if earlier_id else []
+        before = self._select_lane_masks(shard_index, sharings)
+        sharings[owner] = sharing_id
+        after = self._select_lane_masks(shard_index, sharings)
+        return sorted(after - before), sorted(before - after)
+
+    def delete_session(self, session_id: bytes) -> None:
+        self._sharings.pop(session_id, None)
+
+    def _select_lane_masks(self, shard_index: int, sharings: dict[int, SharingId]) -> set[SharingId]:
+        return set(select_lane_masks(self._shards[shard_index].groups, sharings) or sharings.values())
