@@ -1,5 +1,6 @@
 """One holder's registers of one session, in memory, and the rules by which it accepts a version."""
 
+from collections.abc import Iterable
 from enum import IntEnum
 
 from peermean.protocol.register.budget import ByteBudget
@@ -57,6 +58,10 @@ class SessionRegisters:
 
     def get_registered(self, member: int) -> Version:
         return self._registered.get(member, NO_VERSION)
+
+    def list_registered(self) -> Iterable[tuple[int, Version]]:
+        """Return each member with a registered version, and that version."""
+        return self._registered.items()
 
     def list_certified(self, member: int) -> list[Version]:
         """Return the versions of `member` whose entries this holder has verified and stored."""

@@ -34,11 +34,13 @@ class Inventory:
         self._masks: dict[bytes, defaultdict[int, _Versions]] = {}
         """The masks and lane masks, by session and held shard."""
         self._compared_holders: dict[FetchKey, set[int]] = {}
+        self._served_digests: defaultdict[int, set[tuple[Role, bytes]]] = defaultdict(set)
+        """Per peer, the items that it gets in the current job. A fetched entry serves all its sessions."""
         provider = Provider(
             list[SharingReference],
             self._serve_differences,
             self._consume_differences,
-            lambda key: b"".join(map(_compute_bucket_digest, self._list_buckets(key))),
+            lambda key: b"".join(_compute_bucket_digests(self._list_versions(key))),
             cost_bytes=BUCKET_COUNT * LOOKUP_COST_BYTES,
         )
         exchange.add_provider(Kind.INVENTORY, provider)
@@ -80,45 +82,50 @@ class Inventory:
                 versions = self._masks[session_id][shard_index]
                 versions[key] = max(version, versions.get(key, NO_VERSION))
 
-    def _list_buckets(self, key: FetchKey) -> list[list[SharingReference]]:
+    def _list_versions(self, key: FetchKey) -> _Versions:
         registers = self._entry.registers.holders[key.shard_index].get_registers(key.session_id)
-        versions = self._masks[key.session_id][key.shard_index] | {
-            (Role.INPUT, key.shard_index, member): registers.get_registered(member)
-            for member in registers.retained
+        role, shard_index = Role.INPUT, key.shard_index
+        return self._masks[key.session_id][shard_index] | {
+            (role, shard_index, member): version for member, version in registers.list_registered()
         }
-        buckets: list[list[SharingReference]] = [[] for _ in range(BUCKET_COUNT)]
-        for (role, shard_index, dealer), version in sorted(versions.items()):
-            if version != NO_VERSION:
-                owner = dealer if role in (Role.INPUT, Role.MASK) else 0
-                reference = SharingReference(SharingId(version.digest, role), shard_index, owner)
-                buckets[dealer % BUCKET_COUNT].append(reference)
-        return buckets
 
     def _serve_differences(self, peer: int, key: FetchKey, digests: bytes) -> list[SharingReference] | None:
         is_held = key.shard_index in self._entry.registers.holders
         if not is_held or not self._exchange.is_holder(peer, key.shard_index):
             return None
-        references = []
-        for index, bucket in enumerate(self._list_buckets(key)):
-            if not digests.startswith(_compute_bucket_digest(bucket), index * BUCKET_DIGEST_SIZE):
-                references += bucket
+        if not self._served_digests:
+            self._entry.services.host.call_later(0.0, self._served_digests.clear)
+        versions, served, references = self._list_versions(key), self._served_digests[peer], []
+        is_equal = [
+            digests.startswith(digest, index * BUCKET_DIGEST_SIZE)
+            for index, digest in enumerate(_compute_bucket_digests(versions))
+        ]
+        for (role, shard_index, dealer), version in versions.items():
+            if not is_equal[dealer % BUCKET_COUNT] and (role, version.digest) not in served:
+                served.add((role, version.digest))
+                owner = dealer if role in (Role.INPUT, Role.MASK) else 0
+                references.append(SharingReference(SharingId(version.digest, role), shard_index, owner))
         return references
 
     def _consume_differences(self, peer: int, key: FetchKey, references: list[SharingReference]) -> bool:
         shard_count = len(self._roster.shard_assignment.shards)
         if len(references) > self._roster.total_member_count + (shard_count + 1) * SHARE_COUNT:
             raise ProtocolViolationError(f"an inventory has {len(references)} items, more than a shard holds")
-        known = {reference for bucket in self._list_buckets(key) for reference in bucket}
+        versions = self._list_versions(key) if references else {}
+        known_ids = {(version.digest, role) for (role, _, _), version in versions.items()}
         for reference in references:
             digest = reference.sharing_id.version_digest
             if reference.shard_index not in range(shard_count) or len(digest) != DIGEST_SIZE:
                 raise ProtocolViolationError("an inventory item has an invalid shard_index or digest")
-            if reference not in known:
+            if reference.sharing_id not in known_ids:
                 sources = [peer] if self._exchange.is_holder(peer, reference.shard_index) else []
                 self._shares.fetch_share(key.session_id, reference, sources)
         self._compared_holders[key].add(peer)
         return len(self._compared_holders[key]) >= COMPARED_HOLDER_COUNT
 
 
-def _compute_bucket_digest(bucket: list[SharingReference]) -> bytes:
-    return compute_digest("repair inventory", bucket)[:BUCKET_DIGEST_SIZE]
+def _compute_bucket_digests(versions: _Versions) -> list[bytes]:
+    buckets: list[list[bytes]] = [[] for _ in range(BUCKET_COUNT)]
+    for (_, _, dealer), version in versions.items():
+        buckets[dealer % BUCKET_COUNT].append(version.digest)
+    return [compute_digest("repair inventory", sorted(bucket))[:BUCKET_DIGEST_SIZE] for bucket in buckets]

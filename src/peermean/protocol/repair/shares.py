@@ -161,6 +161,8 @@ class ShareRepair:
         if entry.signed.version.digest != key.digest:
             raise ProtocolViolationError("the entry does not have the requested digest")
         self.adopt_entry(key.shard_index, entry)
+        for session_id in entry.signed.session_ids:
+            self._exchange.fetcher.cancel_key(key._replace(session_id=session_id))
         return True
 
     def _find_lane_mask(self, key: FetchKey) -> LaneMask | None:
