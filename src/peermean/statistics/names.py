@@ -2,6 +2,7 @@
 
 import re
 import unicodedata
+from functools import lru_cache
 
 _SEPARATORS = re.compile(r"[\s,/>\u2010-\u2015\u2192\u2212\u2794\u27f6-]+")
 _INVISIBLE = re.compile(r"[\u00ad\u200b-\u200f\u2060\ufeff]")
@@ -16,6 +17,7 @@ def normalize_name(name: str) -> str:
     return _LEADING_ZEROS.sub("", _SEPARATORS.sub(" ", text).lstrip("' ").rstrip())
 
 
+@lru_cache(maxsize=1024)
 def normalize_session_name(topic: str, period: str) -> str:
     """A normalized name has no slash, so different pairs give different strings."""
     return f"{normalize_name(topic)}/{normalize_name(period)}"

@@ -52,7 +52,13 @@ VERIFICATION_INTERVAL_SECONDS = 7 * 86_400
 VERIFICATION_MIN_UPTIME_SECONDS = 600
 
 _VERIFICATION_TIME_KEY = "node/archive-verified-at"
-_SHARED_PREFIXES = (LOCK_PREFIX, "node/checked-files/", "node/approved-terms/", "webhook/")
+_SHARED_PREFIXES = (
+    LOCK_PREFIX,
+    "node/checked-files/",
+    "node/approved-terms/",
+    "node/withdrawn-periods/",
+    "webhook/",
+)
 _ROSTER_PREFIXES = ("submission/", "announced-spec/", "period/", "result-count/", "counted-versions/list/")
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 

@@ -56,8 +56,8 @@ class ConsentStore(FirstRangeStore):
         if latest_id != session_id.encode():
             self._store.write(prefix + _PREVIOUS_SESSION_NAME, latest_id or session_id.encode())
             self._store.write(prefix + _LATEST_SESSION_NAME, session_id.encode())
-        if self._find_withdrawal(spec):
-            self._store.write(_get_withdrawal_key(spec), _REVOKED)
+        # Only a scan of the sessions could tell whether a release before 0.4.0 has recorded a withdrawal.
+        self._store.write(_get_withdrawal_key(spec), _REVOKED)
 
     def record_withdrawal(self, session_id: str, spec: SessionSpec) -> None:
         self._store.write(_get_withdrawal_key(spec), session_id.encode())

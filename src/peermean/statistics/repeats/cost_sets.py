@@ -128,12 +128,7 @@ def _join_costs(
 ) -> Iterator[NDArray[np.int64]]:
     """For each set that `submitted` repeats under any names, yield rows and indexes like `_join_lanes`."""
     costs, stops = submitted["cost"], np.cumsum(sizes)
-    table = np.zeros(_COST_TABLE_SIZE, np.bool_)
-    table[costs[costs != np.float32(_UNKNOWN_COST)].view(np.uint32) % _COST_TABLE_SIZE] = True
-    candidates = np.flatnonzero(table[records["cost"].view(np.uint32) % _COST_TABLE_SIZE])
-    candidate_counts = np.diff(candidates.searchsorted(stops), prepend=0)
-    min_counts = MIN_RENAMED_SHARE * np.minimum(sizes, len(np.unique(costs)))
-    for row in np.flatnonzero(candidate_counts >= np.maximum(min_counts, 1)).tolist():
+    for row in _list_candidate_rows(submitted, records, sizes, len(np.unique(costs))).tolist():
         start = stops[row] - sizes[row]
         indexes, lanes = _pair_equal_costs(records["cost"][start : stops[row]], costs)
         yield np.column_stack([np.full(len(lanes), row), start + indexes, lanes])
@@ -250,3 +245,28 @@ def _join_lanes(
         if shared_count < MIN_CLOSE_LANE_COUNT or 2 * close_count >= shared_count:
             pair_count += shared_count
     return pairs[:pair_count], shared_counts, close_counts
+
+
+@compile_kernel(*[numba.from_dtype(RECORD_TYPE)[::1]] * 2, numba.int64[::1], numba.int64)
+def _list_candidate_rows(
+    submitted: Records, records: Records, sizes: NDArray[np.int64], distinct_count: int
+) -> NDArray[np.int64]:
+    """Return the rows of the sets in which enough costs have the hash of a submitted cost."""
+    table = np.zeros(_COST_TABLE_SIZE // 8 + 1, np.uint8)
+    for cost in submitted["cost"]:
+        if cost != np.float32(_UNKNOWN_COST):
+            slot = np.float32(cost).view(np.uint32) % _COST_TABLE_SIZE
+            table[slot >> 3] |= 1 << (slot & 7)
+    costs, rows, row_count, stop = records["cost"], np.empty(len(sizes), np.int64), 0, 0
+    for row, size in enumerate(sizes):
+        stop += size
+        allowed_miss_count = size - math.ceil(max(MIN_RENAMED_SHARE * min(size, distinct_count), 1))
+        for index in range(stop - size, stop):
+            slot = np.float32(costs[index]).view(np.uint32) % _COST_TABLE_SIZE
+            allowed_miss_count -= 1 - (table[slot >> 3] >> (slot & 7) & 1)
+            if allowed_miss_count < 0:
+                break
+        if allowed_miss_count >= 0:
+            rows[row_count] = row
+            row_count += 1
+    return rows[:row_count]
