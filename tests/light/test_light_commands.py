@@ -180,10 +180,11 @@ def test_old_copy_is_noticed_and_charged_and_learns_its_input(cluster, tmp_path,
     assert OLD_COPY_WARNING not in caplog.messages
     with Client.from_config(old_file) as client:
         assert client.get_session(second_id).input_state == "committed"
+        assert client.list_sessions()[-1].input_state == "committed"
     assert OLD_COPY_WARNING in caplog.messages
-    assert submit_costs(old_file, second_id).exposure.used_count == 2
     caplog.clear()
-    submit_costs(old_file, second_id)
+    assert submit_costs(old_file, second_id).exposure.used_count == 2
+    assert "copies" in run_command("node", "exposure", "-c", old_file)
     assert OLD_COPY_WARNING not in caplog.messages
     submit_costs(config_file, second_id)
     assert OLD_COPY_WARNING in caplog.messages
@@ -270,6 +271,7 @@ def test_new_light_member_follows_the_roster_and_an_expelled_one_is_dropped(clus
     assert "runs no node" in run_command("node", "run", *config, expected_code=ExitCode.INVALID_INPUT)
     for command in (
         ("doctor",),
+        ("node", "dashboard"),
         ("member", "request", "--outbound-only"),
         ("member", "request", "--outbound-only"),
     ):

@@ -18,6 +18,7 @@ from peermean.cli.common import (
 from peermean.cli.doctor import DEFAULT_PROBE_SECONDS
 from peermean.cli.sessions import SHORT_ID_LENGTH
 from peermean.client import Client
+from peermean.errors import ForbiddenError
 
 app = typer.Typer(no_args_is_help=True, help="Run and inspect your node.")
 
@@ -121,6 +122,8 @@ def show_exposure(config_file: ConfigOption = DEFAULT_CONFIG_FILE, as_json: Json
 def print_dashboard_url(config_file: ConfigOption = DEFAULT_CONFIG_FILE) -> None:
     """Print the dashboard's URL. It contains the API token."""
     config = load_config(config_file)
+    if config.light:
+        raise ForbiddenError(f"{config_file} belongs to a light member, and the dashboard needs a node")
     print(f"{config.api_url}/#token={config.token}")
 
 

@@ -65,9 +65,9 @@ _COLUMN_DESCRIPTIONS = {
     "price_margin": "price_margin: without liars, the optimum of the members' true costs is this close in "
     "about 95% of cases.",
     "margin": "margin: without liars, the plain mean of the true costs is this close in about 95% of cases.",
-    "honest_lower": "honest_lower, honest_upper: with up to two liars on the lane, the mean of the honest "
-    "contributors' true costs is certainly between them.",
-    "liar_bound": "liar_bound: the most that two lying members can have moved the mean.",
+    "honest_lower": "honest_lower, honest_upper: with up to two liars on the lane, besides any lying light "
+    "members, the mean of the honest contributors' true costs is certainly between them.",
+    "liar_bound": "liar_bound: the most that two liars and any lying light members can have moved the mean.",
     "outside_count": "outside_count: the members whose costs were limited.",
     "influence": "influence: the most that one member can have moved the mean.",
     "lower": "lower, upper: worst-case bounds of the honest members' mean if as many members lie as the "

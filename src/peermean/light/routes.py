@@ -74,11 +74,16 @@ async def _route_request(request: httpx.Request, process: LightProcess) -> objec
         case "GET", "/v1/node":
             return _describe_member(process)
         case "GET", "/v1/sessions":
-            return await sessions.list_sessions(_parse_list_query(parameters))
+            page = await sessions.list_sessions(query := _parse_list_query(parameters))
+            if query.id_prefix:  # A command only resolves an ID in this way.
+                return page
+            return msgspec.structs.replace(page, sessions=await sessions.verify_input_states(page.sessions))
+        case "GET", "/v1/exposure":
+            return sessions.build_exposure_report()
         case "GET", "/" if float(parameters.get("wait", 0)):
             return await sessions.get_session(session_id)
         case "GET", "/":
-            return await sessions.verify_session(session_id)
+            return (await sessions.verify_input_states([await sessions.get_session(session_id)]))[0]
         case "GET", "/spec":
             spec = await sessions.get_spec(session_id)
             defaults = {name: getattr(spec, name) for name in ("decimals", "statistics", "mode")}

@@ -28,14 +28,16 @@ from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS, PROPAGATION_SECO
 from peermean.protocol.light.engine import LightEngine
 from peermean.protocol.light.proofs import AdmissionProof, decode_admission_proof
 from peermean.protocol.lineage.restrictions import create_restriction_error, find_restriction
+from peermean.protocol.register.writer import InputState
 from peermean.protocol.sessions.announcement import decode_announcement
 from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.statistics.contribution_report import ContributionReport
+from peermean.statistics.repeats.exposure_report import ExposureReport
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, remove_limits, validate_submission
 
-REGISTER_READ_SECONDS = 5.0
+REGISTER_READ_SECONDS = 3.0
 _POLL_SECONDS = 0.01
 _ADMISSION_POLL_SECONDS = 0.2
 _ANNOUNCEMENT_PREFIX = "light/announcement/"
@@ -74,23 +76,36 @@ class LightSessions:
     async def get_session(self, session_id: str) -> SessionInfo:
         return (await self._find_session(session_id)).info
 
-    async def verify_session(self, session_id: str) -> SessionInfo:
-        """Like `get_session`, but ask the holders for the input's state unless the store is sure of it."""
-        session = await self._find_session(session_id)
-        if session.info.status != "open":
-            return session.info
-        await check_state_copies(self._store, self._gateways, self._rosters.list_gateways())
-        is_known = self._store.read(COMPLETE_KEY) and session.info.input_state != "pending"
-        if is_known or (proof := await self._fetch_admission(session)) is None:
-            return session.info
-        engine, record = session.engine, session.record
-        engine.open_session(record, proof)
-        engine.entry.reader.read_register(record.session_id)
+    async def verify_input_states(self, sessions: list[SessionInfo]) -> list[SessionInfo]:
+        """Ask the holders for this member's input to each open session, unless the store is sure of it.
+
+        Nobody answers for a session that is not admitted yet. It keeps the state that the store has.
+        """
+        open_sessions = [info for info in sessions if info.status == "open"]
+        if open_sessions:
+            await check_state_copies(self._store, self._gateways, self._rosters.list_gateways())
+        engines: dict[bytes, LightEngine] = {}
+        for info in open_sessions:
+            if info.input_state == "pending" or not self._store.read(COMPLETE_KEY):
+                engine = self._process.get_engine(await self._rosters.load_version(info.roster_version))
+                engine.read_register(session_id := bytes.fromhex(info.id))
+                engines[session_id] = engine
         deadline_seconds = time.monotonic() + REGISTER_READ_SECONDS
-        while engine.get_input_status(record) == "pending" and time.monotonic() < deadline_seconds:
+        while time.monotonic() < deadline_seconds and any(
+            engine.entry.reader.get_input_state(key) is InputState.PENDING for key, engine in engines.items()
+        ):
             await asyncio.sleep(_POLL_SECONDS)
-        input_state = engine.get_input_status(record)
-        return replace(session.info, input_state=input_state, has_input=input_state != "none")
+        verified = {info.id: info for info in sessions}
+        for key, engine in engines.items():
+            if engine.entry.reader.is_register_known(key):
+                state = engine.entry.reader.get_input_state(key).value
+                verified[key.hex()] = replace(
+                    verified[key.hex()], input_state=state, has_input=state != "none"
+                )
+        return list(verified.values())
+
+    def build_exposure_report(self) -> ExposureReport:
+        return self._process.get_engine(self._rosters.latest).submissions.exposure.build_report()
 
     async def get_spec(self, session_id: str) -> SessionSpec:
         if self._store.read(_ANNOUNCEMENT_PREFIX + session_id) is None:

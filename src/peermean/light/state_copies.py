@@ -17,8 +17,8 @@ from peermean.membership.member import Member
 from peermean.membership.roster import FAULT_BOUND
 
 OLD_COPY_WARNING = (
-    "warning: another copy of this member's directory has made requests that this one lacks. Stop using the "
-    "other copy. If it is not yours, run `peermean member rotate-key --propose`."
+    "warning: another copy of this member's directory has been in use. Use only one. If the other is lost or "
+    "not yours, run `peermean member rotate-key --propose`."
 )
 _TOKEN_KEY = "light/token"
 _logger = logging.getLogger(__name__)
@@ -35,6 +35,7 @@ async def check_state_copies(store: LightStore, gateways: Gateways, members: Seq
     if foreign_count:
         store.delete_prefix(COMPLETE_KEY)
         store.delete_prefix(_TOKEN_KEY)  # With a new ID, the other copy notices this one too.
+        await record_request(store, gateways, members)
     if foreign_count > FAULT_BOUND:
         _logger.warning(OLD_COPY_WARNING)
 

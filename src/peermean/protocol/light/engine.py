@@ -152,6 +152,11 @@ class LightEngine:
         self._start_clock()
         AdmissionRequests(self.services, lambda _: True, lambda: None).request_admission(record.session_id)
 
+    def read_register(self, session_id: bytes) -> None:
+        """Ask the home shard for the latest request, which `entry.reader` then reports."""
+        self._start_clock()
+        self.entry.reader.read_register(session_id)
+
     def open_session(self, record: SessionRecord, proof: AdmissionProof) -> None:
         """Fix the session's terms. With several histories, the caller has confirmed `proof.generations`."""
         admission = verify_admission_proof(self.roster, record.session_id, proof)

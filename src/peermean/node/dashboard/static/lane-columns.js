@@ -14,9 +14,9 @@ const FULL_BAR_PERCENT = 40;
 const BOUND_DESCRIPTIONS = {
   tolerance: "The largest numerical error.",
   influence: "The most that one member can have moved the figure.",
-  liar_bound: "The most that two lying members can have moved the figure.",
-  honest_lower: "With up to two liars on the lane, the honest contributors' true mean is at least this.",
-  honest_upper: "With up to two liars on the lane, the honest contributors' true mean is at most this.",
+  liar_bound: "The most that two liars and any lying light members can have moved the figure.",
+  honest_lower: "With two liars and any lying light members, the honest members' true mean is at least this.",
+  honest_upper: "With two liars and any lying light members, the honest members' true mean is at most this.",
   lower: "The honest members' figure is at least this: a worst case, with the most liars tolerated.",
   upper: "The honest members' figure is at most this: a worst case, with the most liars tolerated.",
 };
