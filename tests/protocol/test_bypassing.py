@@ -18,7 +18,7 @@ def record_type_names(simulation):
     return type_names
 
 
-@pytest.mark.parametrize("trigger", ["Close", "CertificateNotice"])
+@pytest.mark.parametrize("trigger", ["Close", "CertificateDelivery"])
 def test_paused_coordinator_is_skipped_before_anyone_marks_it_down(trigger):
     simulation = Simulation(24, seed=1)
     session, type_names = FreightSession(simulation), record_type_names(simulation)

@@ -63,11 +63,27 @@ class LateCertificateProposer(Proposer):
         self.context.call_after_ticks(delay_ticks, lambda: Proposer.send_certificate(self, certificate))
 
 
-@pytest.mark.parametrize("proposer_class", [StallingProposer, ForgingProposer, PaddingProposer])
+@pytest.mark.parametrize("proposer_class", [StallingProposer, ForgingProposer])
 def test_cheating_leader_is_replaced(proposer_class):
     network = Network()
     network.classes[network.get_leader(0)] = proposer_class
     assert network.start().run_to_decision() == bytes([network.get_leader(1)])
+
+
+def test_padded_certificates_of_both_collectors_lock_nobody():
+    network = Network()
+    network.classes = {network.get_leader(view): PaddingProposer for view in range(2)}
+    assert network.start().run_to_decision() == bytes([network.get_leader(1)])
+
+
+@pytest.mark.parametrize(
+    "proposer_class", [PaddingProposer, CommitWithholdingProposer, LateCertificateProposer]
+)
+def test_backup_completes_the_view_of_a_leader_that_stalls_after_its_proposal(proposer_class):
+    network = Network()
+    network.classes[network.get_leader(0)] = proposer_class
+    assert network.start().run_to_decision(tick_limit=12) == bytes([network.get_leader(0)])
+    assert network.get_decision().view == 0
 
 
 def test_down_leaders_are_skipped_without_a_view_timeout():
@@ -120,7 +136,7 @@ def test_equivocating_leader_is_observed():
 
 def test_withheld_commit_fixes_the_value_even_if_every_member_restarts():
     network = Network()
-    network.classes[network.get_leader(0)] = CommitWithholdingProposer
+    network.classes = {network.get_leader(view): CommitWithholdingProposer for view in range(2)}
     network.start().run_for(30)
     for member in network.members:
         network.restart(member)
@@ -209,7 +225,7 @@ def test_voter_obeys_both_rules_across_restarts():
         action(Voter(context, "manifest"))
         context.call_when_durable(lambda: None)
         network.run_for(1)
-        return len(network.collector_messages)
+        return len({vote for _, vote in network.collector_messages})
 
     def count_prepare_votes(view, phase, *digests):
         def vote_to_prepare(voter):
@@ -240,11 +256,11 @@ def test_voter_that_lost_its_prepare_vote_neither_votes_again_nor_commits_earlie
         voter.reserve_view(1)
         network.run_for(1)
         voter.vote_to_prepare(1, Phase.PREPARE, compute_value_digest(value))
-        assert len(network.collector_messages) == 1
+        assert len({vote for _, vote in network.collector_messages}) == 1
     voter.update_lock(sign_certificate(network, [0], 0, Phase.PREPARE, b"second"))
     voter.vote_to_commit()
     network.run_for(1)
-    assert len(network.collector_messages) == 1
+    assert len({vote for _, vote in network.collector_messages}) == 1
 
 
 def test_restart_of_most_voters_costs_no_timeout():

@@ -13,7 +13,7 @@ from tests.protocol.engine.support import MEMBER, MEMBER_COUNT, MEMBERS, OTHERS,
 
 STEPS = [
     "Close",
-    "CertificateNotice",
+    "CertificateDelivery",
     "Proposal",
     "Certificate",
     SessionStage.SUMMING,

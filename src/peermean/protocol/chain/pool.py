@@ -1,11 +1,21 @@
-"""Floods certified snapshots, so that every member knows when a session is ready for a slot.
+"""Brings certified snapshots to the coordinator, and to every member if that proposes nothing.
 
-Each member can then propose the manifest, and replace a coordinator that does not. It keeps and forwards a
-certificate only if that is its first for some session and shard, so equivocation costs no memory. The pool is
-not stored. A member asks its neighbors for what it lacks, and a shard certifies again if nobody has it.
+| Frame                 | From, to                                    | When                              |
+|-----------------------|---------------------------------------------|-----------------------------------|
+| `CertificateDelivery` | Its proposer, the shard's holders           | At once                           |
+|                       | The shard's proposers, the coordinator      | At once, and to each new one      |
+| A slot's proposal     | The coordinator, everybody                  | Normally                          |
+| `CertificateNotice`   | The holders, and then each, its neighbors   | `FLOOD_ROUND_TRIPS` without that  |
+| `CertificateQuery`    | A member that still lacks one, a neighbor   | `STALL_ROUND_TRIPS` after a close |
+
+A member with a certificate of every shard could propose the manifest itself, so it replaces a coordinator
+that does not. It keeps and floods only its first certificate per session and shard, so equivocation costs no
+memory. The pool is not stored: a shard certifies again if nobody has its certificate.
 """
 
-from collections.abc import Callable, Iterable
+from collections import defaultdict
+from collections.abc import Callable, Container, Iterable, Mapping
+from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -16,12 +26,21 @@ from peermean.protocol.chain.transitions import SessionStage
 from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.core.slots import MAX_SESSION_COUNT
-from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS
+from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, STALL_ROUND_TRIPS
 from peermean.protocol.services import Services
 from peermean.protocol.snapshot.certificates import SnapshotCertificate, verify_certificate
+from peermean.protocol.snapshot.links import ProposerLinks
+
+FLOOD_ROUND_TRIPS = ANSWER_ROUND_TRIPS
+_UNCONSUMED_STAGES = SessionStage.OPEN, SessionStage.CLOSING, SessionStage.FROZEN
+
+_Shards = Mapping[bytes, Container[int]]
+"""Shard indexes by session ID."""
 
 
 class CertificateNotice(BaseFrame, tag=180, frozen=True):
+    """From a neighbor. The recipient floods it."""
+
     certificate: SnapshotCertificate
 
 
@@ -29,6 +48,12 @@ class CertificateQuery(BaseFrame, tag=181, frozen=True):
     """Asks a neighbor for its certificates of these sessions and shard indexes."""
 
     missing: Annotated[dict[bytes, frozenset[int]], msgspec.Meta(max_length=MAX_SESSION_COUNT)]
+
+
+class CertificateDelivery(BaseFrame, tag=223, frozen=True):
+    """From a holder of the certificate's shard."""
+
+    certificate: SnapshotCertificate
 
 
 class CertificatePool(Component):
@@ -43,9 +68,16 @@ class CertificatePool(Component):
         super().__init__(services)
         self._sessions = sessions
         self._on_certificate = on_certificate
-        self._shard_indexes = range(len(services.roster.shard_assignment.shards))
+        self._shards = services.roster.shard_assignment.shards
+        self._links = ProposerLinks(services)
         self._certificates: dict[bytes, dict[int, SnapshotCertificate]] = {}
         """By session and shard index."""
+        self._proposed_shards: defaultdict[bytes, set[int]] = defaultdict(set)
+        self._flooded_shards: defaultdict[bytes, set[int]] = defaultdict(set)
+        self._coordinator: int | None = None
+        self._deliveries: list[SnapshotCertificate] = []
+        """Those that this member sends to each coordinator, until their sessions are consumed."""
+        self._next_flood_round_trips = 0.0
         self._query_count = 0
         self._next_query_round_trips = 0.0
         self._answered_peers: set[int] = set()
@@ -53,14 +85,22 @@ class CertificatePool(Component):
         """Those that have had an answer, or sent an invalid certificate, in this round."""
 
     def get_frame_handlers(self) -> FrameHandlers:
-        return {CertificateNotice: self._handle_notice, CertificateQuery: self._handle_query}
+        return {
+            CertificateDelivery: self._handle_delivery,
+            CertificateNotice: self._handle_notice,
+            CertificateQuery: self._handle_query,
+        }
 
     def list_missing_shards(self, session_id: bytes) -> list[int]:
         certificates = self._certificates.get(session_id, ())
-        return [shard_index for shard_index in self._shard_indexes if shard_index not in certificates]
+        return [shard_index for shard_index in range(len(self._shards)) if shard_index not in certificates]
 
     def is_complete(self, session_id: bytes) -> bool:
-        return len(self._certificates.get(session_id, ())) == len(self._shard_indexes)
+        return len(self._certificates.get(session_id, ())) == len(self._shards)
+
+    def list_awaited_sessions(self) -> list[bytes]:
+        """Return the frozen sessions that lack a certificate."""
+        return [key for key in self._sessions.list_sessions(SessionStage.FROZEN) if not self.is_complete(key)]
 
     def list_certificates(self, session_ids: Iterable[bytes]) -> list[SnapshotCertificate]:
         """Return certificates for all shards of the complete `session_ids`. None is redundant."""
@@ -75,48 +115,111 @@ class CertificatePool(Component):
 
     def verify_certificate(self, certificate: SnapshotCertificate) -> None:
         """Raise ProtocolViolationError unless `certificate` is in the pool or valid."""
-        known = (
-            self._certificates.get(key, {}).get(certificate.shard_index) for key in certificate.snapshots
-        )
-        if certificate not in known:
+        first_id = next(iter(certificate.snapshots), b"")
+        if certificate != self._certificates.get(first_id, {}).get(certificate.shard_index):
             verify_certificate(self.services.roster, certificate)
 
-    def add_certificate(self, certificate: SnapshotCertificate, sender: int | None = None) -> None:
-        """Keep and forward the valid `certificate`, if it is new for a session."""
-        if session_ids := self._list_new_sessions(certificate):
-            for session_id in session_ids:
-                self._certificates.setdefault(session_id, {})[certificate.shard_index] = certificate
-            neighbors = (peer for peer in self._list_live_neighbors() if peer != sender)
-            self.services.multicast_frame(neighbors, CertificateNotice(certificate))
-            self._on_certificate(certificate)
+    def add_certificate(self, certificate: SnapshotCertificate) -> None:
+        """Send a `certificate` that this member has assembled to the coordinator and the shard."""
+        self._deliver_certificate(certificate)
+        holders = self._shards[certificate.shard_index].share_indexes.keys()
+        others = sorted(holders - {self.services.own_index, self._coordinator})
+        self.services.multicast_frame(others, CertificateDelivery(certificate))
+        self._keep_until_flood(certificate)
+
+    def add_proposed_certificate(self, certificate: SnapshotCertificate) -> None:
+        """Keep a verified `certificate` of a slot's proposal, which reaches everybody."""
+        for session_id in self._list_new_sessions(certificate, self._proposed_shards):
+            self._proposed_shards[session_id].add(certificate.shard_index)
+        self._keep_certificate(certificate)
+
+    def set_coordinator(self, coordinator: int, wait_round_trips: float = FLOOD_ROUND_TRIPS) -> None:
+        """`coordinator` makes the next proposal. No flood begins for `wait_round_trips`."""
+        if coordinator != self._coordinator:
+            self._coordinator, deliveries, self._deliveries = coordinator, self._deliveries, []
+            for certificate in deliveries:
+                if any(map(self._is_unconsumed, certificate.snapshots)):
+                    self._deliver_certificate(certificate)
+        self._next_flood_round_trips = self.services.clock.count_round_trips() + wait_round_trips
 
     def remove_session(self, session_id: bytes) -> None:
-        self._certificates.pop(session_id, None)
+        for shards in (self._certificates, self._proposed_shards, self._flooded_shards):
+            shards.pop(session_id, None)
 
     def handle_round(self) -> None:
         self._answered_peers.clear()
         self._muted_peers.clear()
-        round_trip_count = self.services.clock.count_round_trips()
-        session_ids = [
-            key for key in self._sessions.list_sessions(SessionStage.FROZEN) if not self.is_complete(key)
-        ]
-        if session_ids and round_trip_count < self._next_query_round_trips:
-            return
-        self._next_query_round_trips = round_trip_count + ANSWER_ROUND_TRIPS
-        if session_ids and (neighbors := self._list_live_neighbors()):
+        if self._sessions.states:
+            self._links.open_links(self._coordinator)
+        round_trip_count, session_ids = self.services.clock.count_round_trips(), self.list_awaited_sessions()
+        if not session_ids:
+            self._next_query_round_trips = round_trip_count + STALL_ROUND_TRIPS
+        elif round_trip_count >= self._next_query_round_trips and (neighbors := self._list_live_neighbors()):
+            self._next_query_round_trips = round_trip_count + ANSWER_ROUND_TRIPS
             self._query_count += 1
             start = self._query_count * MAX_SESSION_COUNT % len(session_ids)
             session_ids = (session_ids[start:] + session_ids[:start])[:MAX_SESSION_COUNT]
             query = CertificateQuery({key: frozenset(self.list_missing_shards(key)) for key in session_ids})
             self.services.send_frame(neighbors[self._query_count % len(neighbors)], query)
 
+    def _deliver_certificate(self, certificate: SnapshotCertificate) -> None:
+        self._deliveries.append(certificate)
+        if self._coordinator is not None and self._coordinator != self.services.own_index:
+            self.services.send_frame(self._coordinator, CertificateDelivery(certificate))
+
+    def _keep_certificate(self, certificate: SnapshotCertificate) -> None:
+        if session_ids := self._list_new_sessions(certificate, self._certificates):
+            for session_id in session_ids:
+                self._certificates.setdefault(session_id, {})[certificate.shard_index] = certificate
+            self._on_certificate(certificate)
+
+    def _keep_until_flood(self, certificate: SnapshotCertificate) -> None:
+        self._keep_certificate(certificate)
+        flood = partial(self._flood_if_unproposed, certificate)
+        self.services.clock.call_after_round_trips(FLOOD_ROUND_TRIPS, flood)
+
+    def _flood_if_unproposed(self, certificate: SnapshotCertificate) -> None:
+        clock = self.services.clock
+        if not any(map(self._is_unconsumed, self._list_new_sessions(certificate, self._proposed_shards))):
+            return
+        if clock.count_round_trips() < self._next_flood_round_trips:
+            clock.call_after_round_trips(1, partial(self._flood_if_unproposed, certificate))
+        else:
+            self._flood_certificate(certificate, None)
+
+    def _flood_certificate(self, certificate: SnapshotCertificate, sender: int | None) -> None:
+        if session_ids := self._list_new_sessions(certificate, self._flooded_shards):
+            self.services.counters["flooded_certificates"] += 1
+            for session_id in session_ids:
+                self._flooded_shards[session_id].add(certificate.shard_index)
+            neighbors = (peer for peer in self._list_live_neighbors() if peer != sender)
+            self.services.multicast_frame(neighbors, CertificateNotice(certificate))
+
+    def _handle_delivery(self, peer: int, delivery: CertificateDelivery) -> None:
+        certificate, shard_index = delivery.certificate, delivery.certificate.shard_index
+        if shard_index not in range(len(self._shards)) or peer not in self._shards[shard_index].share_indexes:
+            raise ProtocolViolationError(
+                f"member {peer} delivers a certificate of a shard that it does not hold"
+            )
+        if self._accept_certificate(peer, certificate, self._certificates):
+            if shard_index in self._links.proposed_shard_indexes:  # The sender may bypass the coordinator.
+                self._deliver_certificate(certificate)
+            self._keep_until_flood(certificate)
+
     def _handle_notice(self, peer: int, notice: CertificateNotice) -> None:
         self._check_neighbor(peer)
-        if peer not in self._muted_peers and self._list_new_sessions(notice.certificate):
-            self._muted_peers.add(peer)
-            self.verify_certificate(notice.certificate)
-            self._muted_peers.remove(peer)
-            self.add_certificate(notice.certificate, peer)
+        if self._accept_certificate(peer, notice.certificate, self._flooded_shards):
+            self._flood_certificate(notice.certificate, peer)
+            self._keep_certificate(notice.certificate)
+
+    def _accept_certificate(self, peer: int, certificate: SnapshotCertificate, known: _Shards) -> bool:
+        """Return whether `certificate` is valid, and has a session for which `known` lacks its shard."""
+        if peer in self._muted_peers or not self._list_new_sessions(certificate, known):
+            return False
+        self._muted_peers.add(peer)
+        self.verify_certificate(certificate)
+        self._muted_peers.remove(peer)
+        return True
 
     def _handle_query(self, peer: int, query: CertificateQuery) -> None:
         self._check_neighbor(peer)
@@ -138,14 +241,23 @@ class CertificatePool(Component):
                 f"member {peer} exchanges snapshot certificates but is not a neighbor"
             )
 
-    def _list_new_sessions(self, certificate: SnapshotCertificate) -> list[bytes]:
+    def _list_new_sessions(self, certificate: SnapshotCertificate, known: _Shards) -> list[bytes]:
+        """Return the running sessions of `certificate` for which `known` lacks its shard."""
         return [
             session_id
             for session_id in certificate.snapshots
-            if self._sessions.find_session(session_id) is not None
-            and certificate.shard_index in self.list_missing_shards(session_id)
+            if certificate.shard_index not in known.get(session_id, ())
+            and self._sessions.find_session(session_id) is not None
             and self._sessions.is_unfinished(session_id)
         ]
+
+    def _is_unconsumed(self, session_id: bytes) -> bool:
+        state = self._sessions.states.get(session_id)
+        return (
+            state is not None
+            and state.stage in _UNCONSUMED_STAGES
+            and self._sessions.is_unfinished(session_id)
+        )
 
     def _list_live_neighbors(self) -> list[int]:
         states = self.services.failure_detector.peers

@@ -40,6 +40,7 @@ from peermean.protocol.core.quorum import MemberMask, encode_bitmap
 from peermean.protocol.core.slots import MAX_SESSION_COUNT
 from peermean.protocol.lineage.succession import Succession
 from peermean.protocol.sessions.registry import Registry, SessionRecord
+from peermean.protocol.snapshot.certificates import decode_members
 from peermean.statistics.versions import FORMAT_VERSION
 
 ROSTER_CHANGE_ID = b"roster"
@@ -67,11 +68,12 @@ class SlotRules:
         self.admissions = {item.session_id: item for item in previous.admissions} if previous else {}
         succession = previous.succession if previous else Succession()
         self.amendments = AmendmentRules(others, registry, eligibility, self.admissions, succession)
+        self.slot_number = eligibility.slot_number
         self._consents = previous.consents if previous else ()
         self._roster = roster
         self._registry = registry
         self._sessions = sessions
-        self._pool = pool
+        self.pool = pool
         self._abstentions = abstentions
         self._counted_members = counted_members
         self._requests = requests
@@ -79,6 +81,10 @@ class SlotRules:
 
     def has_ready_session(self) -> bool:
         return any(self._iterate_ready_sessions())
+
+    def has_ready_manifest(self) -> bool:
+        records = filter(None, map(self._registry.unfinished.get, self.admissions))
+        return any(map(self._may_open, records))
 
     def list_ready_sessions(self) -> list[bytes]:
         """Return the sessions that this member would admit, cancel or open now.
@@ -120,7 +126,7 @@ class SlotRules:
                 closed_ids.append(record.session_id)
             else:
                 participants.append(self._sessions.parts.create_participant(record))
-        certificates = self._pool.list_certificates(closed_ids)
+        certificates = self.pool.list_certificates(closed_ids)
         agenda = Agenda(tuple(participants), tuple(cancellations), tuple(closed_ids), tuple(certificates))
         items = self.amendments.build_items(agenda, other_records, ROSTER_CHANGE_ID in ready_ids, is_retry)
         requests = filter(None, (self._requests.requests.get(item.session_id) for item in participants))
@@ -170,7 +176,7 @@ class SlotRules:
         admissions += [
             Admission(
                 item,
-                self._eligibility.slot_number,
+                self.slot_number,
                 FORMAT_VERSION,
                 item.session_id in agenda.exempt_ids,
                 requesters.get(item.session_id),
@@ -264,7 +270,7 @@ class SlotRules:
         return due_records
 
     def _may_open(self, record: SessionRecord) -> bool:
-        return self._pool.is_complete(record.session_id) and self._find_counted_mask(record) is not None
+        return self.pool.is_complete(record.session_id) and self._find_counted_mask(record) is not None
 
     def _is_lost(self, session_id: bytes) -> bool:
         admission = self.admissions.get(session_id)
@@ -300,7 +306,7 @@ class SlotRules:
         for request in agenda.requests:
             request.verify(self._roster)
         for certificate in agenda.certificates:
-            self._pool.verify_certificate(certificate)
+            self.pool.verify_certificate(certificate)
 
     def _may_admit(self, participant: Participant) -> bool:
         record = self._eligibility.find_pending_record(participant.session_id)
@@ -328,13 +334,14 @@ class SlotRules:
             period_digest = record.compute_period_digest()
             was_counted = period_masks.setdefault(period_digest, earlier_mask)
             was_counted |= earlier_mask  # Each session has its own deferrals.
-            has_input, allows_repeat = self._merge_snapshots(agenda, session_id)
+            certificates = agenda.select_certificates(session_id)
+            has_input, allows_repeat = decode_members(self._roster, session_id, certificates)
             allows_repeat &= terms.is_exact
             dropped = has_input & ((was_counted & ~allows_repeat) | is_expelled)
             counted = has_input & ~dropped
             # Light members are cheap to add, so an organizer could isolate one honest input with them.
             count, dropped_count = (
-                int(mask[: self._roster.member_count].sum()) for mask in (counted, dropped)
+                int(np.count_nonzero(mask[: self._roster.member_count])) for mask in (counted, dropped)
             )
             if count < terms.min_input_count:
                 refusals[session_id] = _describe_shortfall(count, terms.min_input_count, dropped_count)
@@ -343,21 +350,13 @@ class SlotRules:
             else:
                 was_counted |= counted & ~allows_repeat
                 if allows_repeat.any():
-                    slot_number = self._eligibility.slot_number
+                    slot_number = self.slot_number
                     consents.append(
                         RepeatConsent(session_id, period_digest, slot_number, encode_bitmap(allows_repeat))
                     )
                 bitmaps = encode_bitmap(counted), encode_bitmap(dropped)
                 openings.append(Opening(self.admissions[session_id], *bitmaps, terms.needs_price_agreement))
         return openings, refusals, consents
-
-    def _merge_snapshots(self, agenda: Agenda, session_id: bytes) -> tuple[MemberMask, MemberMask]:
-        """Return the members with an input, and those whose input allows a repeat."""
-        masks = [
-            item.decode_members(self._roster, session_id) for item in agenda.select_certificates(session_id)
-        ]
-        has_input, allows_repeat = np.logical_or.reduce(masks)
-        return has_input, allows_repeat
 
 
 def _describe_shortfall(input_count: int, min_input_count: int, dropped_count: int) -> str:

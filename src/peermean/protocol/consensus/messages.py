@@ -24,6 +24,8 @@ class Certificate(Message, tag=43, frozen=True):
     quorum: QuorumCertificate
     evidence: bytes = b""
     """Empty, except in a lock that release 0.3.0 or 0.4.0 has stored."""
+    is_backup: bool = False
+    """Whether the next view's leader has collected it. It only selects the root of the broadcast."""
 
     @property
     def rank(self) -> tuple[bool, int]:

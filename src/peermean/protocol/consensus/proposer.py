@@ -1,4 +1,8 @@
-"""The leader's side of consensus: one proposal per view, then the prepare and commit certificates."""
+"""The leader's side of consensus: one proposal per view, then the prepare and commit certificates.
+
+The next view's leader, the *backup*, gets each vote too. It publishes a certificate if the leader's is late,
+so a leader that stops or stalls after its proposal costs no view.
+"""
 
 from collections.abc import Callable
 from functools import partial
@@ -16,6 +20,9 @@ from peermean.protocol.consensus.voter import Voter
 from peermean.protocol.core.quorum import QuorumCertificate
 from peermean.protocol.core.step import Context
 from peermean.protocol.delivery.collector import VoteCollector
+
+BACKUP_ROUND_TRIPS = 1
+"""From a backup's quorum of votes to its certificate."""
 
 
 class Proposer(Generic[Value]):
@@ -36,6 +43,8 @@ class Proposer(Generic[Value]):
         self.publish = publish
         self.collector = VoteCollector(context, subject.role)
         self._proposed_view = -1
+        self._collected_step = -1, False
+        """The view of the latest collection, and whether its votes commit."""
 
     def lead_view(self, view: int) -> None:
         """Start leading. After a restart in the same view, skip it: the reports and votes are lost."""
@@ -59,17 +68,26 @@ class Proposer(Generic[Value]):
         return Proposal(role, view, value, justification, context.identity.sign(statement))
 
     def send_proposal(self, proposal: Proposal) -> None:
-        """Publish `proposal` and collect its prepare votes."""
-        digest = compute_value_digest(proposal.value)
-        phase = Phase.PREPARE if proposal.justification is None else Phase.PREPARE_AGAIN
-        self._collect_votes(proposal.view, phase, digest)
         self.publish(proposal)
 
     def send_certificate(self, certificate: Certificate) -> None:
-        """Publish `certificate`, and collect the commit votes if it is a prepare certificate."""
-        if certificate.phase is not Phase.COMMIT:
-            self._collect_votes(certificate.view, Phase.COMMIT, certificate.value_digest)
         self.publish(certificate)
+
+    def collect_votes(self, view: int, phase: Phase, value_digest: bytes) -> None:
+        """Replace the collection of an earlier step, as the leader or the backup of `view`."""
+        context, role, step = self.context, self.subject.role, (view, phase is Phase.COMMIT)
+        is_backup = context.own_index != self.clock.get_leader(view)
+        if step <= self._collected_step or (
+            is_backup and context.own_index != self.clock.get_leader(view + 1)
+        ):
+            return
+
+        def certify(quorum: QuorumCertificate) -> None:
+            self.send_certificate(Certificate(role, view, phase, value_digest, quorum, is_backup=is_backup))
+
+        self._collected_step = step
+        statement = compute_vote_statement(context.consensus_id, role, view, phase, value_digest)
+        self.collector.collect_votes(statement, certify, BACKUP_ROUND_TRIPS if is_backup else 0)
 
     def _may_propose(self, view: int) -> bool:
         return self.clock.is_running and self.clock.view == view > self._proposed_view
@@ -92,12 +110,3 @@ class Proposer(Generic[Value]):
             self.send_proposal(self.sign_proposal(view, value, None))
         else:
             self.clock.request_skip(view)
-
-    def _collect_votes(self, view: int, phase: Phase, value_digest: bytes) -> None:
-        role = self.subject.role
-
-        def certify(quorum: QuorumCertificate) -> None:
-            self.send_certificate(Certificate(role, view, phase, value_digest, quorum))
-
-        statement = compute_vote_statement(self.context.consensus_id, role, view, phase, value_digest)
-        self.collector.collect_votes(statement, certify)

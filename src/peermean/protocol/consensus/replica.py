@@ -4,7 +4,7 @@ In each view the leader floods a signed proposal, collects Q prepare votes and f
 Members lock on it and send commit votes, whose certificate is the decision. `voter` has the safety rules and
 `views` the change of leaders. The rules are those of Tendermint and HotStuff-2, with these departures:
 
-- Votes go to the leader only, and are aggregated.
+- Votes go only to the leaders of their view and of the next, and are aggregated.
 - No member reports its lock to a new leader. Certificates are flooded, also after a restart, so the leader
   knows every honest member's lock once the network is timely.
 - A member forwards a certificate only when it has the value, so a neighbor can always request that from it.
@@ -51,6 +51,8 @@ class Consensus(Step, Generic[Value]):
         self.proposer = self.create_proposer()
         self.steps: tuple[Step, ...] = (self.proposer.collector, self, self.clock)
         self._on_decision = on_decision
+        self.accepted_view = -1
+        """The latest view whose proposal this member has found valid, or whose certificate it has."""
         self._is_started = False
         self._proposals: dict[int, Proposal] = {}
         self._disputed_views: set[int] = set()
@@ -170,17 +172,19 @@ class Consensus(Step, Generic[Value]):
         proposal = self._proposals.get(view)
         if proposal is None or view != self.clock.view or not self.clock.is_running:
             return
+        digest = compute_value_digest(proposal.value)
+        phase = Phase.PREPARE if proposal.justification is None else Phase.PREPARE_AGAIN
+        self.proposer.collect_votes(view, phase, digest)
         if self.voter.has_forfeited_vote(view):
             # If many members have restarted, the others follow them instead of waiting for a timeout.
             self.clock.join_view(view + 1)
             return
         self.clock.restart_timer()
-        digest = compute_value_digest(proposal.value)
         if proposal.justification is not None:
             # A justification below the lock's rank was not verified, but then the lock is the certificate.
-            self._vote_to_prepare(view, Phase.PREPARE_AGAIN, digest)
+            self._vote_to_prepare(view, phase, digest)
             return
-        on_valid = partial(self._vote_to_prepare, view, Phase.PREPARE, digest)
+        on_valid = partial(self._vote_to_prepare, view, phase, digest)
         try:
             value = self._decode_value(digest, proposal.value)
             self.subject.validate_value(value, view, self.clock.leader, on_valid)
@@ -189,6 +193,7 @@ class Consensus(Step, Generic[Value]):
 
     def _vote_to_prepare(self, view: int, phase: Phase, value_digest: bytes) -> None:
         if self.clock.is_running and view == self.clock.view:
+            self.accepted_view = view
             self.voter.vote_to_prepare(view, phase, value_digest)
 
     def _handle_certificate(self, sender: int, certificate: Certificate) -> None:
@@ -273,7 +278,7 @@ class Consensus(Step, Generic[Value]):
 
     def _act_on_lock(self, lock: CertifiedValue) -> None:
         certificate = lock.certificate
-        self.context.broadcast(certificate, self.clock.get_leader(certificate.view))
+        self.context.broadcast(certificate, self.clock.get_leader(certificate.view + certificate.is_backup))
         if not self._is_started:
             return
         if certificate.phase is Phase.COMMIT:
@@ -283,6 +288,8 @@ class Consensus(Step, Generic[Value]):
             return
         self.voter.vote_to_commit()
         self.clock.join_view(certificate.view)
+        self.accepted_view = max(certificate.view, self.accepted_view)
+        self.proposer.collect_votes(certificate.view, Phase.COMMIT, certificate.value_digest)
         if certificate.view == self.clock.view:
             self.clock.restart_timer()
 

@@ -73,6 +73,8 @@ class ViewClock(Step):
         self.role = role
         self.view = 0
         self.is_running = False
+        self.is_leader_watched = False
+        """Whether the leader's neighbors report its silence before `set_ready`, since it has no work yet."""
         self._on_view = on_view
         self._proposal_timeout_share = proposal_timeout_share
         self._backoff_factor = 1
@@ -113,7 +115,8 @@ class ViewClock(Step):
         self._is_ready = True
         if self.is_running:
             elapsed_seconds = self.context.get_monotonic_seconds() - self._started_at_seconds
-            self._preparation_seconds = min(elapsed_seconds, MAX_PREPARATION_SECONDS)
+            if not self.is_leader_watched:
+                self._preparation_seconds = min(elapsed_seconds, MAX_PREPARATION_SECONDS)
             self._announce_view()
             self._start_timer()
             self.handle_peer_change()
@@ -144,8 +147,8 @@ class ViewClock(Step):
             self._add_skip_notice(SkipNotice(self.role, view, context.own_index, signature))
 
     def list_awaited_peers(self) -> list[int]:
-        is_awaited = self.is_running and self._is_ready and self.leader in self.context.neighbors
-        return [self.leader] if is_awaited else []
+        is_awaited = (self._is_ready or self.is_leader_watched) and self.leader in self.context.neighbors
+        return [self.leader] if self.is_running and is_awaited else []
 
     def handle_peer_change(self) -> None:
         if self.is_running and not self._is_ready:

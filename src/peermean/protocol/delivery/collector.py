@@ -24,32 +24,38 @@ MAX_EARLY_VOTES = 4
 class _Tally:
     digest: bytes
     on_certificate: Callable[[QuorumCertificate], None]
+    delay_round_trips: float
     signatures: dict[int, bytes] = field(default_factory=dict)
     idle_round_trips: int = 0
     """Since the latest new vote."""
     is_evaluation_queued: bool = False
     polled_members: set[int] = field(default_factory=set)
-    invalid_voters: set[int] = field(default_factory=set)
 
 
 class VoteCollector(Step):
     """Turns the votes of `role` for one digest at a time into a certificate.
 
-    Signatures are verified in aggregate, and a member whose signature is invalid gets no second attempt.
+    Signatures are verified in aggregate, and a member whose signature is invalid is ignored from then on.
     """
 
     def __init__(self, context: Context, role: str) -> None:
         super().__init__(context)
         self.role = role
         self._tally: _Tally | None = None
+        self._invalid_voters: set[int] = set()
         self._early_votes: defaultdict[int, deque[Vote]] = defaultdict(lambda: deque(maxlen=MAX_EARLY_VOTES))
 
     def get_handlers(self) -> Handlers:
         return {Vote: self._handle_vote}
 
-    def collect_votes(self, digest: bytes, on_certificate: Callable[[QuorumCertificate], None]) -> None:
-        """Replace the current collection. `on_certificate` is called once, and never synchronously."""
-        tally = self._tally = _Tally(digest, on_certificate)
+    def collect_votes(
+        self, digest: bytes, on_certificate: Callable[[QuorumCertificate], None], delay_round_trips: float = 0
+    ) -> None:
+        """Replace the current collection. `on_certificate` is called once, and never synchronously.
+
+        The votes are aggregated `delay_round_trips` after their quorum, unless `cancel` comes first.
+        """
+        tally = self._tally = _Tally(digest, on_certificate, delay_round_trips)
         self.context.call_after_round_trips(1, partial(self._handle_round_trip, tally))
         for sender in list(self._early_votes):
             for vote in self._early_votes.pop(sender):
@@ -84,20 +90,26 @@ class VoteCollector(Step):
         if tally is None or vote.digest != tally.digest:
             if vote not in self._early_votes[sender]:
                 self._early_votes[sender].append(vote)
-        elif sender not in tally.invalid_voters and sender not in tally.signatures:
+        elif sender not in self._invalid_voters and sender not in tally.signatures:
             tally.signatures[sender], tally.idle_round_trips = vote.signature, 0
             if self._has_quorum(tally) and not tally.is_evaluation_queued:
                 tally.is_evaluation_queued = True  # One evaluation covers all votes that are already queued.
-                self.context.call_soon(partial(self._evaluate_tally, tally))
+                self._queue_evaluation(tally)
+
+    def _queue_evaluation(self, tally: _Tally) -> None:
+        context, evaluate = self.context, partial(self._evaluate_tally, tally)
+        if tally.delay_round_trips:
+            context.call_later(tally.delay_round_trips * context.get_round_trip_seconds(), evaluate)
+            tally.delay_round_trips = 0
+        else:
+            context.call_soon(evaluate)
 
     def _handle_round_trip(self, tally: _Tally) -> None:
         if tally is not self._tally:
             return
         self.context.call_after_round_trips(1, partial(self._handle_round_trip, tally))
         tally.idle_round_trips += 1
-        if self._has_quorum(tally):
-            self._evaluate_tally(tally)
-        elif tally.idle_round_trips >= STALL_ROUND_TRIPS:
+        if tally.idle_round_trips >= STALL_ROUND_TRIPS and not self._has_quorum(tally):
             for member in self.list_missing_members():
                 if member not in tally.polled_members and member != self.context.own_index:
                     tally.polled_members.add(member)
@@ -110,7 +122,7 @@ class VoteCollector(Step):
         signers, signature = self.context.roster.vote_keys.select_valid(tally.digest, tally.signatures)
         for voter in sorted(voter for voter in tally.signatures if not signers[voter]):
             del tally.signatures[voter]
-            tally.invalid_voters.add(voter)
+            self._invalid_voters.add(voter)
             self.context.record_observation(voter, "sent a vote with an invalid signature")
         if self._has_quorum(tally):
             self.cancel()

@@ -24,6 +24,8 @@ from peermean.protocol.core.frames import (
 from peermean.protocol.core.host import DeferrableFrame
 from peermean.protocol.core.step import Context, ProtocolViolationError
 from peermean.protocol.core.timeouts import SOURCE_ROUND_TRIPS
+from peermean.protocol.delivery.broadcast_tree import list_children, sort_parents
+from peermean.protocol.delivery.compression import compress_message
 from peermean.protocol.delivery.outbox import Outbox
 
 MAX_FLOODED_BYTES = 1024
@@ -49,6 +51,7 @@ class Broadcaster:
         self._digest_counts: Counter[int] = Counter()
 
     def broadcast(self, message: object, origin: int) -> None:
+        message = compress_message(message)
         body = encode(message)
         digest = blake3(body).digest()
         if digest in self._forwarded_frames:
@@ -57,11 +60,12 @@ class Broadcaster:
         self._mark_seen(digest)
         prefix = encode_gossip_prefix(context.instance_id, origin, are_children_served=False)
         self._forwarded_frames[digest] = LazyFrame(prefix, message)
-        children, is_small = self._list_children(context.own_index, origin), len(body) <= MAX_FLOODED_BYTES
+        roster, is_small = context.roster, len(body) <= MAX_FLOODED_BYTES
+        children = list_children(roster, context.own_index, origin)
         are_children_served = digest in self._digests_served_to_children
         if are_children_served:
             children = list(filter(context.is_suspected, children))
-        grandchildren = [member for child in children for member in self._list_children(child, origin)]
+        grandchildren = [member for child in children for member in list_children(roster, child, origin)]
         if len(grandchildren) * len(body) <= MAX_SHORTCUT_BYTES and (grandchildren or is_small):
             frame = prefix + body
             for member in grandchildren:
@@ -75,7 +79,7 @@ class Broadcaster:
                 self._outbox.retain(neighbor, Gossip, offer)
             elif neighbor in children and not are_children_served:
                 receivers.append(neighbor)
-            elif self._sort_parents(neighbor, origin)[1] == context.own_index:
+            elif sort_parents(roster, neighbor, origin)[1] == context.own_index:
                 self._outbox.send(
                     neighbor, Gossip, prefix + body if len(body) <= MAX_BACKUP_COPY_BYTES else offer
                 )
@@ -107,7 +111,7 @@ class Broadcaster:
             if peer not in offerers:
                 offerers.append(peer)
             return
-        parent = self._sort_parents(self._context.own_index, frame.origin)[0]
+        parent = sort_parents(self._context.roster, self._context.own_index, frame.origin)[0]
         self._missing[frame.digest] = (parent, [peer])
         if self._context.is_suspected(parent):
             self._request_message(frame.digest)
@@ -123,19 +127,6 @@ class Broadcaster:
         for digest, (expected_sender, _) in list(self._missing.items()):
             if self._context.is_suspected(expected_sender):
                 self._request_message(digest)
-
-    def _list_children(self, member: int, origin: int) -> list[int]:
-        distances = self._context.roster.get_distances(origin).data
-        return [
-            other
-            for other in self._context.roster.neighbors[member]
-            if distances[other] > distances[member] and self._sort_parents(other, origin)[0] == member
-        ]
-
-    def _sort_parents(self, member: int, origin: int) -> list[int]:
-        roster = self._context.roster
-        distances = roster.get_distances(origin).data
-        return sorted(roster.neighbors[member], key=lambda other: (distances[other], other ^ member))
 
     def _record_holder(self, peer: int, digest: bytes) -> None:
         if digest not in self._holders:

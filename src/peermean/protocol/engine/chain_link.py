@@ -7,8 +7,6 @@ overtaken and lost sessions announced again, and retires the chain after its las
 from contextlib import suppress
 from itertools import compress
 
-import numpy as np
-
 from peermean.errors import ForbiddenError, InvalidInputError, PeermeanError
 from peermean.membership.amendments import apply_decision
 from peermean.membership.decisions import RosterDecision
@@ -27,6 +25,7 @@ from peermean.protocol.engine.summarizer import Summarizer
 from peermean.protocol.entry.prekey_store import SECRET_PREFIX
 from peermean.protocol.lineage.lineage import ClosedSession, LinkedChain
 from peermean.protocol.sessions.registry import SessionRecord
+from peermean.protocol.snapshot.certificates import decode_members
 from peermean.statistics.spec import SessionSpec
 
 _OVERTAKEN_PREFIX = "overtaken/"
@@ -94,9 +93,10 @@ class ChainLink(Component):
         for session_id in filter(chain.pool.is_complete, chain.head.agreement.rules.admissions):
             record, terms = self._registry.unfinished.get(session_id), chain.sessions.find_terms(session_id)
             if record is not None and terms is not None and record.signed_cancellation is None:
-                certificates = chain.pool.list_certificates([session_id]) if terms.is_exact else []
-                masks = [item.decode_members(self._roster, session_id)[1] for item in certificates]
-                repeater_ids = compress(self._roster.member_ids, np.logical_or.reduce(masks) if masks else ())
+                _, allows_repeat = decode_members(
+                    self._roster, session_id, chain.pool.list_certificates([session_id])
+                )
+                repeater_ids = compress(self._roster.member_ids, allows_repeat & terms.is_exact)
                 sessions.append(
                     ClosedSession(session_id, record.compute_period_digest(), frozenset(repeater_ids))
                 )

@@ -19,6 +19,7 @@ from peermean.protocol.core.frames import (
     Relayed,
 )
 from peermean.protocol.core.step import Message, Step
+from peermean.protocol.delivery.compression import CompressedMessage
 from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.phases.certification import messages as certification_messages
 from peermean.protocol.phases.prices import messages as prices_messages
@@ -32,12 +33,15 @@ MAX_RESENDS_PER_PEER = 16
 
 _MESSAGE_FRAMES = (Direct, Relayed)
 _message_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
-    reduce(operator.or_, MESSAGE_TYPES)
+    reduce(operator.or_, (*MESSAGE_TYPES, CompressedMessage))
 )
 
 
 def decode_message(body: msgspec.Raw | bytes) -> Message:
-    return decode_peer_data(body, _message_decoder, "message")
+    message = decode_peer_data(body, _message_decoder, "message")
+    if isinstance(message, CompressedMessage):  # A nested one has no handler.
+        return decode_peer_data(message.decompress(), _message_decoder, "message")
+    return message
 
 
 class Endpoint:

@@ -125,6 +125,9 @@ class VoteWitnesses:
             if state.is_connected and not state.is_suspected:
                 self._unsynchronized_peers.remove(peer)
                 self._substitutes[peer].handle_link_restored(peer)
+        if not all(vote.is_witnessed for vote in self._pending_votes):
+            for neighbor in self.detectors[0].witnesses:  # Substitutes are asked once too many are suspected.
+                self._failure_detector.watch_peer(neighbor)
         self.update_votes()
 
     def update_votes(self) -> None:

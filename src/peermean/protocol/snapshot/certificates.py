@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from peermean.crypto.hashing import compute_digest
 from peermean.decoding import ProtocolViolationError
 from peermean.membership.roster import Roster
-from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap
+from peermean.protocol.core.quorum import MemberMask, encode_bitmap
 from peermean.protocol.entry.certificates import verify_group_certificate
 from peermean.protocol.register.tables import Table
 
@@ -37,17 +37,6 @@ class SnapshotCertificate(msgspec.Struct, array_like=True, frozen=True):
     snapshots: dict[bytes, SnapshotSummary]
     """By session ID."""
     signatures: bytes
-
-    def decode_members(self, roster: Roster, session_id: bytes) -> tuple[MemberMask, MemberMask]:
-        """Return which members of the roster have an input in the snapshot, and which allow a repeat."""
-        summary, (_, members) = (
-            self.snapshots[session_id],
-            _index_rows(roster)[self.shard_index][self.shard_index],
-        )
-        has_input, allows_repeat = np.zeros((2, len(roster.placements)), np.bool_)
-        has_input[members] = decode_bitmap(summary.input_bitmap, len(members))
-        allows_repeat[members] = decode_bitmap(summary.repeat_bitmap, len(members))
-        return has_input, allows_repeat
 
     def list_rows(self, roster: Roster, session_id: bytes, held_shard_index: int) -> _Indexes:
         """Return the table rows with an input that is shared to `held_shard_index`, or whose mask is."""

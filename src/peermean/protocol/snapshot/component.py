@@ -9,7 +9,7 @@ from peermean.decoding import ProtocolViolationError
 from peermean.membership.shards import LANE_MASK_SHARD_INDEX
 from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.components.session import AdmittedSession
-from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, SOURCE_ROUND_TRIPS
+from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.entry.store import apply_writes
@@ -66,7 +66,7 @@ class SnapshotComponent(Component):
             )
         self._on_certificate = on_certificate
         self._summands = SummandResolver(repair, self.lists)
-        self._batcher = ReportBatcher(services.clock, self._report_sessions)
+        self._batcher = ReportBatcher(services.clock, self._request_witnesses)
         self._sessions: dict[bytes, AdmittedSession] = {}
         self._certified_shards: dict[bytes, set[int]] = {}
         """For each open session without a manifest."""
@@ -118,14 +118,16 @@ class SnapshotComponent(Component):
     def close_sessions(self, session_ids: Iterable[bytes]) -> None:
         """Freeze and report. Call it only after a valid close, and again after each restart."""
         open_ids = sorted(self._sessions.keys() & session_ids)
+        frozen_ids: set[bytes] = set()
         for tables, _, proposer, _ in self.shards.values():
             new_ids = [session_id for session_id in open_ids if session_id not in tables.resolvers]
             apply_writes(self.services.host, tables.holder.freeze_sessions(new_ids))
             for session_id in new_ids:
                 tables.add_session(session_id)
             proposer.merge_early_reports(new_ids)
-            self._unwitnessed_ids.update(new_ids)
-        self.handle_disk_check()
+            frozen_ids.update(new_ids)
+        if frozen_ids:
+            self._batcher.add_sessions(sorted(frozen_ids))
 
     def handle_certificate(self, certificate: SnapshotCertificate) -> None:
         """Stop proposing for the sessions of a verified `certificate`, and repair their shares."""
@@ -172,25 +174,13 @@ class SnapshotComponent(Component):
             if not any(detector.is_state_lost(slot_number) for detector in witnesses.detectors)
         }
         if intact:
-            self._report_when_witnessed(list(intact), max(intact.values()))
+            witnesses.call_when_witnessed(max(intact.values()), partial(self._report_sessions, list(intact)))
+            self._active_until_round_trips = self.services.clock.count_round_trips() + DOWN_ROUND_TRIPS
+            self.services.clock.set_active(True)
 
-    def _report_when_witnessed(self, session_ids: list[bytes], slot_number: int) -> None:
-        is_witnessed = False
-
-        def report_sessions() -> None:
-            nonlocal is_witnessed
-            is_witnessed = True
-            self._batcher.add_sessions(session_ids)
-
-        def probe_witnesses() -> None:
-            """Substitutes are asked once too many neighbors are suspected, and otherwise only after 1 s."""
-            if not is_witnessed:
-                for neighbor in self.services.neighbors:
-                    self.services.failure_detector.watch_peer(neighbor)
-
-        self.services.vote_witnesses.call_when_witnessed(slot_number, report_sessions)
-        self.services.clock.call_after_round_trips(SOURCE_ROUND_TRIPS, probe_witnesses)
-        self._active_until_round_trips = self.services.clock.count_round_trips() + DOWN_ROUND_TRIPS
+    def _request_witnesses(self, session_ids: list[bytes]) -> None:
+        self._unwitnessed_ids.update(self._sessions.keys() & session_ids)
+        self.handle_disk_check()
 
     def _report_sessions(self, session_ids: list[bytes]) -> None:
         for roles in self.shards.values():

@@ -1,4 +1,4 @@
-"""Joins the sessions of a burst of closes into one report, and so into one offer and one slot."""
+"""Joins the sessions of a burst of closes into one witness round and one report, and so into one slot."""
 
 from collections.abc import Callable, Iterable
 

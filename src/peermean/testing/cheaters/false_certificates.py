@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.parameters import GROUP_THRESHOLD
-from peermean.protocol.chain.pool import CertificateNotice
+from peermean.protocol.chain.pool import CertificateDelivery, CertificateNotice
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.entry.frames import Register, Share, Signature
 from peermean.protocol.entry.header import Header, compute_certificate_statement
@@ -44,8 +44,8 @@ class CheatingEngine(InterceptingCheater):
     def alter_frame(self, peer: int, frame: BaseFrame) -> BaseFrame:
         if isinstance(frame, Signature | SnapshotSignature):
             return replace(frame, signature=frame.signature[::-1])
-        if isinstance(frame, CertificateNotice):
-            return CertificateNotice(clear_inputs(frame.certificate))
+        if isinstance(frame, CertificateDelivery | CertificateNotice):
+            return replace(frame, certificate=clear_inputs(frame.certificate))
         return frame
 
     def _forge_entry(self, header: Header) -> Entry:
