@@ -29,7 +29,7 @@ from peermean.protocol.core.slots import MAX_SESSION_COUNT
 from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, STALL_ROUND_TRIPS
 from peermean.protocol.services import Services
 from peermean.protocol.snapshot.certificates import SnapshotCertificate, verify_certificate
-from peermean.protocol.snapshot.links import ProposerLinks
+from peermean.protocol.snapshot.reporter import FIRST_PROPOSER_COUNT, list_proposers
 
 FLOOD_ROUND_TRIPS = ANSWER_ROUND_TRIPS
 _UNCONSUMED_STAGES = SessionStage.OPEN, SessionStage.CLOSING, SessionStage.FROZEN
@@ -69,7 +69,12 @@ class CertificatePool(Component):
         self._sessions = sessions
         self._on_certificate = on_certificate
         self._shards = services.roster.shard_assignment.shards
-        self._links = ProposerLinks(services)
+        self._led_shard_indexes = {
+            index
+            for index in services.roster.shard_assignment.list_held_shard_indexes(services.own_index)
+            if services.own_index in list_proposers(services.roster, index)[:FIRST_PROPOSER_COUNT]
+        }
+        """The shards of which this member is a first proposer."""
         self._certificates: dict[bytes, dict[int, SnapshotCertificate]] = {}
         """By session and shard index."""
         self._proposed_shards: defaultdict[bytes, set[int]] = defaultdict(set)
@@ -140,7 +145,11 @@ class CertificatePool(Component):
             for certificate in deliveries:
                 if any(map(self._is_unconsumed, certificate.snapshots)):
                     self._deliver_certificate(certificate)
-        self._next_flood_round_trips = self.services.clock.count_round_trips() + wait_round_trips
+        services = self.services
+        self._next_flood_round_trips = services.clock.count_round_trips() + wait_round_trips
+        is_remote = coordinator != services.own_index and services.can_reach(coordinator)
+        if is_remote and self._led_shard_indexes and self._sessions.list_sessions(*_UNCONSUMED_STAGES):
+            services.failure_detector.watch_peer(coordinator)  # The probe opens the link for a delivery.
 
     def remove_session(self, session_id: bytes) -> None:
         for shards in (self._certificates, self._proposed_shards, self._flooded_shards):
@@ -149,8 +158,6 @@ class CertificatePool(Component):
     def handle_round(self) -> None:
         self._answered_peers.clear()
         self._muted_peers.clear()
-        if self._sessions.states:
-            self._links.open_links(self._coordinator)
         round_trip_count, session_ids = self.services.clock.count_round_trips(), self.list_awaited_sessions()
         if not session_ids:
             self._next_query_round_trips = round_trip_count + STALL_ROUND_TRIPS
@@ -202,7 +209,7 @@ class CertificatePool(Component):
                 f"member {peer} delivers a certificate of a shard that it does not hold"
             )
         if self._accept_certificate(peer, certificate, self._certificates):
-            if shard_index in self._links.proposed_shard_indexes:  # The sender may bypass the coordinator.
+            if shard_index in self._led_shard_indexes:  # The sender may bypass the coordinator.
                 self._deliver_certificate(certificate)
             self._keep_until_flood(certificate)
 

@@ -1,6 +1,7 @@
 """Follows the protocol, but sends each frame just before the timeout that would replace it.
 
-An issuer delays an acknowledgement the most, and a coordinator a result.
+An issuer delays an acknowledgement the most, and a coordinator a result: it proposes only one session of a
+burst, so that the others need a second slot.
 Defense: every timeout is bounded, and no quorum needs a cheater.
 """
 
@@ -9,7 +10,8 @@ from functools import partial
 from typing import Any
 
 from peermean.crypto.sharing.commitment import Role
-from peermean.protocol.chain.agreement import PROPOSAL_TIMEOUT_SHARE
+from peermean.protocol.chain.agreement import MANIFEST_ROUND_TRIPS, PROPOSAL_TIMEOUT_SHARE
+from peermean.protocol.chain.pool import FLOOD_ROUND_TRIPS, CertificateDelivery
 from peermean.protocol.chain.values import SlotValue
 from peermean.protocol.consensus.messages import Certificate, Proposal
 from peermean.protocol.consensus.proposer import Proposer
@@ -36,6 +38,7 @@ TIMEOUT_ROUND_TRIPS: dict[type[BaseFrame], float] = {
     SnapshotReport: REQUEST_ROUND_TRIPS,
     SnapshotOffer: REQUEST_ROUND_TRIPS,
     SnapshotSignature: REQUEST_ROUND_TRIPS,
+    CertificateDelivery: REQUEST_ROUND_TRIPS,
     SummationUpdate: 1,
     SummationPayloads: 1,
 }
@@ -43,21 +46,30 @@ TIMEOUT_ROUND_TRIPS: dict[type[BaseFrame], float] = {
 
 class _Proposer(Proposer[SlotValue]):
     def send_proposal(self, proposal: Proposal) -> None:
-        self.context.call_after_round_trips(
-            DELAY_SHARE * PROPOSAL_TIMEOUT_SHARE * VIEW_ROUND_TRIPS, partial(super().send_proposal, proposal)
-        )
+        timeout = PROPOSAL_TIMEOUT_SHARE * VIEW_ROUND_TRIPS
+        if self.subject.decode_value(proposal.value).agenda.closed_ids:
+            timeout = FLOOD_ROUND_TRIPS + MANIFEST_ROUND_TRIPS
+        delay_seconds = DELAY_SHARE * timeout * self.context.get_round_trip_seconds()
+        self.context.call_later(delay_seconds, partial(super().send_proposal, proposal))
 
     def send_certificate(self, certificate: Certificate) -> None:
         delay_round_trips = DELAY_SHARE * VOTING_TIMEOUT_SHARE * VIEW_ROUND_TRIPS
         self.context.call_after_round_trips(delay_round_trips, partial(super().send_certificate, certificate))
 
 
-class _Agreement(CheatingAgreement):
+class SlowAgreement(CheatingAgreement):
     proposer_class = _Proposer
+
+    def forge_value(self, value: SlotValue) -> SlotValue | None:
+        if len(value.agenda.closed_ids) < 2:
+            return value
+        return self.rules.derive_value(
+            value.coordinator, self.rules.build_agenda(value.agenda.closed_ids[:1])
+        )
 
 
 class CheatingEngine(InterceptingCheater):
-    slot_class = create_slot_class(_Agreement)
+    slot_class = create_slot_class(SlowAgreement)
 
     def send_frame(self, peer: int, frame: BaseFrame, send: Callable[[Any], None]) -> None:
         is_issuer_evidence = isinstance(frame, frames.Certify) and frame.role is Role.MASK
