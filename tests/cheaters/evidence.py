@@ -42,12 +42,16 @@ COUNTERS = {
     "equivocating-versions": "fetched_table_row",
     "false-reports": "fetched_table",
     "stalling-leader": "entry_failed_issuers",
+    "stalling-coordinator": "flooded_certificates",
+    "censoring-coordinator": "flooded_certificates",
+    "slow": "flooded_certificates",
     "false-load": "peers_suspected",
     "request-flood": "bytes_FetchReply",
 }
 """The strategies that force a slow path, with the counter that shows it."""
 DELAYING_STRATEGIES = ("stalling-leader", "stalling-coordinator", "censoring-coordinator", "slow")
-MIN_DELAY_SECONDS = 1.0
+MIN_DELAY_SECONDS = 0.3
+MAX_DELAY_SECONDS = 1.0
 FRAUDULENT_STRATEGIES = ("false-offsets", "false-repairs")
 """Their inputs count only if they are certified before a fraud proof has spread."""
 UNCOUNTED_STRATEGIES = ("silent", *INVALID_INPUT_STRATEGIES)
@@ -101,7 +105,7 @@ def assert_attack(trial, strategy, report):
     if strategy in COUNTERS:
         assert trial.count_honest_events(COUNTERS[strategy])
     if strategy in DELAYING_STRATEGIES:
-        assert report.result_seconds > MIN_DELAY_SECONDS
+        assert MIN_DELAY_SECONDS < report.result_seconds < MAX_DELAY_SECONDS
     counted = members.intersection(trial.list_counted(list(trial.markets)[-1]))
     if strategy not in FRAUDULENT_STRATEGIES:
         assert counted == (set() if strategy in UNCOUNTED_STRATEGIES else members)

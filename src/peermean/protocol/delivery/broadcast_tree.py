@@ -29,6 +29,9 @@ def split_recipients(roster: Roster, member: int, origin: int) -> tuple[tuple[in
     neighbors = roster.neighbors[member]
     urgent = [other for other in neighbors if sort_parents(roster, other, origin)[1] == member]
     if roster.get_distances(origin)[member] % 2 == 0:
-        children = list_children(roster, member, origin)
-        urgent += children + [other for child in children for other in list_children(roster, child, origin)]
+        for child in list_children(roster, member, origin):
+            urgent.append(child)
+            for other in list_children(roster, child, origin):
+                if roster.members[other].address or roster.members[member].address:
+                    urgent.append(other)
     return tuple(dict.fromkeys(urgent)), tuple(other for other in neighbors if other not in urgent)

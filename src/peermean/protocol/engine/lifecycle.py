@@ -23,6 +23,7 @@ from peermean.protocol.core.host import DeferrableFrame
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, find_slot_number
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, MAX_LAG_SECONDS, PROPAGATION_SECONDS
+from peermean.protocol.delivery.broadcast_tree import split_recipients
 from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.delivery.uploader import Uploader
 from peermean.protocol.engine.repair import StoreRepair
@@ -336,7 +337,7 @@ class SessionLifecycle:
         else:
             record.signed_close, record.is_closed = close, True
         self.registry.save_record(record)
-        self._send_to_neighbors(encode(close), sender)
+        self._forward_close(close, record.organizer, sender)
         self.catch_up.interrupt_grouping()
         self.chain.queue_update()
         self._notify_listeners(record)
@@ -345,6 +346,14 @@ class SessionLifecycle:
         for neighbor in self._services.neighbors:
             if neighbor != skipped_neighbor:
                 self._services.host.send_frame(neighbor, frame)
+
+    def _forward_close(self, close: Close, organizer: int, sender: int | None) -> None:
+        services, frame = self._services, encode(close)
+        urgent_peers, other_neighbors = split_recipients(services.roster, services.own_index, organizer)
+        for peers, data in ((urgent_peers, frame), (other_neighbors, DeferrableFrame(frame))):
+            for peer in peers:
+                if peer != sender:
+                    services.host.send_frame(peer, data)
 
     def _finish_part(
         self, progress: SessionProgress, part: SessionPart | None, certificate: ResultCertificate

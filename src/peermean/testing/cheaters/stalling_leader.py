@@ -2,7 +2,7 @@
 
 As a coordinator, it lets the members lock on its value and withholds the commit certificate. As an issuer it
 withholds its evidence, as a snapshot's proposer its offer, and as a replica its payloads. It relays nothing.
-Defense: the next view's coordinator collects the votes too, and every other role has a timeout and a successor.
+Defense: a backup collects the votes too, and every other role has a timeout and a successor.
 """
 
 from peermean.crypto.sharing.commitment import Role
