@@ -83,8 +83,8 @@ class AgendaAgreement(Subject[SlotValue]):
             consensus.start()
             self._start_view_timers()
             self._start_proposal()
-        elif not self.rules.admissions.keys().isdisjoint(pool.list_awaited_sessions()):
-            consensus.start()
+        elif awaited_ids := self.rules.admissions.keys() & pool.list_awaited_sessions():
+            consensus.start(reserves_views=any(map(pool.expects_proposal, awaited_ids)))
         if self._pending_validation is not None:
             try:
                 self._pending_validation()

@@ -69,9 +69,12 @@ class CertificatePool(Component):
         self._sessions = sessions
         self._on_certificate = on_certificate
         self._shards = services.roster.shard_assignment.shards
+        self._held_shard_indexes = services.roster.shard_assignment.list_held_shard_indexes(
+            services.own_index
+        )
         self._led_shard_indexes = {
             index
-            for index in services.roster.shard_assignment.list_held_shard_indexes(services.own_index)
+            for index in self._held_shard_indexes
             if services.own_index in list_proposers(services.roster, index)[:FIRST_PROPOSER_COUNT]
         }
         """The shards of which this member is a first proposer."""
@@ -106,6 +109,10 @@ class CertificatePool(Component):
     def list_awaited_sessions(self) -> list[bytes]:
         """Return the frozen sessions that lack a certificate."""
         return [key for key in self._sessions.list_sessions(SessionStage.FROZEN) if not self.is_complete(key)]
+
+    def expects_proposal(self, session_id: bytes) -> bool:
+        """A holder learns from its shard that a frozen session progresses. The others can only assume it."""
+        return session_id in self._certificates or not self._held_shard_indexes
 
     def list_certificates(self, session_ids: Iterable[bytes]) -> list[SnapshotCertificate]:
         """Return certificates for all shards of the complete `session_ids`. None is redundant."""

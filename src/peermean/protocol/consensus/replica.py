@@ -53,7 +53,7 @@ class Consensus(Step, Generic[Value]):
         self._on_decision = on_decision
         self.accepted_view = -1
         """The latest view whose proposal this member has found valid, or whose certificate it has."""
-        self._is_started = False
+        self._is_started = self._reserves_views = False
         self._proposals: dict[int, Proposal] = {}
         self._disputed_views: set[int] = set()
         self._values: dict[bytes, tuple[bytes, Value]] = {}
@@ -78,8 +78,15 @@ class Consensus(Step, Generic[Value]):
             CertifiedValue: self._handle_certified_value,
         }
 
-    def start(self) -> None:
-        """Start, or continue from the stored votes and lock."""
+    def start(self, reserves_views: bool = True) -> None:
+        """Start, or continue from the stored votes and lock.
+
+        Until a call has `reserves_views`, this member only follows the views, and may lose its disk freely.
+        """
+        if reserves_views and not self._reserves_views:
+            self._reserves_views = True
+            if self.clock.is_running:
+                self.voter.reserve_view(self.clock.view)
         if self._is_started:
             return
         self._is_started = True
@@ -107,7 +114,8 @@ class Consensus(Step, Generic[Value]):
         retained = {proposal.value for proposal in self._proposals.values()}
         self._values = {digest: pair for digest, pair in self._values.items() if pair[0] in retained}
         leader = self.clock.get_leader(view)
-        self.voter.reserve_view(view)
+        if self._reserves_views:
+            self.voter.reserve_view(view)
         self.subject.handle_view(view, leader)
         if leader == self.context.own_index:
             self.proposer.lead_view(view)
@@ -172,6 +180,7 @@ class Consensus(Step, Generic[Value]):
         proposal = self._proposals.get(view)
         if proposal is None or view != self.clock.view or not self.clock.is_running:
             return
+        self.start()
         digest = compute_value_digest(proposal.value)
         phase = Phase.PREPARE if proposal.justification is None else Phase.PREPARE_AGAIN
         self.proposer.collect_votes(view, phase, digest)
