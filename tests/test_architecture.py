@@ -37,7 +37,7 @@ PURE_STANDARD_MODULES = {
     *("__future__", "copy", "graphlib"),
     *("heapq", "hmac", "itertools", "math", "operator", "re", "struct", "types", "typing", "unicodedata"),
 }
-PURE_LIBRARIES = {"blake3", "clarabel", "cryptography", "msgspec", "numba", "numpy", "scipy"}
+PURE_LIBRARIES = {"blake3", "clarabel", "cryptography", "msgspec", "numba", "numpy", "scipy", "zstandard"}
 PURE_PACKAGES = {
     "crypto",
     "decoding",
