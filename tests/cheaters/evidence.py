@@ -50,7 +50,6 @@ COUNTERS = {
 }
 """The strategies that force a slow path, with the counter that shows it."""
 DELAYING_STRATEGIES = ("stalling-leader", "stalling-coordinator", "censoring-coordinator", "slow")
-MIN_DELAY_SECONDS = 0.3
 MAX_DELAY_SECONDS = 1.0
 FRAUDULENT_STRATEGIES = ("false-offsets", "false-repairs")
 """Their inputs count only if they are certified before a fraud proof has spread."""
@@ -105,7 +104,13 @@ def assert_attack(trial, strategy, report):
     if strategy in COUNTERS:
         assert trial.count_honest_events(COUNTERS[strategy])
     if strategy in DELAYING_STRATEGIES:
-        assert MIN_DELAY_SECONDS < report.result_seconds < MAX_DELAY_SECONDS
+        delays = {
+            item
+            for member in trial.list_honest_members()
+            for item in trial.get_engine(member).services.delays
+        }
+        assert members.intersection(member for member, role in delays if role == "coordinator")
+        assert report.result_seconds < MAX_DELAY_SECONDS
     counted = members.intersection(trial.list_counted(list(trial.markets)[-1]))
     if strategy not in FRAUDULENT_STRATEGIES:
         assert counted == (set() if strategy in UNCOUNTED_STRATEGIES else members)

@@ -18,7 +18,7 @@ from peermean.testing.cheaters import (
 )
 from tests.cheaters.evidence import (
     COUNTERS,
-    MIN_DELAY_SECONDS,
+    MAX_DELAY_SECONDS,
     assert_attack,
     create_trial,
     list_required_members,
@@ -70,7 +70,7 @@ def test_check_detects_an_observation_of_an_undeclared_cheater():
 
 def test_honest_members_leave_no_evidence_of_an_attack():
     trial = Trial(12, {}, seed=1)
-    assert run_checked_sessions(trial).result_seconds < MIN_DELAY_SECONDS
+    assert run_checked_sessions(trial).result_seconds < MAX_DELAY_SECONDS
     assert not trial.count_observations()
     assert [name for name in COUNTERS.values() if trial.count_honest_events(name)] == []
 

@@ -208,6 +208,7 @@ class CertificatePool(Component):
                 self._flooded_shards[session_id].add(certificate.shard_index)
             neighbors = (peer for peer in self._list_live_neighbors() if peer != sender)
             self.services.multicast_frame(neighbors, CertificateNotice(certificate))
+            self._keep_certificate(certificate)
 
     def _handle_delivery(self, peer: int, delivery: CertificateDelivery) -> None:
         certificate, shard_index = delivery.certificate, delivery.certificate.shard_index
@@ -224,7 +225,6 @@ class CertificatePool(Component):
         self._check_neighbor(peer)
         if self._accept_certificate(peer, notice.certificate, self._flooded_shards):
             self._flood_certificate(notice.certificate, peer)
-            self._keep_certificate(notice.certificate)
 
     def _accept_certificate(self, peer: int, certificate: SnapshotCertificate, known: _Shards) -> bool:
         """Return whether `certificate` is valid, and has a session for which `known` lacks its shard."""

@@ -96,9 +96,8 @@ def summarize_snapshot(
 @lru_cache(maxsize=4)
 def _index_rows(roster: Roster) -> list[list[tuple[_Indexes, _Indexes]]]:
     """Return the table rows and their members, by home shard and by a shard that they share to."""
-    placements = [(item.home_shard_index, item.mask_shard_index) for item in roster.placements]
     shard_indexes, index = range(len(roster.shard_assignment.shards)), []
-    home_indexes, mask_indexes = np.array(placements).T
+    home_indexes, mask_indexes = roster.placements.shard_indexes
     for home_index in shard_indexes:
         members = np.flatnonzero(home_indexes == home_index)
         masks = ((mask_indexes[members] == other) | (other == home_index) for other in shard_indexes)
