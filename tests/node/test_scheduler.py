@@ -1,15 +1,20 @@
 import asyncio
 import json
+import math
 import time
 from unittest import mock
 
 from peermean.node.runtime import scheduler as scheduler_module
 from peermean.node.runtime.logs import JsonFormatter
 from peermean.node.runtime.scheduler import Scheduler
+from peermean.protocol.components.runtime import Runtime
+from peermean.protocol.core.job_queue import JobQueue
 from tests.node.test_store import open_store
 
 
 class JobList:
+    next_job_priority = 0
+
     def __init__(self, *jobs):
         self.jobs = list(jobs)
 
@@ -43,6 +48,16 @@ def test_sources_take_turns_and_each_slice_is_flushed(monkeypatch):
     ]
     run_sources(sources, lambda: events.append("|"))
     assert "".join(events) == "|ab||a||a||"
+
+
+def test_frames_of_urgent_jobs_leave_before_a_less_urgent_job(monkeypatch):
+    monkeypatch.setattr(scheduler_module, "MIN_SLICE_SECONDS", math.inf)
+    events, runtime = [], object.__new__(Runtime)
+    runtime._job_queue = JobQueue()
+    for priority, name in ((9, "history"), (0, "vote"), (0, "share"), (9, "deletion")):
+        runtime._job_queue.add_job(priority, lambda name=name: events.append(name))
+    run_sources([runtime], lambda: events.append("|"))
+    assert events == ["|", "vote", "share", "|", "history", "deletion", "|"]
 
 
 def test_failing_job_is_logged_without_its_message_and_later_jobs_run(caplog):

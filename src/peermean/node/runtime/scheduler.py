@@ -36,6 +36,10 @@ def configure_thread_switching() -> None:
 class JobSource(Protocol):
     """The part of an engine that the scheduler drives."""
 
+    @property
+    def next_job_priority(self) -> float:
+        """A lower number is more urgent. Without a job it is minus infinity."""
+
     def has_jobs(self) -> bool: ...
 
     def run_job(self) -> bool:
@@ -74,18 +78,21 @@ class Scheduler:
     def flush_overdue_output(self) -> None:
         """Release frames and commits that have waited for the loop. Never call it from within a job."""
         if self._is_scheduled and time.monotonic() - self._flushed_at_seconds >= MAX_OUTPUT_DELAY_SECONDS:
-            self._store.advance_commits()
-            self._on_slice_end()
-            self._flushed_at_seconds = time.monotonic()
+            self._flush_output()
 
     def stop(self) -> None:
         """Run no more jobs or callbacks."""
         self._is_stopped = True
 
+    def _flush_output(self) -> None:
+        self._store.advance_commits()
+        self._on_slice_end()
+        self._flushed_at_seconds = time.monotonic()
+
     def _run_slice(self) -> None:
         for source in self.sources:
             if source.has_jobs():
-                self._on_slice_end()  # Probes and forwarded frames must not wait for a long job.
+                self._flush_output()  # Replies and commits must not wait for a long job.
                 self._run_jobs()
                 break
         else:  # Most wakeups only answer a probe or forward a frame.
@@ -110,7 +117,10 @@ class Scheduler:
     def _run_round(self) -> bool:
         sources = [source for source in self.sources if source.has_jobs()]
         for source in sources:
+            priority = source.next_job_priority
             self.guard.run_job(source.run_job, expected_errors=())
+            if source.next_job_priority > priority:  # Its frames must not wait for a less urgent job.
+                self._flush_output()
         return bool(sources) and not self.guard.store.is_stopped
 
     def _record_failure(self, error: Exception) -> None:

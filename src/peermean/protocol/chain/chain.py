@@ -157,10 +157,6 @@ class Chain:
         return bool(self.head.agreement.proposed_views)
 
     @property
-    def running_instance_count(self) -> int:
-        return sum(bool(slot.runs) for slot in self.slots.values())
-
-    @property
     def unfinished_slot_number(self) -> int:
         """A holder acts under the slot of a session's admission until the outcome."""
         slots = set(self.slots.values()).difference(self._list_released_slots())

@@ -15,6 +15,7 @@ from peermean.protocol.components.component import Component, FrameHandler, Fram
 from peermean.protocol.core import frames
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
+from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, QUIET_ROUND_SECONDS
 from peermean.protocol.delivery.fragments import Fragment, Reassembler
 from peermean.protocol.delivery.relay import Relay
 from peermean.protocol.delivery.tunnel import Tunnel, Tunneled
@@ -31,6 +32,9 @@ from peermean.protocol.services import Services
 MAX_REQUESTS_PER_ROUND = 512
 """Per peer, of the frames that cause a long reply or much work."""
 OWN_FRAME_PRIORITY = -1
+UNEVENTFUL_ROUND_COUNT = round(2 * QUIET_ROUND_SECONDS / IDLE_ROUND_SECONDS)
+"""After this many idle rounds with only heartbeats, a member that has finished all work becomes quiet."""
+_HEARTBEAT_TYPES = frozenset((frames.Probe, frames.ProbeReply, frames.Inventory))
 
 
 class Runtime:
@@ -78,6 +82,7 @@ class Runtime:
             self._queue_own_frame,
             lineage or Lineage(identity, lambda _: None, [roster]),
         )
+        self._uneventful_round_count = 0
         self._request_counts: Counter[int] = Counter()
         self._request_types: set[type] = set()
         self._control_handlers: dict[type, FrameHandler] = {}
@@ -103,6 +108,11 @@ class Runtime:
     def is_active(self) -> bool:
         """Whether the clock must run short rounds."""
         return self.services.tunnel.is_active or any(component.is_active for component in self.components)
+
+    @property
+    def has_finished_all_work(self) -> bool:
+        """Whether nothing depends on the rounds until a frame or a request of the owner arrives."""
+        return False
 
     def add_components(self, *components: Component) -> None:
         """Route the frames of `components`. They get each event in the order in which they were added."""
@@ -154,6 +164,8 @@ class Runtime:
             raise failure
 
     def handle_link_loss(self, peer: int) -> None:
+        if peer in self._neighbors and not self._failure_detector.peers[peer].is_down:
+            self._record_event()
         self._failure_detector.record_link_loss(peer)
         self.reassembler.discard_fragments(peer)
         for component in self.components:
@@ -161,6 +173,10 @@ class Runtime:
         self._vote_witnesses.handle_link_loss(peer)
         if peer in self._neighbors:
             self._unsynchronized_neighbors.add(peer)
+
+    @property
+    def next_job_priority(self) -> float:
+        return self._job_queue.next_priority
 
     def has_jobs(self) -> bool:
         return self._job_queue.has_jobs()
@@ -202,6 +218,8 @@ class Runtime:
         frame: Any = self.decode_frame(data)
         if type(frame) in excluded_types:
             raise ProtocolViolationError(f"a {type(frame).__name__} frame must not be nested")
+        if self._uneventful_round_count and type(frame) not in _HEARTBEAT_TYPES:
+            self._record_event()
         handler = self._control_handlers.get(type(frame))
         if handler is not None:
             scope, is_request = (type(frame).__name__, name), type(frame) in self._request_types
@@ -240,6 +258,7 @@ class Runtime:
             self._failure_detector.record_frame(peer)
 
     def _handle_peer_change(self, peer: int) -> None:
+        self._record_event()
         state = self._failure_detector.peers[peer]
         if state.is_suspected:
             self.counters["peers_marked_down" if state.is_down else "peers_suspected"] += 1
@@ -278,7 +297,17 @@ class Runtime:
         self._request_counts.clear()
         self._notify_round()
         self._failure_detector.handle_round()
-        self._clock.set_active(self.is_active)
+        self._clock.set_active(is_active := self.is_active)
+        self._uneventful_round_count = 0 if is_active else self._uneventful_round_count + 1
+        if self._uneventful_round_count >= UNEVENTFUL_ROUND_COUNT:
+            if self.has_finished_all_work:
+                self._clock.enter_quiet_mode()
+            else:
+                self._record_event()
+
+    def _record_event(self) -> None:
+        self._uneventful_round_count = 0
+        self._clock.leave_quiet_mode()
 
 
 @cache

@@ -1,6 +1,7 @@
 """The order of work: the oldest group of sessions first, and each group's jobs in arrival order."""
 
 import heapq
+import math
 from collections import deque
 from collections.abc import Callable
 
@@ -22,6 +23,10 @@ class JobQueue:
 
     def has_jobs(self) -> bool:
         return bool(self._priorities)
+
+    @property
+    def next_priority(self) -> float:
+        return self._priorities[0] if self._priorities else -math.inf
 
     def pop_job(self) -> Callable[[], None] | None:
         if not self._priorities:

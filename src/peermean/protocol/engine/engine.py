@@ -89,8 +89,18 @@ class Engine(Runtime):
         return self.services.lineage.is_retired(self.services.roster.version)
 
     @property
-    def running_instance_count(self) -> int:
-        return self.chain.running_instance_count
+    def has_finished_all_work(self) -> bool:
+        lifecycle, services = self.lifecycle, self.services
+        is_changing_roster = (
+            self.proposals.tallies or services.lineage.candidates or self.chain.succession.seal
+        )
+        return (
+            not (lifecycle.registry.unfinished or lifecycle.outcomes.is_incomplete or is_changing_roster)
+            and services.vote_witnesses.can_vote
+            and self.chain.others.exchange.has_all_summaries
+            and self.owner.is_ready
+            and lifecycle.is_caught_up()
+        )
 
     def start(self) -> None:
         self.lifecycle.start()

@@ -28,7 +28,11 @@ from peermean.membership.roster import (
     verify_succession,
 )
 from peermean.protocol.core.frames import encode
-from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, INVENTORY_INTERVAL_SECONDS
+from peermean.protocol.core.timeouts import (
+    IDLE_ROUND_SECONDS,
+    INVENTORY_INTERVAL_SECONDS,
+    QUIET_INTERVAL_FACTOR,
+)
 from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.lineage.predecessors import PredecessorFetcher
 
@@ -113,8 +117,11 @@ class RosterExchange:
             self._request_roster()
         self._predecessors.handle_round([name for name in self._neighbor_names if name in self._statuses])
         is_due = self._round_count % STATUS_INTERVAL_ROUNDS == 1
-        for name in self._neighbor_names if is_due or self.is_stale else ():
-            self._send_status(name)
+        if is_due or self.is_stale:
+            includes_current = self._round_count % (QUIET_INTERVAL_FACTOR * STATUS_INTERVAL_ROUNDS) == 1
+            for name in self._neighbor_names:
+                if includes_current or self.is_stale or not self._is_known_current(name):
+                    self._send_status(name)
         if (
             is_due
             and self._round_count > 1
@@ -171,6 +178,12 @@ class RosterExchange:
         for candidate in lineage.candidates.values():
             for name in self._neighbor_names:
                 self._send_offer(name, candidate, is_installed=False)
+
+    def _is_known_current(self, name: str) -> bool:
+        """Return whether `name` has reported the newest version, and no later one is on offer."""
+        status, lineage = self._statuses.get(name), self._lineage
+        has_successor = lineage.candidates or self._offers or self._installed_ids
+        return status is not None and status.roster_id == lineage.latest.roster_id and not has_successor
 
     def _list_neighbor_names(self) -> list[str]:
         """A removed member keeps those of its last version, to learn keys, expulsions and its return."""
@@ -261,6 +274,8 @@ class RosterExchange:
 
     def _includes_honest_member(self, names: list[str]) -> bool:
         """Return whether more than F of `names` have a common neighbor in the newest version."""
+        if len(names) <= FAULT_BOUND:
+            return False
         roster = self._lineage.latest
         indexes = (index for index in map(roster.find_index, names) if index is not None)
         counts = Counter(neighbor for index in indexes for neighbor in roster.neighbors[index])

@@ -23,6 +23,7 @@ from peermean.protocol.core.timeouts import (
     MAX_ROUND_TRIP_SECONDS,
     MIN_ROUND_TRIP_SECONDS,
     PEAK_HALF_LIFE_SECONDS,
+    QUIET_ROUND_SECONDS,
     TOLERATED_LATENESS_SECONDS,
 )
 
@@ -66,6 +67,8 @@ class Clock:
         self._timers: list[tuple[float, int, Callback]] = []
         self._timer_order = itertools.count()
         self._is_active = False
+        self.is_quiet = False
+        """Whether rounds last `QUIET_ROUND_SECONDS`, from `enter_quiet_mode` until `leave_quiet_mode`."""
 
     @property
     def is_resuming(self) -> bool:
@@ -91,6 +94,15 @@ class Clock:
         """Run short rounds while sessions are running or being fetched, and long ones otherwise."""
         was_active, self._is_active = self._is_active, is_active
         if is_active and not was_active:
+            self.is_quiet = False
+            self._schedule_round(MIN_ROUND_TRIP_SECONDS)
+
+    def enter_quiet_mode(self) -> None:
+        self.is_quiet = not (self._is_active or self._timers)
+
+    def leave_quiet_mode(self) -> None:
+        if self.is_quiet:
+            self.is_quiet = False
             self._schedule_round(MIN_ROUND_TRIP_SECONDS)
 
     def get_seconds(self) -> float:
@@ -182,7 +194,8 @@ class Clock:
     def _complete_round(self) -> None:
         self._completed_round_trips = self.count_round_trips()
         now_seconds = self._round_started_at_seconds = self.get_seconds()
-        self._schedule_round(MIN_ROUND_TRIP_SECONDS if self._is_active else IDLE_ROUND_SECONDS)
+        inactive_seconds = QUIET_ROUND_SECONDS if self.is_quiet else IDLE_ROUND_SECONDS
+        self._schedule_round(MIN_ROUND_TRIP_SECONDS if self._is_active else inactive_seconds)
         answer_times = sorted(peak.get_seconds(now_seconds) for peak in self._answer_peaks.values())
         seconds = max(
             ANSWER_MARGIN_FACTOR * answer_times[-FAULT_BOUND - 1], self._own_peak.get_seconds(now_seconds)

@@ -17,6 +17,7 @@ from peermean.protocol.core.timeouts import (
     IDLE_ROUND_SECONDS,
     MIN_ROUND_TRIP_SECONDS,
     PROBE_INTERVAL_SECONDS,
+    QUIET_INTERVAL_FACTOR,
     TOLERATED_LATENESS_SECONDS,
 )
 from peermean.protocol.liveness.clock import Clock
@@ -56,6 +57,11 @@ class FailureDetector:
         incarnation = host.generate_random_bytes(INCARNATION_SIZE)
         self._probe, self._reply = encode(Probe(incarnation)), encode(ProbeReply(incarnation))
 
+    @property
+    def _interval_seconds(self) -> float:
+        """Between the probes of a silent neighbor that nobody waits for."""
+        return PROBE_INTERVAL_SECONDS * (QUIET_INTERVAL_FACTOR if self._clock.is_quiet else 1)
+
     def list_down_neighbors(self) -> list[int]:
         return [peer for peer, state in self._neighbors.items() if state.is_down]
 
@@ -94,7 +100,7 @@ class FailureDetector:
             # The peer's probes make this member's unnecessary, except to measure the round trip.
             if (
                 peer in self._neighbors
-                and now_seconds - state.measured_at_seconds > 2 * PROBE_INTERVAL_SECONDS
+                and now_seconds - state.measured_at_seconds > 2 * self._interval_seconds
             ):
                 self._send_probe(peer, state, now_seconds)
         elif state.probed_at_seconds is not None:
@@ -134,7 +140,7 @@ class FailureDetector:
         return silent_seconds >= self._clock.round_trip_seconds and (
             (state.watched_at_seconds >= state.heard_at_seconds and silent_seconds >= interval_seconds)
             or not state.is_connected
-            or (peer in self._neighbors and silent_seconds >= PROBE_INTERVAL_SECONDS)
+            or (peer in self._neighbors and silent_seconds >= self._interval_seconds)
         )
 
     def _send_probe(self, peer: int, state: PeerState, now_seconds: float) -> None:

@@ -36,6 +36,7 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import (
     GROUPED_INVENTORY_INTERVAL_SECONDS,
     INVENTORY_INTERVAL_SECONDS,
+    QUIET_INTERVAL_FACTOR,
     REQUEST_ROUND_TRIPS,
 )
 from peermean.protocol.delivery.downloader import Downloader
@@ -185,7 +186,8 @@ class CatchUp:
                 item.open_ids + item.closed_ids + item.forked_ids for item in self._peer_inventories.values()
             )
             self._rejected_ids &= set[bytes]().union(*id_lists)
-        if self._host.get_monotonic_seconds() - self._inventory_sent_at_seconds > INVENTORY_INTERVAL_SECONDS:
+        interval_seconds = INVENTORY_INTERVAL_SECONDS * (QUIET_INTERVAL_FACTOR if self._clock.is_quiet else 1)
+        if self._host.get_monotonic_seconds() - self._inventory_sent_at_seconds > interval_seconds:
             self.publish_inventory()
 
     def handle_link_loss(self, peer: int) -> None:
