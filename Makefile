@@ -19,8 +19,10 @@ lint: .venv/installed
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 
-# Fills numba's cache once. Otherwise every pytest worker compiles the same kernels.
+# Fills numba's cache once. Otherwise every pytest worker compiles the same kernels. Unlike a regular
+# installation, an editable one has no bytecode either.
 kernels: .venv/installed
+	$(BIN)/python -m compileall -q src
 	$(BIN)/python -c "from peermean.kernel_cache import import_kernels; import_kernels('peermean.node.process')"
 
 .venv/installed: pyproject.toml

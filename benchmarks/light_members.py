@@ -6,6 +6,7 @@ Each measured member submits to a protected session without history, and then to
 """
 
 import argparse
+import compileall
 import resource
 import subprocess
 import sys
@@ -16,6 +17,7 @@ from statistics import median
 
 import psutil
 
+import peermean
 from peermean.cluster.plan import create_plan
 from peermean.cluster.processes import Cluster, create_cluster
 from peermean.testing.freight import Market, generate_market
@@ -67,6 +69,7 @@ def main() -> None:
     parser.add_argument("--lanes", type=int, default=2000)
     parser.add_argument("--submitters", type=int, default=5)
     arguments = parser.parse_args()
+    compileall.compile_dir(Path(peermean.__file__).parent, quiet=1)  # As a regular installation does.
     market = generate_market(arguments.nodes + arguments.submitters, arguments.lanes, 1, True)
     with tempfile.TemporaryDirectory() as directory:
         plan = create_plan(arguments.nodes, light_member_count=arguments.light_members)

@@ -273,7 +273,6 @@ def test_new_light_member_follows_the_roster_and_an_expelled_one_is_dropped(clus
         ("doctor",),
         ("node", "dashboard"),
         ("member", "request", "--outbound-only"),
-        ("member", "request", "--outbound-only"),
     ):
         assert "needs a node" in run_command(*command, *config, expected_code=ExitCode.FORBIDDEN)
     approve_changes(cluster, "--add", directory / "small.request.json")
