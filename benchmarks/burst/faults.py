@@ -3,14 +3,13 @@
 import argparse
 import signal
 
-from benchmarks.burst.api import NodeRequests
 from benchmarks.burst.pauses import Pause
+from benchmarks.burst.tracing import read_next_coordinator, request_slow_coordinator
+from benchmarks.rendezvous import Rendezvous
 from peermean.cluster.nodes import save_nodes
 from peermean.cluster.plan import ClusterPlan
 from peermean.cluster.processes import Cluster
-from peermean.protocol.core.quorum import get_leader
-from peermean.protocol.core.slots import compute_rotation_seed, find_slot_number
-from peermean.protocol.sessions.outcome import decode_outcome
+from peermean.protocol.snapshot.reporter import FIRST_PROPOSER_COUNT, list_proposers
 from peermean.testing.placement import place_cheaters
 
 
@@ -46,29 +45,32 @@ class Cheaters:
         self._cluster.start()
 
 
-async def choose_failed_nodes(
-    options: argparse.Namespace, plan: ClusterPlan, requests: NodeRequests, honest_index: int
-) -> list[int]:
+def choose_failed_nodes(options: argparse.Namespace, plan: ClusterPlan) -> list[int]:
+    """Return those that are known before the run. `prepare_coordinator_failure` returns the others."""
     if options.fail == "host":
         return list(plan.get_indexes(len(plan.hosts) - 1))
     if options.fail == "region":
         indexes = [index for host_index in range(len(plan.hosts)) for index in plan.get_indexes(host_index)]
         return indexes[round((1 - options.fail_share) * plan.node_count) :]
-    if options.fail == "coordinator":
-        slot_number = await _predict_next_slot(plan, requests, honest_index)
-        return [get_leader(plan.roster, compute_rotation_seed(plan.roster, slot_number), "manifest", 0)]
+    if options.fail == "proposer":  # One proposer costs nothing, so stop both of a shard.
+        shard_indexes = range(len(plan.roster.shard_assignment.shards))
+        pairs = (list_proposers(plan.roster, index)[:FIRST_PROPOSER_COUNT] for index in shard_indexes)
+        return next(pair for pair in pairs if min(pair) >= plan.organizer_count)
     return []
+
+
+async def prepare_coordinator_failure(
+    options: argparse.Namespace, plan: ClusterPlan, rendezvous: Rendezvous
+) -> list[int]:
+    """Call it after the admissions. Return the coordinator of the next slot, if it has to stop."""
+    if options.fail == "slow-coordinator":
+        request_slow_coordinator()
+    if options.fail != "coordinator":
+        return []
+    name = read_next_coordinator(plan.get_name(0)) if options.host_index == 0 else None
+    return [plan.roster.get_index((await rendezvous.gather(name))[0])]
 
 
 def plan_failures(options: argparse.Namespace, failed_nodes: list[int], closed_at: float) -> list[Pause]:
     failed_at = closed_at + options.fail_after
     return [Pause(failed_at, failed_at + options.fail_seconds, index) for index in failed_nodes]
-
-
-async def _predict_next_slot(plan: ClusterPlan, requests: NodeRequests, index: int) -> int:
-    """Return the slot that the next close starts, from the outcome of the latest session."""
-    listed = (await requests.request_json(index, "GET", "/v1/sessions"))["sessions"]
-    if not listed:
-        return 0
-    _, outcome = await requests.request(index, "GET", f"/v1/sessions/{listed[-1]['id']}/outcome")
-    return find_slot_number(plan.roster, decode_outcome(outcome).certificate.consensus_id) + 1

@@ -73,9 +73,13 @@ def _create_run_parser() -> argparse.ArgumentParser:
         default="same",
         help="before the run, other members become the cheaters, or each changes its strategy",
     )
-    add("--fail", choices=("host", "region", "coordinator"), help="the nodes that are also stopped")
+    add(
+        "--fail",
+        choices=("host", "region", "coordinator", "proposer", "slow-coordinator"),
+        help="the nodes that are also stopped; a slow-coordinator instead delays its slot",
+    )
     add("--fail-share", type=float, default=0.25, help="share of the nodes in the region: the last hosts")
-    add("--fail-after", type=float, default=3.0, help="seconds after the first close; may be negative")
+    add("--fail-after", type=float, default=0.0, help="seconds after the first close; may be negative")
     add("--fail-seconds", type=float, default=60.0, help="duration, unless the live nodes finish earlier")
     add("--joins", type=int, default=0, help="light members that join while the sessions are open")
     add("--departures", type=int, default=0, help="light members that are suspended or expelled meanwhile")

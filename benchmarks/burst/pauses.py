@@ -5,6 +5,7 @@ import heapq
 import random
 import signal
 import time
+from collections import Counter
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
@@ -42,15 +43,17 @@ def plan_pauses(
     return pauses
 
 
-async def apply_pauses(pauses: list[Pause], nodes: Mapping[int, ClusterNode]) -> None:
-    """Signal the local `nodes` on schedule. Cancelling resumes all of them."""
+async def apply_pauses(pauses: list[Pause], nodes: Mapping[int, ClusterNode], depths: Counter[int]) -> None:
+    """Signal the local `nodes` on schedule. Cancelling resumes all of them.
+
+    Concurrent schedules share `depths`, the number of current pauses per node.
+    """
     events = sorted(
         (unix_seconds, change, pause.node)
         for pause in pauses
         for unix_seconds, change in ((pause.start, 1), (pause.end, -1))
         if pause.node in nodes
     )
-    depths = dict.fromkeys(nodes, 0)
     try:
         for unix_seconds, change, index in events:
             await asyncio.sleep(unix_seconds - time.time())

@@ -15,7 +15,7 @@ import psutil
 
 from benchmarks.burst.api import NodeRequests, read_cpu_seconds
 from benchmarks.burst.checks import ResultChecker, compute_outcome_digest
-from benchmarks.burst.faults import choose_failed_nodes, plan_failures
+from benchmarks.burst.faults import choose_failed_nodes, plan_failures, prepare_coordinator_failure
 from benchmarks.burst.pauses import Pause, apply_pauses, find_paused_nodes, plan_pauses
 from benchmarks.burst.submissions import RushRequest, Submissions, plan_light_rush, plan_rush
 from benchmarks.burst.timeline import merge_traces
@@ -140,16 +140,16 @@ class Run:
     async def _run_sessions(self, duration_seconds: float) -> dict[str, Any]:
         """Apply the faults until every node that has not been paused has every result."""
         options, sessions = self._options, self._sessions
-        failed_nodes = await choose_failed_nodes(options, self._plan, self._requests, min(self._honest_nodes))
+        failed_nodes = choose_failed_nodes(options, self._plan)
         members = [index for index in range(self._plan.node_count) if index not in self._strategies]
         candidates = sorted({*members} - {*range(self._plan.organizer_count), *failed_nodes})
         rush = [] if options.rate else plan_rush(options, members, sessions[0].session_id)
         rush += plan_light_rush(options, self._light.list_honest_members(), sessions[0].session_id)
-        background = [asyncio.create_task(self._sample_memory())]
+        background, depths = [asyncio.create_task(self._sample_memory())], Counter[int]()
 
         def start_pauses(pauses: list[Pause]) -> None:
             self._pauses += pauses
-            background.append(asyncio.create_task(apply_pauses(pauses, self._requests.nodes)))
+            background.append(asyncio.create_task(apply_pauses(pauses, self._requests.nodes, depths)))
 
         def start_random_pauses(start: float) -> None:
             count, seconds = (
@@ -172,6 +172,8 @@ class Run:
                     self._turnover.apply_changes(self._requests, self._honest_nodes),
                 )
             proposal_id = await self._turnover.propose_last_change(self._requests)
+            await self._rendezvous.gather()
+            failed_nodes += await prepare_coordinator_failure(options, self._plan, self._rendezvous)
             submitted_at = await self._synchronize_hosts()
             lead_seconds = ANNOUNCEMENT_LEAD_SECONDS if options.rate else options.lead
             for number, session in enumerate(sessions):

@@ -27,6 +27,8 @@ DUMP_TIMEOUT_SECONDS = 60.0
 _DIRECTORY_VARIABLE = "PEERMEAN_TRACE_DIRECTORY"
 _BASE_ENGINE_VARIABLE = "PEERMEAN_TRACED_ENGINE"
 _SETTINGS_FILE_NAME = "settings"
+_COORDINATOR_SUFFIX = ".coordinator"
+_SLOW_COORDINATOR_FILE_NAME = "slow-coordinator"
 
 
 class TraceSettings(msgspec.Struct):
@@ -52,9 +54,24 @@ def enable_tracing(directory: Path) -> None:
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
 
 
+def read_next_coordinator(organizer_name: str) -> str:
+    """Return the name of the first coordinator of the undecided slot, as a local organizer knows it."""
+    return (_get_directory() / (organizer_name + _COORDINATOR_SUFFIX)).read_text()
+
+
+def request_slow_coordinator() -> None:
+    """Make the coordinator at the next close cheat like the strategy `slow`, in that slot only."""
+    (_get_directory() / _SLOW_COORDINATOR_FILE_NAME).touch()
+
+
+def _get_directory() -> Path:
+    return Path(os.environ[_DIRECTORY_VARIABLE])
+
+
 async def collect_traces(nodes: Mapping[int, ClusterNode], settings: TraceSettings) -> dict[int, Trace]:
     """Return the traces of the honest `nodes` since the previous call, and apply `settings`."""
-    directory = Path(os.environ[_DIRECTORY_VARIABLE])
+    directory = _get_directory()
+    (directory / _SLOW_COORDINATOR_FILE_NAME).unlink(missing_ok=True)
     (directory / _SETTINGS_FILE_NAME).write_bytes(msgspec.msgpack.encode(settings))
     for node in nodes.values():
         node.send_signal(DUMP_SIGNAL)
@@ -96,7 +113,7 @@ class _Tracer:
         return send_traced_frame
 
     def dump_trace(self, name: str) -> None:
-        directory = Path(os.environ[_DIRECTORY_VARIABLE])
+        directory = _get_directory()
         settings = (directory / _SETTINGS_FILE_NAME).read_bytes()
         self._settings = msgspec.msgpack.decode(settings, type=TraceSettings)
         partial_file = directory / f"{name}.partial"
@@ -130,7 +147,21 @@ class TracingEngine(_base_engine):
         asyncio.get_running_loop().add_signal_handler(DUMP_SIGNAL, _tracer.dump_trace, identity.name)
         super().__init__(roster, identity, host, *arguments, **keywords)
         _tracer.decode_frame = self.decode_frame
-        self.chain.sessions.stage_listeners.append(_record_stage)
+        self.chain.sessions.stage_listeners += _record_stage, self._slow_down_if_requested
+        if self.services.own_index in roster.organizers:
+            self.chain.decision_listeners.append(self._write_next_coordinator)
+
+    def _write_next_coordinator(self, *_: object) -> None:
+        coordinator = self.services.roster.members[self.chain.head.agreement.consensus.clock.leader]
+        (_get_directory() / (self.services.identity.name + _COORDINATOR_SUFFIX)).write_text(coordinator.name)
+
+    def _slow_down_if_requested(self, stage: Enum) -> None:
+        """Only the coordinator at a trace's first close qualifies. Its consensus has not started yet."""
+        agreement = self.chain.head.agreement
+        is_first_close = stage.name == "CLOSING" and len(_tracer.trace.phases) == 1
+        is_coordinator = is_first_close and agreement.consensus.clock.leader == self.services.own_index
+        if is_coordinator and (_get_directory() / _SLOW_COORDINATOR_FILE_NAME).exists():
+            agreement.__class__ = pkgutil.resolve_name("peermean.testing.cheaters.slow:SlowAgreement")
 
 
 def _record_stage(stage: Enum) -> None:

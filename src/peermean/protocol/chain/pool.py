@@ -39,9 +39,11 @@ _Shards = Mapping[bytes, Container[int]]
 
 
 class CertificateNotice(BaseFrame, tag=180, frozen=True):
-    """From a neighbor. The recipient floods it."""
+    """From a neighbor."""
 
     certificate: SnapshotCertificate
+    is_flooded: bool = True
+    """False in the answer to a query, so that one late member starts no flood."""
 
 
 class CertificateQuery(BaseFrame, tag=181, frozen=True):
@@ -165,10 +167,18 @@ class CertificatePool(Component):
     def handle_round(self) -> None:
         self._answered_peers.clear()
         self._muted_peers.clear()
-        round_trip_count, session_ids = self.services.clock.count_round_trips(), self.list_awaited_sessions()
-        if not session_ids:
-            self._next_query_round_trips = round_trip_count + STALL_ROUND_TRIPS
-        elif round_trip_count >= self._next_query_round_trips and (neighbors := self._list_live_neighbors()):
+        clock = self.services.clock
+        round_trip_count, stall_seconds = (
+            clock.count_round_trips(),
+            STALL_ROUND_TRIPS * clock.round_trip_seconds,
+        )
+        session_ids = [
+            key
+            for key in self.list_awaited_sessions()
+            if self._sessions.get_stage_seconds(key) >= stall_seconds
+        ]
+        is_due = session_ids and round_trip_count >= self._next_query_round_trips
+        if is_due and (neighbors := self._list_live_neighbors()):
             self._next_query_round_trips = round_trip_count + ANSWER_ROUND_TRIPS
             self._query_count += 1
             start = self._query_count * MAX_SESSION_COUNT % len(session_ids)
@@ -202,7 +212,8 @@ class CertificatePool(Component):
             self._flood_certificate(certificate, None)
 
     def _flood_certificate(self, certificate: SnapshotCertificate, sender: int | None) -> None:
-        if session_ids := self._list_new_sessions(certificate, self._flooded_shards):
+        session_ids = self._list_new_sessions(certificate, self._flooded_shards)
+        if any(map(self._is_unconsumed, session_ids)):
             self.services.counters["flooded_certificates"] += 1
             for session_id in session_ids:
                 self._flooded_shards[session_id].add(certificate.shard_index)
@@ -223,7 +234,10 @@ class CertificatePool(Component):
 
     def _handle_notice(self, peer: int, notice: CertificateNotice) -> None:
         self._check_neighbor(peer)
-        if self._accept_certificate(peer, notice.certificate, self._flooded_shards):
+        if not notice.is_flooded:
+            if self._accept_certificate(peer, notice.certificate, self._certificates):
+                self._keep_certificate(notice.certificate)
+        elif self._accept_certificate(peer, notice.certificate, self._flooded_shards):
             self._flood_certificate(notice.certificate, peer)
 
     def _accept_certificate(self, peer: int, certificate: SnapshotCertificate, known: _Shards) -> bool:
@@ -247,7 +261,7 @@ class CertificatePool(Component):
             if shard_index in shard_indexes
         }
         for certificate in certificates.values():
-            self.services.send_frame(peer, CertificateNotice(certificate))
+            self.services.send_frame(peer, CertificateNotice(certificate, is_flooded=False))
 
     def _check_neighbor(self, peer: int) -> None:
         if peer not in self.services.neighbors:

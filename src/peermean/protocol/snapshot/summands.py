@@ -19,6 +19,7 @@ from peermean.protocol.snapshot.lists import VersionLists
 SharingIds = tuple[SharingId, ...]
 SharingsCallback = Callable[[SharingIds], None]
 MAX_INTERNED_ID_COUNT = 2**15
+_DIGEST_TYPE = np.dtype((np.void, DIGEST_SIZE))
 
 
 class SummandResolver:
@@ -118,7 +119,7 @@ class SummandResolver:
         if self._intern_id.cache_info().currsize > MAX_INTERNED_ID_COUNT:
             self.clear_cache()
         role = Role.INPUT if shard_index == certificate.shard_index else Role.MASK
-        digests = np.frombuffer(version_list, f"V{DIGEST_SIZE}").tolist()
+        digests = np.frombuffer(version_list, _DIGEST_TYPE).tolist()
         return tuple(map(self._intern_id, digests, repeat(role)))
 
     def _list_missing_versions(

@@ -1,7 +1,7 @@
 """Follows the protocol, but sends each frame just before the timeout that would replace it.
 
 An issuer delays an acknowledgement the most, and a coordinator a result: it proposes only one session of a
-burst, so that the others need a second slot.
+burst, so that the others need a second slot. It also starts a needless flood of each snapshot certificate.
 Defense: every timeout is bounded, and no quorum needs a cheater.
 """
 
@@ -11,7 +11,7 @@ from typing import Any
 
 from peermean.crypto.sharing.commitment import Role
 from peermean.protocol.chain.agreement import MANIFEST_ROUND_TRIPS, PROPOSAL_TIMEOUT_SHARE
-from peermean.protocol.chain.pool import FLOOD_ROUND_TRIPS, CertificateDelivery
+from peermean.protocol.chain.pool import FLOOD_ROUND_TRIPS, CertificateDelivery, CertificateNotice
 from peermean.protocol.chain.values import SlotValue
 from peermean.protocol.consensus.messages import Certificate, Proposal
 from peermean.protocol.consensus.proposer import Proposer
@@ -20,6 +20,7 @@ from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS, VIEW_ROUND_TRIPS
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.issuer_timeouts import ISSUER_ROUND_TRIPS
+from peermean.protocol.snapshot.certificates import SnapshotCertificate
 from peermean.protocol.snapshot.frames import SnapshotOffer, SnapshotReport, SnapshotSignature
 from peermean.protocol.summation.frames import SummationPayloads, SummationUpdate
 from peermean.testing.cheaters._engine import InterceptingCheater, record_attack
@@ -70,6 +71,17 @@ class SlowAgreement(CheatingAgreement):
 
 class CheatingEngine(InterceptingCheater):
     slot_class = create_slot_class(SlowAgreement)
+
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        pool = self.chain.pool
+        on_certificate = pool._on_certificate
+
+        def flood_certificate(certificate: SnapshotCertificate) -> None:
+            self.services.multicast_frame(self.services.neighbors, CertificateNotice(certificate))
+            on_certificate(certificate)
+
+        pool._on_certificate = flood_certificate
 
     def send_frame(self, peer: int, frame: BaseFrame, send: Callable[[Any], None]) -> None:
         is_issuer_evidence = isinstance(frame, frames.Certify) and frame.role is Role.MASK
