@@ -16,7 +16,7 @@ from pathlib import Path
 
 import msgspec
 
-from peermean.membership.amendments import apply_amendment, apply_decision
+from peermean.membership.amendments import apply_decision
 from peermean.membership.changes import RosterChanges
 from peermean.membership.identity import Identity
 from peermean.membership.proposals import create_proposal
@@ -75,8 +75,8 @@ def measure_history(full_count: int, light_count: int, version_count: int, direc
     for day in range(version_count):
         proposal = create_proposal(roster, founders[0], create_changes(roster), 86_400 * day)
         decision = decide_amendment(roster, identities, approve_proposal(roster, identities, proposal))
-        apply_amendment.cache_clear()
-        seconds.append(measure_seconds(partial(apply_decision, roster, decision)))
+        # The copy is in no cache of derived versions.
+        seconds.append(measure_seconds(partial(apply_decision, Roster(roster.document), decision)))
         sizes.append(len(msgspec.msgpack.encode(decision)))
         write_roster_file(directory, roster := apply_decision(roster, decision))
     paths = list_roster_paths(directory)

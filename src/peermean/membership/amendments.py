@@ -18,8 +18,9 @@ from peermean.errors import InvalidInputError
 from peermean.membership.decisions import RosterDecision
 from peermean.membership.derivation import derive_document
 from peermean.membership.graph import FAULT_BOUND, RandomStream
-from peermean.membership.proposals import Proposal, apply_proposal
-from peermean.membership.versions import Roster
+from peermean.membership.proposals import Proposal, derive_draft
+from peermean.membership.validation import review_draft
+from peermean.membership.versions import Roster, RosterDraft
 
 SEED_SET_COUNT = 16
 """With a quarter of the members absent, all of them are incomplete with a probability of 0.00016."""
@@ -53,23 +54,40 @@ def compute_seed_statement(roster: Roster, proposal_id: bytes) -> bytes:
 @lru_cache(maxsize=4)
 def apply_amendment(previous: Roster, amendment: DecidedChange) -> Roster:
     """Return the next version, still without its proof. Raise InvalidInputError for an invalid amendment."""
-    if not isinstance(amendment, Amendment):
-        draft = replace(previous.draft, version=previous.version + 1, previous_id=previous.roster_id)
-        return Roster(replace(previous.document, draft=draft, decision=msgspec.UNSET))
-    proposal_id = amendment.proposal.proposal_id
-    if not previous.verify_quorum(proposal_id, amendment.approvers, amendment.approval_signature):
-        raise InvalidInputError(f"no quorum of roster version {previous.version} has approved the amendment")
+    if isinstance(amendment, Amendment):
+        proposal_id = amendment.proposal.proposal_id
+        if not previous.verify_quorum(proposal_id, amendment.approvers, amendment.approval_signature):
+            raise InvalidInputError(
+                f"no quorum of roster version {previous.version} has approved the amendment"
+            )
+        signers = np.isin(np.arange(previous.member_count), _get_seed_set(previous, amendment))
+        statement = compute_seed_statement(previous, proposal_id)
+        if not previous.vote_keys.verify(statement, signers, amendment.seed_signature):
+            raise InvalidInputError("the amendment has an invalid seed_signature")
+        review_draft(_derive_amended_draft(previous, amendment), previous)
+    return _derive_version(previous, amendment)
+
+
+def _get_seed_set(previous: Roster, amendment: Amendment) -> tuple[int, ...]:
     if amendment.seed_set_index not in range(SEED_SET_COUNT):
         raise InvalidInputError(
             f"seed_set_index is {amendment.seed_set_index}, expected less than {SEED_SET_COUNT}"
         )
-    seed_set = list_seed_sets(previous)[amendment.seed_set_index]
-    signers = np.isin(np.arange(previous.member_count), seed_set)
-    statement = compute_seed_statement(previous, proposal_id)
-    if not previous.vote_keys.verify(statement, signers, amendment.seed_signature):
-        raise InvalidInputError("the amendment has an invalid seed_signature")
-    names = tuple(previous.members[index].name for index in seed_set)
-    draft = apply_proposal(previous, amendment.proposal, names)
+    return list_seed_sets(previous)[amendment.seed_set_index]
+
+
+@lru_cache(maxsize=1)
+def _derive_amended_draft(previous: Roster, amendment: Amendment) -> RosterDraft:
+    names = tuple(previous.members[index].name for index in _get_seed_set(previous, amendment))
+    return derive_draft(previous, amendment.proposal, names)
+
+
+@lru_cache(maxsize=4)
+def _derive_version(previous: Roster, amendment: DecidedChange) -> Roster:
+    if not isinstance(amendment, Amendment):
+        draft = replace(previous.draft, version=previous.version + 1, previous_id=previous.roster_id)
+        return Roster(replace(previous.document, draft=draft, decision=msgspec.UNSET))
+    draft = _derive_amended_draft(previous, amendment)
     return Roster(derive_document(draft, (), b"", amendment.seed_signature, previous))
 
 
@@ -79,14 +97,17 @@ def verify_decision(previous: Roster, decision: RosterDecision) -> None:
 
 
 def apply_decision(previous: Roster, decision: RosterDecision) -> Roster:
-    """Return the version that `decision` proves. Raise InvalidInputError unless it succeeds `previous`."""
+    """Return the version that `decision` proves. Raise InvalidInputError unless it succeeds `previous`.
+
+    An honest signer has run `apply_amendment`, and has got the same ID. So its checks are not repeated.
+    """
     verify_decision(previous, decision)
     roster_id, encoded = decision.decode_value()
     try:
         amendment = msgspec.msgpack.decode(encoded, type=DecidedChange)
     except msgspec.DecodeError as error:
         raise InvalidInputError(f"the decision has no valid amendment: {error}") from error
-    roster = apply_amendment(previous, amendment)
+    roster = _derive_version(previous, amendment)
     if roster.roster_id != roster_id:
         raise InvalidInputError(f"the amendment does not give the decided roster {roster_id.hex()[:16]}")
     decided = Roster(replace(roster.document, decision=decision), roster_id)

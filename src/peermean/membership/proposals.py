@@ -173,8 +173,15 @@ def sign_proposal(proposal: Proposal, identity: Identity) -> Proposal:
     return replace(proposal, signature=identity.sign(proposal.proposal_id))
 
 
-def apply_proposal(previous: Roster, proposal: Proposal, seed_signers: tuple[str, ...] = ()) -> RosterDraft:
+def apply_proposal(previous: Roster, proposal: Proposal) -> RosterDraft:
     """Return the checked next draft. Raise InvalidInputError if `proposal` does not apply to `previous`."""
+    seed_signers = tuple(previous.members[index].name for index in previous.neighbors[0])
+    review_draft(draft := derive_draft(previous, proposal, seed_signers), previous)
+    return draft
+
+
+def derive_draft(previous: Roster, proposal: Proposal, seed_signers: tuple[str, ...]) -> RosterDraft:
+    """Like `apply_proposal`, but without `review_draft`, which checks every record of the draft."""
     if proposal.size > MAX_PROPOSAL_BYTES:
         raise InvalidInputError(
             f"the proposal has {proposal.size} bytes, at most {MAX_PROPOSAL_BYTES}; split it"
@@ -184,7 +191,8 @@ def apply_proposal(previous: Roster, proposal: Proposal, seed_signers: tuple[str
     if reason := find_void_reason(previous, proposal):
         raise InvalidInputError(reason)
     applied_proposals = _record_proposal(previous, proposal)
-    draft, records = apply_changes(previous, proposal.changes), previous.draft.map_records()
+    draft = apply_changes(previous, proposal.changes)
+    records = previous.draft.map_records() if proposal.readdressed else {}
     for member in proposal.readdressed:
         if not _is_address_change(records[member.name], member):
             raise InvalidInputError(f"cannot change the address of {member.name}: it has another key")
@@ -201,10 +209,7 @@ def apply_proposal(previous: Roster, proposal: Proposal, seed_signers: tuple[str
         _check_light_rotation(previous, proposal)
     elif proposal.authority is Authority.OWN_KEY:
         _check_own_rotation(previous, proposal)
-    seed_signers = seed_signers or tuple(previous.members[index].name for index in previous.neighbors[0])
-    draft = replace(draft, extension=extension, seed_signers=seed_signers)
-    review_draft(draft, previous)
-    return draft
+    return replace(draft, extension=extension, seed_signers=seed_signers)
 
 
 def find_void_reason(roster: Roster, proposal: Proposal) -> str | None:

@@ -156,9 +156,9 @@ def _keeps_outbound_only_count(draft: RosterDraft, previous: Roster | None) -> b
 def compute_key_generations(previous: RosterDraft, records: dict[str, Record]) -> tuple[tuple[str, int], ...]:
     """Return the `key_generations` of the successor of `previous` that has `records`."""
     generations = Counter(dict(previous.get_extension().key_generations))
-    for name, old in previous.map_records().items():
-        if name in records and records[name].signing_key != old.signing_key:
-            generations[name] += 1
+    for old in previous.list_active_records() + previous.list_suspended_records():
+        if (new := records.get(old.name, old)) is not old and new.signing_key != old.signing_key:
+            generations[old.name] += 1
     return tuple(sorted(item for item in generations.items() if item[0] in records))
 
 
