@@ -28,7 +28,12 @@ from peermean.protocol.core.frames import encode
 from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.quorum import decode_bitmap
 from peermean.protocol.core.step import Callback
-from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, INPUT_CALL_SECONDS, PROPAGATION_SECONDS
+from peermean.protocol.core.timeouts import (
+    ANSWER_ROUND_TRIPS,
+    INPUT_CALL_SECONDS,
+    MAX_LAG_SECONDS,
+    PROPAGATION_SECONDS,
+)
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.migration import is_released_session
@@ -39,6 +44,8 @@ MAX_CACHED_ELEMENTS = 960_000
 """The vector elements of the layouts that stay in memory. The others are built again when they are needed."""
 DELETION_PRIORITY = 2**63
 """After the jobs of every slot."""
+MAX_SUMMING_SLOT_COUNT = 3
+SATURATION_SECONDS = 2 * MAX_LAG_SECONDS
 _ADMISSION_PREFIX = "admission/"
 
 
@@ -60,6 +67,7 @@ class SessionState:
     terms: SessionTerms | None = None
     min_wait_seconds: float = 0.0
     """From the close to the freeze, for the reports of pending requests to arrive."""
+    manifest_slot_number: int | None = None
 
 
 class AdmittedSessions:
@@ -175,6 +183,7 @@ class AdmittedSessions:
             session_id = opening.admission.session_id
             if session_id in waiting_ids and (session := self.find_session(session_id)):
                 self._apply_event(session_id, SessionEvent.MANIFEST_DECIDED)
+                self.states[session_id].manifest_slot_number = slot_number
                 roster = self._services.roster
                 dropped = np.flatnonzero(decode_bitmap(opening.dropped, roster.total_member_count))
                 is_counted = decode_bitmap(opening.counted, roster.total_member_count)
@@ -185,6 +194,18 @@ class AdmittedSessions:
                 )
         if any(manifests):
             self._pipeline.start_summation(slot_number, manifests)
+
+    def is_summation_saturated(self) -> bool:
+        """Return whether the next manifests should wait, and then share one slot.
+
+        A slot counts only for `SATURATION_SECONDS`, so that sessions without a quorum block no others.
+        """
+        slot_numbers = {
+            self.states[session_id].manifest_slot_number
+            for session_id in self.list_sessions(SessionStage.SUMMING)
+            if self.get_stage_seconds(session_id) < SATURATION_SECONDS
+        }
+        return len(slot_numbers) >= MAX_SUMMING_SLOT_COUNT
 
     def mark_summed(self, session_id: bytes) -> None:
         self._apply_event(session_id, SessionEvent.TOTALS_COMPLETED)

@@ -253,7 +253,7 @@ class SummationComponent(Component):
 
     def _handle_update(self, peer: int, frame: SummationUpdate) -> None:
         self._exchange.record_update(peer, frame)
-        for subscription in dict.fromkeys(frame.subscriptions):
+        for subscription in {(item.session_id, item.key): item for item in frame.subscriptions}.values():
             self._handle_subscription(peer, subscription)
         for item in frame.digests:
             key = item.key
@@ -278,7 +278,7 @@ class SummationComponent(Component):
                 summation.handle_subscription(key)
 
     def _handle_payloads(self, peer: int, frame: SummationPayloads) -> None:
-        self._exchange.record_frame(peer, frame.slot_number)
+        self._exchange.record_payloads(peer, frame)
         self._idle_since_seconds = math.inf
         for payload in frame.payloads:
             if payload.session_id in self._summations:

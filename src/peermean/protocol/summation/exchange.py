@@ -75,8 +75,9 @@ class BatchTimer:
     def get_stall_seconds(self) -> float:
         return STALL_ROUND_TRIPS * self.clock.round_trip_seconds + self.upload_seconds
 
-    def has_hedge_expired(self, since_seconds: float) -> bool:
-        return self.clock.get_seconds() - since_seconds > self.hedge_seconds + self.get_allowance_seconds()
+    def has_hedge_expired(self, since_seconds: float, max_allowance_seconds: float = math.inf) -> bool:
+        allowance_seconds = min(self.get_allowance_seconds(), max_allowance_seconds)
+        return self.clock.get_seconds() - since_seconds > self.hedge_seconds + allowance_seconds
 
 
 @dataclass(slots=True)
@@ -93,6 +94,8 @@ class PeerRecord:
     """Whether a request has timed out since its last frame."""
     is_overdue: bool = False
     """Whether a filter has timed out on it since its last digest."""
+    is_payload_overdue: bool = False
+    """Whether a payload has timed out since its last one. Other sources are then preferred."""
     has_lied: bool = False
 
 
@@ -111,7 +114,7 @@ class Exchange:
         self.slot_number = -1
         self.peers: defaultdict[int, PeerRecord] = defaultdict(PeerRecord)
         self.verdict_revision = 0
-        """It rises whenever `has_failed` may have become true for a peer."""
+        """It rises whenever `has_failed` or `is_payload_overdue` may have become true for a peer."""
         self._outboxes: defaultdict[int, _Outbox] = defaultdict(_Outbox)
         self._urgent_peers: dict[int, None] = {}
         """Those whose update has a request or an acknowledgement."""
@@ -149,6 +152,10 @@ class Exchange:
         if update.needs_reply:
             self._queue_urgent_update(peer)
 
+    def record_payloads(self, peer: int, frame: SummationPayloads) -> None:
+        self.record_frame(peer, frame.slot_number)
+        self.peers[peer].is_payload_overdue = False
+
     def record_lie(self, peer: int, counter_name: str, description: str) -> None:
         self.peers[peer].has_lied = True
         self.verdict_revision += 1
@@ -158,6 +165,10 @@ class Exchange:
     def record_overdue_peer(self, peer: int) -> None:
         self.peers[peer].is_overdue = True
         self.verdict_revision += 1
+
+    def record_overdue_payload(self, peer: int) -> None:
+        self.verdict_revision += not self.peers[peer].is_payload_overdue
+        self.peers[peer].is_payload_overdue = True
 
     def repeat_poll(self, peer: int) -> None:
         """Call it after a link loss, which may have dropped the request or its reply."""

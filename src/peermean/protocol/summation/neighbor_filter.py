@@ -7,8 +7,9 @@ decide that, so one member sends the payload, and another one does if that is la
 A group has failed if 6 equal copies cannot arrive, or if a hedge has passed since F + 1 of it answered.
 """
 
+import math
 from collections.abc import Callable
-from itertools import filterfalse, islice
+from itertools import islice
 
 from peermean.crypto.sharing.opening import hash_value
 from peermean.crypto.sharing.parameters import GROUP_THRESHOLD
@@ -16,6 +17,9 @@ from peermean.membership.roster import FAULT_BOUND
 from peermean.membership.shards import Group
 from peermean.protocol.summation.frames import Key, Payload
 from peermean.protocol.summation.receiver import Receiver, SessionContext
+
+SPREAD_FACTOR = 2
+"""A source whose digest is this many spreads behind the quorum's is late, however slow the uplinks are."""
 
 
 class NeighborFilter(Receiver):
@@ -43,6 +47,8 @@ class NeighborFilter(Receiver):
         """When each group had sent F + 1 digests."""
         self._digests: dict[int, bytes] = {}
         self._accepted_digest: bytes | None = None
+        self._first_digest_at_seconds = self._spread_seconds = 0.0
+        """The spread lasts from the first digest to the accepted one."""
         self._payload_sources: dict[int, float] = {}
         """The peers that were asked for the payload, with the start of each one's hedge."""
         self._payloads: dict[int, tuple[bytes, bytes]] = {}
@@ -52,11 +58,15 @@ class NeighborFilter(Receiver):
         if peer not in self._subscriptions or peer in self._digests:
             return
         self._digests[peer] = digest
+        if len(self._digests) == 1:
+            self._first_digest_at_seconds = self._timer.clock.get_seconds()
         if not self._subscriptions[peer]:
             del self._subscriptions[peer]
         if self._accepted_digest is None and self._has_quorum(peer, digest):
             self._accepted_digest = digest
-            self._payload_sources = dict.fromkeys(self._payload_sources, self._timer.clock.get_seconds())
+            now_seconds = self._timer.clock.get_seconds()
+            self._spread_seconds = now_seconds - self._first_digest_at_seconds
+            self._payload_sources = dict.fromkeys(self._payload_sources, now_seconds)
             self._deliver_value()
 
     def add_payload(self, peer: int, payload: Payload) -> None:
@@ -77,7 +87,7 @@ class NeighborFilter(Receiver):
                 break
             self._subscribe_to_group(group)
             if not self._has_group_failed(group):
-                usable_peers = filterfalse(self._has_failed, group)
+                usable_peers = filter(self._is_usable_source, group)
                 for peer in islice(usable_peers, 2 if self._timer.is_small else 1):
                     self._request_payload(peer)
                 return
@@ -144,23 +154,34 @@ class NeighborFilter(Receiver):
     def _fetch_payload(self) -> None:
         if any(map(self._is_payload_expected, self._payload_sources)):
             return
-        for group in self._groups:
-            for peer in group:
-                is_source = self._digests.get(peer) == self._accepted_digest
-                if is_source and peer not in self._payload_sources:
-                    self._services.counters["summation_payload_hedges"] += 1
-                    self._request_payload(peer)
-                    return
+        peers = [
+            peer
+            for group in self._groups
+            for peer in group
+            if self._digests.get(peer) == self._accepted_digest and peer not in self._payload_sources
+        ]
+        if peers:
+            self._services.counters["summation_payload_hedges"] += 1
+            self._request_payload(next(filter(self._is_usable_source, peers), peers[0]))
+            self._cancel_unanswered_payloads()
+            return
         self.subscribe_to_all()
         self._report_exhaustion()
 
+    def _cancel_unanswered_payloads(self) -> None:
+        """A source that lacks the value so far would otherwise upload a second copy later."""
+        for peer in sorted(self._payload_sources.keys() - self._digests.keys()):
+            del self._payload_sources[peer]
+            self._subscribe_to_peer(peer, needs_payload=False)
+
     def _is_payload_expected(self, peer: int) -> bool:
-        return (
-            peer not in self._payloads
-            and self._exchange.has_responded(peer, self._timer)
-            and not self._has_failed(peer)
-            and not self._timer.has_hedge_expired(self._payload_sources[peer])
-        )
+        if peer in self._payloads or not self._exchange.has_responded(peer, self._timer):
+            return False
+        max_allowance_seconds = math.inf if peer in self._digests else SPREAD_FACTOR * self._spread_seconds
+        if self._timer.has_hedge_expired(self._payload_sources[peer], max_allowance_seconds):
+            self._exchange.record_overdue_payload(peer)
+            return False
+        return not self._has_failed(peer)
 
     def _report_exhaustion(self) -> None:
         if not self._is_exhausted:

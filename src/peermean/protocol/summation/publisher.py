@@ -20,7 +20,7 @@ class Publisher:
         self._payloads: dict[Key, list[Payload]] = {}
         self._digests: dict[Key, ValueDigest] = {}
         self._subscribers: defaultdict[Key, dict[int, bool]] = defaultdict(dict)
-        """For each unpublished key, whether each subscriber needs the payload."""
+        """For each unpublished key, whether each subscriber's latest subscription needs the payload."""
         self._upload_times: defaultdict[int, dict[Key, float]] = defaultdict(dict)
 
     def list_subscribed_keys(self) -> list[Key]:
@@ -30,8 +30,11 @@ class Publisher:
         if key in self._payloads:
             self._send_value(peer, key, needs_payload)
         else:
-            subscribers = self._subscribers[key]
-            subscribers[peer] = needs_payload or subscribers.get(peer, False)
+            self._subscribers[key][peer] = needs_payload
+
+    def add_default_subscriber(self, peer: int, key: Key, needs_payload: bool) -> None:
+        """Like `add_subscriber` for an unpublished `key`, but `peer` keeps a payload that it has asked for."""
+        self._subscribers[key][peer] = needs_payload or self._subscribers[key].get(peer, False)
 
     def publish_value(self, key: Key, data: bytes, digest: bytes) -> None:
         self._publish_parts(key, [(0, data)], digest)

@@ -61,9 +61,12 @@ class Receiver(ABC):
         self._exchange.send_subscription(peer, subscription, self._timer)
 
     def _have_verdicts_changed(self) -> bool:
-        """Return whether `_has_failed` may have changed for a peer since the previous call."""
+        """Return whether a peer may have failed, or become unusable, since the previous call."""
         revision, self._verdict_revision = self._verdict_revision, self._exchange.verdict_revision
         return revision != self._verdict_revision
+
+    def _is_usable_source(self, peer: int) -> bool:
+        return not (self._exchange.peers[peer].is_payload_overdue or self._has_failed(peer))
 
     def _has_failed(self, peer: int) -> bool:
         return self._exchange.has_failed(peer, self._timer)

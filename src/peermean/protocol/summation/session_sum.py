@@ -81,7 +81,7 @@ class SessionSum:
         shard, own_index = context.topology.select_shard(key), context.exchange.services.own_index
         for replica in shard.groups[context.replica_group_index]:
             is_source = own_index in list_push_sources(context, shard, replica)
-            self._publisher.add_subscriber(replica, key, needs_payload=is_source)
+            self._publisher.add_default_subscriber(replica, key, needs_payload=is_source)
         self._publisher.publish_shares(key, {index: encode_vector(share) for index, share in shares.items()})
 
     def set_mask_shares(self, shares: Shares) -> None:

@@ -94,7 +94,9 @@ class ShareCollector(Receiver):
 
     def update_sources(self) -> None:
         timer = self._timer
-        if self._has_hedge_expired():
+        if len(self._sources) < len(self._holders) and self._has_hedge_expired():
+            for holder in self._list_awaited_sources():
+                self._exchange.record_overdue_payload(holder)
             self.subscribe_to_all()
         elif self._have_verdicts_changed():
             self._request_shares(self._select_sources())
@@ -114,8 +116,7 @@ class ShareCollector(Receiver):
     def _select_sources(self) -> Iterable[int]:
         if self._timer.is_small:
             return self._holders
-        usable_holders = (holder for holder in self._holders if not self._has_failed(holder))
-        return select_sources(self._shard, usable_holders, self._row_count)
+        return select_sources(self._shard, filter(self._is_usable_source, self._holders), self._row_count)
 
     def _request_shares(self, holders: Iterable[int]) -> None:
         for holder in holders:
@@ -136,8 +137,11 @@ class ShareCollector(Receiver):
             self._quorum_at_seconds = self._timer.clock.get_seconds()
         if self._half_basis_at_seconds == math.inf and 2 * len(decoder.shares) >= decoder.basis_size:
             self._half_basis_at_seconds = self._timer.clock.get_seconds()
-        if decoder.is_disputed and all(map(self._has_failed, self._sources & self._subscriptions.keys())):
+        if decoder.is_disputed and not any(map(self._is_usable_source, self._list_awaited_sources())):
             self.subscribe_to_all()
+
+    def _list_awaited_sources(self) -> set[int]:
+        return self._sources & self._subscriptions.keys()
 
     def _has_hedge_expired(self) -> bool:
         """The second half of the shares may take as long as the first, which shows the uplinks' speed."""
