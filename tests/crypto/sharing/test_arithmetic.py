@@ -9,7 +9,7 @@ import pytest
 from peermean.crypto.field import MODULUS, encode_vector, expand_seed, expand_seeds
 from peermean.crypto.fingerprint import derive_point
 from peermean.crypto.sharing.commitment import Role
-from peermean.crypto.sharing.opening import ShareDecoder, sum_shares
+from peermean.crypto.sharing.opening import ShareDecoder, hash_value, sum_shares
 from peermean.crypto.sharing.shamir import interpolate_rows, list_secret_points
 from peermean.decoding import ProtocolViolationError
 from tests.crypto.sharing.harness import SEED, DealtSharing
@@ -107,3 +107,35 @@ def test_decoder_returns_nothing_for_35_correct_shares_of_64():
     decoder = ShareDecoder(len(expected), 4, SEED)
     for index, share in enumerate([*shares[:35], *others[35:]]):
         assert decoder.add_share(index, encode_vector(share)) is None
+
+
+@pytest.mark.parametrize("row_count", [1, 4])
+def test_digests_confirm_the_basis_shares(row_count):
+    expected, shares = create_shares(random.Random(3), row_count)
+    decoder = ShareDecoder(len(expected), row_count, SEED)
+    assert decoder.add_digest(63, bytes(32)) is None
+    for index in range(decoder.basis_size):
+        assert decoder.add_share(index, encode_vector(shares[index])) is None
+    for index in [*range(35), 63]:  # Each index counts once.
+        assert decoder.add_digest(index, hash_value(encode_vector(shares[index]))) is None
+    assert not decoder.is_disputed
+    assert decoder.add_digest(35, hash_value(encode_vector(shares[35]))).tolist() == expected
+    assert decoder.false_indexes == [63]
+
+
+@pytest.mark.parametrize("row_count", [1, 4])
+def test_sixteen_colluders_cannot_confirm_a_second_polynomial_with_digests(row_count):
+    """It agrees with as many honest shares as any other polynomial can."""
+    expected, shares = create_shares(random.Random(4), row_count)
+    decoder, honest_indexes = ShareDecoder(len(expected), row_count, SEED), range(16, 31 + row_count)
+    errors = interpolate_rows([-1, *honest_indexes], np.eye(16 + row_count, 1, dtype=np.uint32), range(64))
+    shares[:16] = (shares + errors)[:16] % MODULUS
+    for index in [0, *honest_indexes]:
+        assert decoder.add_share(index, encode_vector(shares[index])) is None
+    for index in range(64):
+        assert decoder.add_digest(index, hash_value(encode_vector(shares[index]))) is None
+    assert decoder.is_disputed
+    results = [decoder.add_share(index, encode_vector(shares[index])) for index in range(62, 64)]
+    assert results[-1].tolist() == expected
+    assert 0 in decoder.false_indexes
+    assert max(decoder.false_indexes) < 16

@@ -32,6 +32,10 @@ def test_invalid_frames_are_violations(is_started):
         ),
         *(SummationPayloads(SLOT_NUMBER, [Payload(session_id, share_key, *item)]) for item in invalid_shares),
         SummationUpdate(SLOT_NUMBER, False, [], [ValueDigest(session_id, TOTALS_KEY, bytes(33))]),
+        *(
+            SummationUpdate(SLOT_NUMBER, False, [], [ValueDigest(session_id, key, digest)])
+            for key, digest in ((share_key, bytes(33)), (Key(Kind.SUM_SHARE, block=9), b""))
+        ),
     ]
     if is_started:
         network.start_members([replica])

@@ -138,3 +138,35 @@ def test_long_job_queues_make_no_further_member_decode():
 
     costs = CostModel(measured_factor=0, step_seconds=0.001)
     assert count_decodings(costs) <= 1.1 * count_decodings(None)
+
+
+def test_groups_that_are_absent_at_the_freeze_cost_no_timeout():
+    network = SummationNetwork(200, session_count=8, lane_count=2000)
+    for shard_index, group_index in ((0, 0), (1, 3)):
+        for member in network.assignment.shards[shard_index].groups[group_index][:3]:
+            network.simulation.pause(member)
+    network.poll_sources()
+    network.simulation.run_for(0.5)
+    network.start_members()
+    network.check_totals(timeout_seconds=0.08)  # No timer can expire in this time.
+    assert network.sum_counter("summation_failed_groups") > 0
+
+
+def test_poll_that_a_link_loss_has_dropped_excludes_nobody():
+    network = SummationNetwork(40)
+    network.poll_sources()
+    for member in range(1, 40):
+        network.simulation.reset_link(0, member)
+    network.simulation.run_for(2)
+    network.start_members()
+    network.check_totals(timeout_seconds=0.1)
+    assert network.sum_counter("summation_failed_groups") == 0
+
+
+@pytest.mark.parametrize("member_count", [9, 24])
+def test_slow_uplinks_of_a_small_roster_carry_the_sessions_without_a_collapse(member_count):
+    """Whole shares took 11 s on these uplinks. With 24 members, false timeouts multiplied them."""
+    resources = Resources(uplink_bits_per_second=20e6)
+    network = SummationNetwork(member_count, session_count=16, lane_count=2000, resources=resources)
+    network.start_members()
+    network.check_totals(timeout_seconds=5)

@@ -84,7 +84,7 @@ class SlotRules:
 
     def has_ready_manifest(self) -> bool:
         records = filter(None, map(self._registry.unfinished.get, self.admissions))
-        return any(map(self._may_open, records))
+        return any(map(self._may_open, records)) and not self._sessions.is_summation_saturated()
 
     def list_ready_sessions(self) -> list[bytes]:
         """Return the sessions that this member would admit, cancel or open now.
@@ -229,9 +229,10 @@ class SlotRules:
         if self.amendments.find_ready_change():
             yield ROSTER_CHANGE_ID
         yield from self.list_cancelled_sessions()
+        is_saturated = self._sessions.is_summation_saturated()
         for session_id, record in self._registry.unfinished.items():
             if record.signed_cancellation is None and (
-                (session_id in self.admissions and self._may_open(record))
+                (not is_saturated and session_id in self.admissions and self._may_open(record))
                 or self._is_lost(session_id)
                 or self.amendments.has_item(record)
             ):

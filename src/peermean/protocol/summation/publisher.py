@@ -33,7 +33,7 @@ class Publisher:
             self._subscribers[key][peer] = needs_payload
 
     def add_default_subscriber(self, peer: int, key: Key, needs_payload: bool) -> None:
-        """Like `add_subscriber` for an unpublished `key`, but `peer` keeps a payload that it has asked for."""
+        """Like `add_subscriber` for an unpublished `key`, but an earlier request for the payload holds."""
         self._subscribers[key][peer] = needs_payload or self._subscribers[key].get(peer, False)
 
     def publish_value(self, key: Key, data: bytes, digest: bytes) -> None:

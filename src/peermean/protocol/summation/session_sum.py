@@ -55,6 +55,12 @@ class SessionSum:
         self._mask_shares: Shares = {}
 
     def start(self) -> None:
+        context = self.context
+        for shard_index in context.topology.held_shard_indexes:
+            key = Key(Kind.STATE, block=shard_index)
+            replicas = context.topology.select_shard(key).groups[context.replica_group_index]
+            if context.exchange.services.own_index in replicas:
+                self.require_value(key)  # The pushed shares may precede the first subscription.
         self.require_value(TOTALS_KEY)
         for key in self._publisher.list_subscribed_keys():
             self.handle_subscription(key)
