@@ -32,3 +32,6 @@ Cheaters gain nothing: with 16 indexes they need 13 lost ones, and could then st
 ## Tests
 
 `tests/faults/test_lost_sessions.py`: joint restores of 12 and 24 members, 6 of 12 disks lost in turn, an absent organizer, restarts between the losses, and false or forged abstentions.
+
+In 24 sweep seeds with `--excess-disks 5`, which exceeds the fault bound, one run refused two sessions as lost, and none had a wrong answer. Nine did not finish.
+Of the two that were examined, one had lost 6 of 12 disks [in an undecided slot](bugs/lost-disks-stop-chain.md), and one lacked shares after its manifest.

@@ -67,3 +67,4 @@ With 2% such cheaters, that hits 2% of the manifests, and as many admissions. It
 | `false-amendments` | Signs approvals with invalid votes, sends false seeds and certificates, and forwards no opinion |
 
 They are outside `STRATEGIES`, because another length of that tuple would change the coalition of every seeded test. `benchmarks.fault_sweep` adds them.
+The tests and 12 sweep seeds with maximal coalitions of the first two found no fault.

@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection
 from functools import partial
 from typing import Any
 
+from peermean.protocol.chain.refusals import LOST_SESSION_REASON
 from peermean.statistics.spec import decode_spec
 from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.engine_adapter import DecisionRecorder
@@ -89,6 +90,8 @@ class RecordedNetwork(CheckedNetwork):
             if (
                 is_refused
                 and not session.is_cancellation_requested
+                # `find_violations` checks that enough disks were lost.
+                and ("refused", LOST_SESSION_REASON.encode()) not in session.answers
                 and session.organizer not in history.strategies
             ):
                 failures += record.check_refusal(counted_elsewhere)
