@@ -1,7 +1,11 @@
 """Requests and admissions that arrive in a burst share their sharings, and a lone one waits for nothing."""
 
+import gc
+
 import pytest
 
+from peermean.crypto.sharing.commitment import Role
+from peermean.crypto.sharing.dealer import Dealer
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.debouncer import MAX_HOLD_SECONDS
 from peermean.protocol.entry.lane_masks import LANE_MASK_COUNT
@@ -93,3 +97,31 @@ def test_further_dealers_of_long_lane_masks_do_not_wait_for_a_slow_upload_on_fas
         drop_type(network, member, frames.Share)
     session_id = network.open_session()
     network.simulation.run_until(lambda: network.has_lane_masks(session_id), timeout_seconds=10)
+
+
+def test_long_sharings_give_no_offsets_to_paused_holders_that_no_dealer_knows():
+    network = EntryNetwork(72, lane_count=2000)
+    issuer = list_issuers(network)[0]
+    first_dealers = {holder for shard in network.assignment.shards for holder in shard.holders[:3]}
+    paused = sorted(set(range(72)) - {OWNER, issuer, *first_dealers})[-6:]
+    for member in paused:
+        network.simulation.pause(member)
+    evidence = [record_type(network, member, frames.Certify) for member in {OWNER, issuer, *first_dealers}]
+    network.check_committed(*submit_inputs(network, open_sessions(network, 8), 0.0))
+    batches = [frame for sent in evidence for _, frame in sent if len(frame.header.scope.session_ids) > 1]
+    assert {frame.role for frame in batches} == set(Role)
+    offsets = [offset for frame in batches for offset in frame.evidence.offsets.values()]
+    assert offsets
+    assert not any(offset.parts for offset in offsets)
+
+
+def test_ended_dealings_are_freed_without_a_collection(network):
+    gc.collect()
+    gc.disable()
+    earlier_dealers = {item for item in gc.get_objects() if isinstance(item, Dealer)}
+    try:
+        network.check_committed(*submit_inputs(network, open_sessions(network, 2), 0.0))
+        network.simulation.run_for(3)
+        assert {item for item in gc.get_objects() if isinstance(item, Dealer)} <= earlier_dealers
+    finally:
+        gc.enable()

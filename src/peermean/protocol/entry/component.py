@@ -73,7 +73,7 @@ class EntryComponent(Component):
 
         get_request_id = attrgetter("request_id")
         return {
-            frames.KeyOffer: self.channel.handle_key_offer,
+            frames.KeyOffer: self._handle_key_offer,
             frames.Encrypted: self.channel.handle_encrypted,
             PrekeyQuery: self.context.prekey_directory.handle_query,
             PrekeyNotice: self.context.prekey_directory.handle_notice,
@@ -198,6 +198,10 @@ class EntryComponent(Component):
             or detector.is_state_lost(slot_number)
         ):
             self.reader.read_register(session.session_id)
+
+    def _handle_key_offer(self, peer: int, offer: frames.KeyOffer) -> None:
+        self.channel.handle_key_offer(peer, offer)
+        self.context.probes.record_answer(peer)
 
     def _handle_receipt(self, holder: int, receipt: frames.Receipt) -> None:
         self.distributions.handle_receipt(holder, receipt)

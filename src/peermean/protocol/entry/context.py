@@ -15,6 +15,7 @@ from peermean.protocol.core import timeouts
 from peermean.protocol.entry.channel import EncryptedChannel
 from peermean.protocol.entry.frames import Cause
 from peermean.protocol.entry.header import Scope
+from peermean.protocol.entry.holder_probes import HolderProbes
 from peermean.protocol.entry.prekey_directory import PrekeyDirectory
 from peermean.protocol.entry.prekey_store import PrekeyStore
 from peermean.protocol.register.versions import MAX_SESSIONS_PER_VERSION
@@ -46,6 +47,7 @@ class EntryContext:
         self.services = services
         self.roster = services.roster
         self.channel = EncryptedChannel(services)
+        self.probes = HolderProbes(services, self.channel)
         self.prekey_directory = PrekeyDirectory(services)
         self.prekey_store = PrekeyStore(services, self.prekey_directory)
         self.sessions: dict[bytes, AdmittedSession] = {}
@@ -154,14 +156,11 @@ class EntryContext:
             }
         return self._mac_keys[shard_index]
 
-    def request_keys(self, shard: Shard) -> None:
-        for holder in shard.share_indexes:
-            self.channel.request_key(holder)
-
     def select_stream_indexes(self, shard: Shard) -> list[int]:
         """Return the share indexes that get no offset. Verifiers would have to store an absent holder's."""
-        ranked = sorted(range(SHARE_COUNT), key=lambda index: not self.is_absent(shard.holders[index]))
-        return ranked[:PRIVACY_THRESHOLD]
+        unanswered = self.probes.unanswered_holders
+        ranks = [(not self.is_absent(holder), holder not in unanswered) for holder in shard.holders]
+        return sorted(range(SHARE_COUNT), key=ranks.__getitem__)[:PRIVACY_THRESHOLD]
 
     def is_down(self, peer: int) -> bool:
         """Return whether `peer` is behind a tunnel or known to be down. That sends no probe."""

@@ -59,6 +59,11 @@ class Distribution:
         self._offset_indexes = set(dealer.offsets)
         self._offset_bytes = ELEMENT_SIZE * sum(dealer.context.column_counts)
         self._awaited_holders = set(filterfalse(context.is_absent, self.shard.share_indexes))
+        self._stream_holders = {
+            holder
+            for holder, indexes in self.shard.share_indexes.items()
+            if set(indexes).issubset(dealer.commitment.stream_indexes)
+        }
         self._share_loss_counts: dict[int, int] = {}
         self._verifiers: dict[int, _VerifierState] = {}
         self.started_at_seconds = context.services.clock.get_seconds()
@@ -95,7 +100,7 @@ class Distribution:
             return
         if not had_quorum:
             self._handle_quorum()
-        if not self._awaited_holders:
+        if self._awaited_holders <= self._stream_holders & self._context.probes.unanswered_holders:
             self._complete_receipts()
 
     def handle_evidence_request(self, verifier: int, request: EvidenceRequest) -> None:
@@ -130,7 +135,7 @@ class Distribution:
         """If the missing offsets are large, wait as long as their upload to the verifiers would take."""
         clock, index_count = (
             self._context.services.clock,
-            self.shard.count_share_indexes(self._awaited_holders),
+            self.shard.count_share_indexes(self._awaited_holders - self._stream_holders),
         )
         upload_seconds = estimate_upload_seconds(GROUP_THRESHOLD * index_count * self._offset_bytes)
         if upload_seconds > clock.round_trip_seconds:
@@ -189,16 +194,19 @@ class Distributions(dict[SharingId, Distribution]):
         self, header: Header, dealer: Dealer, on_complete: Callable[[], None]
     ) -> Distribution:
         def call_unless_removed() -> None:
-            if distribution.sharing_id in self:
+            if (
+                sharing_id in self
+            ):  # A reference to the distribution would keep its secrets until a collection.
                 on_complete()
 
-        distribution = Distribution(self._context, header, dealer, call_unless_removed)
-        self[distribution.sharing_id] = distribution
+        sharing_id = SharingId(header.digest, dealer.context.role)
+        distribution = self[sharing_id] = Distribution(self._context, header, dealer, call_unless_removed)
         distribution.send_frames()
         return distribution
 
     def handle_receipt(self, holder: int, receipt: Receipt) -> None:
         self._context.silent_holders.pop(holder, None)
+        self._context.probes.record_answer(holder)
         if distribution := self.get(receipt.sharing_id):
             distribution.handle_receipt(holder, receipt)
 

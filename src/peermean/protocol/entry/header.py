@@ -5,6 +5,7 @@ from functools import cached_property
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.crypto.proof_parameters import MAX_OUTPUT_LENGTH
@@ -215,11 +216,10 @@ class RosterValidator:
 
 def create_register_shard(roster: Roster, shard_index: int, lineage: Lineage | None = None) -> RegisterShard:
     assignment = roster.shard_assignment
-    placements = enumerate(roster.placements)
     return RegisterShard(
         compute_digest("register shard", roster.roster_id, shard_index),
         assignment.shards[shard_index].holders,
-        tuple(member for member, placement in placements if placement.home_shard_index == shard_index),
+        tuple(np.flatnonzero(roster.placements.shard_indexes[0] == shard_index).tolist()),
         RosterValidator(roster, lineage),
     )
 

@@ -37,7 +37,7 @@ class InputDealing:
         self._on_receipts = on_receipts
         self._awaited_since_round_trips = math.inf
         """When the first request of the issuer's current step left."""
-        context.request_keys(context.get_shard(scope, Role.INPUT))
+        context.probes.probe_holders(context.get_shard(scope, Role.INPUT), sum(scope.aligned_lengths))
 
     def send_frames(self) -> None:
         """Send the requests of the current step, or repeat them."""

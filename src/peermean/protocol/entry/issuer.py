@@ -5,6 +5,7 @@ It stores nothing. After its restart, or an eviction, the owner begins a new att
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass
+from functools import partial
 
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.crypto.sharing.commitment import Role
@@ -44,11 +45,16 @@ class Issuer:
         self._distributions = distributions
         self._masks: dict[tuple[int, bytes], _IssuedMask] = {}
         """By owner and request ID, the oldest first."""
+        self._probing_requests: dict[tuple[int, bytes], MaskRequest] = {}
+        """Those whose mask is dealt once the mask shard has answered its probes."""
         self._mask_counts: defaultdict[bytes, Counter[int]] = defaultdict(Counter)
         """By session and owner."""
 
     def finish_session(self, session_id: bytes) -> None:
         self._mask_counts.pop(session_id, None)
+        for key, request in list(self._probing_requests.items()):
+            if session_id in request.scope.session_ids:
+                self._delete_mask(key)
         for key, mask in list(self._masks.items()):
             if session_id in mask.scope.session_ids:
                 self._delete_mask(key)
@@ -65,11 +71,13 @@ class Issuer:
             raise ProtocolViolationError("a mask request must name its sender and its recipient")
         if len(request.request_id) != DIGEST_SIZE:
             raise ProtocolViolationError(f"request_id must have {DIGEST_SIZE} bytes")
-        if (owner, request.request_id) not in self._masks:
-            self._masks[owner, request.request_id] = self._issue_mask(request)
-            for key in [key for key in self._masks if key[0] == owner][:-MAX_MASKS_PER_OWNER]:
-                self._delete_mask(key)
-        self._context.channel.send_encrypted(owner, self._masks[owner, request.request_id].offer)
+        if mask := self._masks.get(key := (owner, request.request_id)):
+            self._context.channel.send_encrypted(owner, mask.offer)
+        elif key not in self._probing_requests:
+            self._admit_scope(scope)
+            self._probing_requests[key] = request
+            shard, length = self._context.get_shard(scope, Role.MASK), sum(scope.aligned_lengths)
+            self._context.probes.call_when_probed([shard], length, partial(self._issue_mask, key))
 
     def handle_challenge(self, owner: int, challenge: Challenge) -> None:
         mask, header = self._masks.get((owner, challenge.request_id)), challenge.header
@@ -95,9 +103,10 @@ class Issuer:
     def handle_release(self, owner: int, release: MaskRelease) -> None:
         self._delete_mask((owner, release.request_id))
 
-    def _issue_mask(self, request: MaskRequest) -> _IssuedMask:
-        context, scope = self._context, request.scope
-        batch = context.verify_terms(scope)
+    def _admit_scope(self, scope: Scope) -> None:
+        """Charge the owner's budget for one mask, or raise."""
+        context = self._context
+        context.verify_terms(scope)
         if not context.has_prekeys(scope, Role.MASK):
             raise RefusalError(Cause.UNAVAILABLE, "the issuer lacks the prekeys of the mask shard")
         counters = [self._mask_counts[session_id] for session_id in scope.session_ids]
@@ -105,11 +114,18 @@ class Issuer:
             raise RefusalError(Cause.OVER_BUDGET, f"{BUDGET_VERSION_COUNT} masks were issued for a session")
         for counter in counters:
             counter[scope.owner] += 1
-        context.request_keys(context.get_shard(scope, Role.MASK))
-        mask_seed, dealer = self._deal_mask(scope, batch)
+
+    def _issue_mask(self, key: tuple[int, bytes]) -> None:
+        if (request := self._probing_requests.pop(key, None)) is None:
+            return
+        context, scope = self._context, request.scope
+        mask_seed, dealer = self._deal_mask(scope, context.get_batch(scope.session_ids))
         signature = context.services.identity.sign(compute_issuer_statement(dealer.digest))
         offer = MaskOffer(request.request_id, mask_seed, dealer.digest, signature)
-        return _IssuedMask(scope, dealer, offer, context.services.clock.get_seconds())
+        self._masks[key] = _IssuedMask(scope, dealer, offer, context.services.clock.get_seconds())
+        for earlier_key in [item for item in self._masks if item[0] == scope.owner][:-MAX_MASKS_PER_OWNER]:
+            self._delete_mask(earlier_key)
+        context.channel.send_encrypted(scope.owner, offer)
 
     def _deal_mask(self, scope: Scope, batch: BatchCircuit) -> tuple[bytes, Dealer]:
         context = self._context
@@ -118,6 +134,7 @@ class Issuer:
         return deal_mask(sharing_context, batch, stream_indexes, context.generate_seed())
 
     def _delete_mask(self, key: tuple[int, bytes]) -> None:
+        self._probing_requests.pop(key, None)
         mask = self._masks.pop(key, None)
         if mask is not None and mask.distribution is not None:
             del self._distributions[mask.distribution.sharing_id]

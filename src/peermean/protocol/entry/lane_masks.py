@@ -10,6 +10,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.parameters import ROW_COUNT
@@ -27,7 +28,7 @@ from peermean.protocol.entry.distribution import Distributions
 from peermean.protocol.entry.expected_summands import LANE_MASK_COUNT as LANE_MASK_COUNT
 from peermean.protocol.entry.expected_summands import select_lane_masks
 from peermean.protocol.entry.frames import MAX_IDS_PER_FRAME, LaneMaskNotice, LaneMaskQuery, Signature
-from peermean.protocol.entry.header import LaneMask, verify_lane_mask_certificate
+from peermean.protocol.entry.header import LaneMask, Scope, verify_lane_mask_certificate
 from peermean.protocol.entry.lane_dealing import LaneDealing
 from peermean.protocol.entry.store import SharingStore
 
@@ -48,6 +49,8 @@ class _ShardState:
     """Per session, the time from its opening to its first lane mask. It shows how slow the uplinks are."""
     query_count: int = 0
     dealing: LaneDealing | None = None
+    is_probing: bool = False
+    """Whether the next dealing waits for the holders' answers to its probes."""
 
 
 class LaneMasks:
@@ -175,32 +178,40 @@ class LaneMasks:
                 listener(session_id, shard_index)
 
     def _begin_dealings(self) -> None:
-        own_index = self._services.own_index
-        if (
-            self._yields_to_entries()
-            or self._debouncer.is_holding
-            or own_index in self._context.fraudulent_dealers
-        ):
+        if self._yields_to_entries() or self._debouncer.is_holding:
             return
         for shard_index, state in self._shards.items():
-            if state.dealing or not state.incomplete_sessions or self._is_uploading():
+            if state.dealing or state.is_probing or not state.incomplete_sessions or self._is_uploading():
                 continue
-            due_ids = [
-                key
-                for key in self._list_due_sessions(state)
-                if own_index not in self._masks[key, shard_index]
-            ]
-            if session_ids := self._context.select_batch(due_ids, MAX_BATCH_LENGTH // ROW_COUNT):
-                scope = self._context.create_scope(session_ids, own_index, 1, shard_index)
-                if not all(self._context.has_prekeys(scope, role) for role in scope.roles):
-                    continue
-                state.dealing = self.dealing_class(self._context, self._distributions, scope)
-                self._services.counters["entry_dealt_lane_masks"] += 1
-                self._services.clock.set_active(True)
+            if scope := self._create_due_scope(shard_index):
+                state.is_probing = True
+                shards = [self._context.get_shard(scope, role) for role in scope.roles]
+                length = ROW_COUNT * sum(scope.aligned_lengths)
+                self._context.probes.call_when_probed(shards, length, partial(self._deal_mask, shard_index))
+
+    def _deal_mask(self, shard_index: int) -> None:
+        state = self._shards[shard_index]
+        state.is_probing = False
+        if not self._is_uploading() and (scope := self._create_due_scope(shard_index)):
+            state.dealing = self.dealing_class(self._context, self._distributions, scope)
+            self._services.counters["entry_dealt_lane_masks"] += 1
+            self._services.clock.set_active(True)
+
+    def _create_due_scope(self, shard_index: int) -> Scope | None:
+        own_index, state = self._services.own_index, self._shards[shard_index]
+        due_ids = self._list_due_sessions(state) if state.incomplete_sessions else []
+        due_ids = [key for key in due_ids if own_index not in self._masks[key, shard_index]]
+        if session_ids := self._context.select_batch(due_ids, MAX_BATCH_LENGTH // ROW_COUNT):
+            scope = self._context.create_scope(session_ids, own_index, 1, shard_index)
+            if all(self._context.has_prekeys(scope, role) for role in scope.roles):
+                return scope
+        return None
 
     def _list_due_sessions(self, state: _ShardState) -> list[bytes]:
         """Each further dealer also allows for one upload: as slow as the first one, or else the slowest."""
         dealers = [holder for holder in state.holders if holder not in self._context.fraudulent_dealers]
+        if self._services.own_index not in dealers:
+            return []
         turn = dealers.index(self._services.own_index) - LANE_MASK_COUNT + 1
         if turn <= 0:
             return list(state.incomplete_sessions)
