@@ -30,16 +30,35 @@ Those structures belong to a chain's first roster, so a new light member takes p
 
 **The client's own transport.** `Client.from_config` passes its HTTP requests to `light.routes` in the same process, so no command has a second implementation. Each request locks the store, dials, and disconnects.
 
-**Turnout and bounds.** `minimum_inputs` and `min_history_share` count only full members. A result's `_lower` and `_upper` allow for `light_liar_share` of the light members, but for no more than it counts.
+**Turnout and bounds.** `minimum_inputs` and `min_history_share` count only full members. [Lanes and bounds](light-threshold.md) allow for the light members that may lie.
+
+**Least recent usage first.** Colluders could fill a gateway's connections, its quota for a holder, and its time for queries.
+
+| Option | Verdict |
+|---|---|
+| A queue per source, served in turn | By argument: among 256 flooders, a segment of 128 KiB waits 16 s, and the queues need a bound of their own |
+| Prefer the members whose gateway it is | It does nothing if 9,000 members share 20 nodes |
+| **Priority by a decaying sum of each member's usage** | To keep a resource busy, colluders must use more of it than an occasional command does. One class serves all three resources, and nothing is queued |
+
+In the simulator, colluders used up each quota right before every honest segment. The submission failed after 20 s without the priority, and was acknowledged with it.
+A flood still works until its senders have more usage than their victim. By calculation that is 44 s for 2,250 colluders on one gateway's connections.
+
+**Key rotation.** The member signs a proposal with its current key, and its gateways spread it. Each rotation is a roster version, so a member has one in 8 weeks, and all together 64 a day. 2,250 colluders then cause as many versions as 250 full cheaters can.
+Tunnels use the newest key, so a replaced one cannot reach a holder even through a cheating gateway. Entries are still signed with the key of the session's version.
+
+**Old copies.** Before a request, the member leaves a token at its gateways: its store's random ID and a counter. A foreign token marks the store as incomplete. It then reads its registers, and charges each topic's results.
+Tokens need no signature, because a false one only costs time. Charging without tokens would make an occasional member fetch up to 60 outcomes per command.
+
+**Pending entries.** Each holder forwards a light member's entry to 3 successors in its shard, once a second. Forwarding to all would take 4,000 frames per entry, and a notice with only digests would need a bounded table of fetches.
 
 ## Bounds
 
 | Resource | Bound |
 |---|---|
-| A gateway's connections | One per member, 256 in all, each for 30 s. At the limit, one that is 5 s old yields |
+| A gateway's connections | One per member, 256 in all, each for 30 s. At the limit, a member with 5 s more recent usage yields |
 | One connection | 2 MiB/s, 1,000 frames/s, frames of 256 KiB, and 4 MiB unsent |
-| Queries | 4 pending per member, answered in turn, with a fifth of the node's time |
-| Forwarded to one node, for all light members | 2 MiB/s per gateway, counting 2.5 KB more per segment. That stays below the link's own limits |
+| Queries | 4 pending per member, the lightest user first, with a fifth of the node's time |
+| Forwarded to one node, for all light members | 2 MiB/s per gateway, counting 2.5 KB more per segment. That stays below the link's own limits. A heavy user may fill only half of its burst |
 | Frames at a holder | The 13 types of an owner, and 64 per member and second. An invalid one is not charged to its gateway |
 | A holder's tunnel to a light member | 4 MiB, and deleted after 30 s without progress |
 | Shares | 80 versions per member and session, as for a node |
@@ -47,15 +66,19 @@ Those structures belong to a chain's first roster, so a new light member takes p
 
 ## Measurements
 
-`python -m benchmarks.light_members [--light-members 9000]`: 20 node processes, 2,000 protected lanes, medians of 5 commands. The 32-core host had a load average of 80 to 110, so read the CPU column. One run per row.
+`python -m benchmarks.light_members [--light-members 9000]`: 20 node processes, 2,000 protected lanes, medians of 5 commands. The 32-core host had a load average of 35 to 180, so read the CPU column. One run per row.
 
-| Light members | Session | Wall, s | CPU, s | A node's memory, MB | Close to result, s |
-|---|---|---|---|---|---|
-| 20 | Without history; with | 3.47; 3.40 | 3.22; 3.15 | 179 | 0.82; 0.90 |
-| 20, later | The same | 2.87; 2.78 | 2.63; 2.63 | 179 | 1.10; 0.50 |
-| 9,000 | The member's first command; its second | 5.34; 3.75 | **5.01; 3.44** | 203 | 1.87; 0.95 |
+| Light members | State | Wall, s | CPU, s |
+|---|---|---|---|
+| 9,000 | At first; a member's first command, and its second | 5.34; 3.75 | 5.01; 3.44 |
+| 9,000 | With lazy placements and cheaper roster loading | 3.51; 3.83 | 3.24; 3.25 |
+| 9,000 | **Also with bytecode** | **2.46; 1.99** | **1.92; 1.73** |
+| 20 | The same | 2.05; 1.90 | 1.90; 1.78 |
 
-**The goal of 3 s is met only in one of these rows.** Imports take 2.2 of its 2.6 s, of which numba and the kernels' cache are about half. A first command also verifies the whole roster, which the store then keeps.
+The earlier runs had measured an editable installation without bytecode, which a regular one has. Back to back, that alone took 3.1 s of CPU to 2.5 s; the rest of the difference is the host's load.
+About three quarters of the rest is imports, half of it numba and the loading of 0.4 s of kernels. Importing `frozen` only on demand would save about 0.2 s, and was not built.
+
+A fresh installation compiled its kernels inside the first command, for 28 s. `join` now does that on up to 7 processors, says so, and caches the verified roster. On the saturated host the whole `join` took 39 s.
 A roster with 1,000 full members, a wide-area network and an idle host were not measured.
 
 In the simulator, 150 of 9,000 light members submitted to 40 full members, of which 2 were paused. All were counted. An entry of 4 lanes took about 2,000 frames, 1.3 MB and 0.26 s of CPU on all members together.
@@ -65,17 +88,17 @@ The close took 62 ms of CPU per node. The outcome had 117 KB, because it gives a
 
 - The first limit on a session's length scaled the limits on lanes and sums by the share indexes. Fewer lanes get finer grids, so a quarter of the lanes still had 1.7 million elements. The check now builds the layout.
 - The exposure budget was lost with the store. `init` now marks a store, and one without that mark charges the topic's latest results that count the member.
+- A member whose lost key was replaced could never submit again: charging its topic's results needed the old key. Reading an outcome now needs none.
+- `init` marked the store of such a member as complete. The gateways' tokens correct that.
 
 ## Not built
 
-- **Key rotation.** A light member writes only with the key that the session's version lists, and has no `member rotate-key`. New keys give it a new noise factor.
-- **Holders do not forward a pending entry.** The member's next command on that session sends it again.
-- **Witnesses.** An old copy of the store goes unnoticed, and undercounts the exposure budget. A lost store is charged only for the same spelling of the topic.
-  Either can get an input acknowledged for a period in which another unfinished session has one. Only the first to close counts it.
+- A member that has lost its key cannot change its input to a session that lists that key, and its new key gives it a new noise factor. Replacing a lost key takes a quorum.
+- Colluders can use up the 64 rotations of a day, for 5 weeks if they are 2,250. A quorum can still replace a key.
+- An old or lost store is charged only per topic, and for the same spelling. It can get an input acknowledged for a period in which another unfinished session has one. Only the first to close counts it.
 - A member that is barred by a fraud proof gets a timeout, and no explanation. Each node stores one such proof per cheater.
-- Standing submissions, the dashboard, comparisons, `doctor`, backups, and results from before the member joined.
+- Standing submissions, the dashboard, comparisons, `doctor`, a backup command, and results from before the member joined.
 - A gateway that joined after a session's version does not know that session. With fewer than 3 that do, the member no longer sees it.
 - A member with fewer than 3 reachable gateways cannot submit.
-- Lanes that are opened need `contributor_threshold` members of either kind.
-- Windows. The session commands load no Unix module, but key files and `init` still assume POSIX.
+- Windows. The commands of a light member load no Unix module, but writing files and checking a key file assume POSIX, and `uvloop` is a dependency.
 - Cheating light members in `cluster up`, and a run in which 9,000 submit.

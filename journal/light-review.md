@@ -12,17 +12,10 @@ Each has a test in `tests/light` that fails without its fix.
 | A light member submitted to an older session after a new version had tightened the policy. It had no check for a removed organizer either. A node refuses both | Both kinds of member call `lineage.restrictions`. A withdrawal still works |
 | One gateway could claim a later roster version, and then withhold it. Every command waited 10 s, and as long again for each of over 64 parts of a reply. The same trick delayed a request for an admission | If possibly no honest gateway has the reply, the last 2 get 0.5 s once 3 have denied it |
 | A poll ended 0.5 s after its third answer. So 2 fast cheaters could hide a session or its end. A replaced store would then miss a lock or a charge to its budget | While the answers differ, the poll waits for 5 of them, for up to 10 s each |
+| Four light colluders lifted a lane with one honest carrier over `contributor_threshold` | [A count of full members](light-threshold.md) |
+| Light members that flooded a gateway's quota for one holder made it drop honest segments. 256 of them could occupy its connections by dialing again | The member with the least recent usage [goes first](light-members.md#decisions) |
 
-## Open
-
-Each has an expected failure in `tests/open_bugs/test_light_colluders.py`.
-
-- **Four light colluders lift a lane with one honest carrier over `contributor_threshold`.** That is a leak under default settings. It equals that of four full colluders, but needs no node, and fits the threat model of an alliance of any size.
-  A fix must count each lane's full contributors separately, which changes the layout. It would also withhold the lanes that only small carriers serve.
-- **A gateway's quota for one holder is shared.** Light members that flood it make it drop the segments of honest ones. The gateway needs a queue per source.
-- **256 light members can occupy a gateway's connections,** because a new connection restarts the 5 s for which it is kept. Keeping the first time would not suffice: they could close and dial again.
-
-The last two deny service, but change no acknowledged input. The tests show them at one gateway, and not a whole blocked submission.
+The last two fixes have had no review.
 
 ## What held
 

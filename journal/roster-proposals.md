@@ -85,5 +85,4 @@ The 0.12 s per version has no single cause: a third is the graph and the shards,
 
 - A node loads every version at its start. It should start from the last whole file before its oldest unfinished session.
 - Each proposal is a version of its own, and costs every member traffic in proportion to the roster. Many joins on one day should share a proposal.
-- A light member joins with a request file, not with an invitation, and needs a full member to propose its new key.
 - An invitation names its inviter's key and address, so it ends with a change of either.
