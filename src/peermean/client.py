@@ -8,6 +8,7 @@ Methods raise the classes of `peermean.errors`. Every write is idempotent, so it
 raised UnavailableError.
 """
 
+import contextlib
 import functools
 import math
 import ssl
@@ -46,8 +47,16 @@ from peermean.api.documents import (
     Turnout,
 )
 from peermean.api.monitoring import Alert, AlertList, LinkedMember, LinkedMemberList
+from peermean.api.passes import PassAnswer, PassQuestion, PriceReport
 from peermean.api.proposals import CreatedInvitation, ProposalInfo, ProposalList, ProposalRequest
-from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError, PeermeanError, UnavailableError
+from peermean.errors import (
+    ConflictError,
+    ForbiddenError,
+    InvalidInputError,
+    NotFoundError,
+    PeermeanError,
+    UnavailableError,
+)
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
 from peermean.files.previews import SubmissionPreview, SubmittedLane
 from peermean.files.reports.comparisons import Comparison
@@ -60,6 +69,7 @@ if TYPE_CHECKING:
     import pandas
 
     from peermean.statistics.curves import Curve
+    from peermean.statistics.profit.fleet import Fleet, LinkedCost
     from peermean.statistics.spec import SessionSpec
     from peermean.statistics.submission import Submission
 
@@ -194,6 +204,17 @@ class Client:
         from peermean.statistics.curves import tabulate_curves
 
         return self.submit_input(session_id, tabulate_curves(self.get_spec(session_id), curves), allow_repeat)
+
+    def submit_fleet(
+        self,
+        session_id: str,
+        fleet: "Fleet",
+        linked_cost: "LinkedCost | None" = None,
+        allow_repeat: bool = False,
+    ) -> SubmissionReceipt:
+        """Submit to a profit session. With `linked_cost`, pass that to `wait_for_prices` afterward."""
+        submission = fleet.create_submission(self.get_spec(session_id), linked_cost)
+        return self.submit_input(session_id, submission, allow_repeat)
 
     def preview_file(
         self,
@@ -391,6 +412,26 @@ class Client:
             functools.partial(self.get_result, session_id), session_id, timeout_seconds, start_seconds
         )
 
+    def get_prices(self, session_id: str) -> PriceReport:
+        """Return the passes of a profit session, and its prices if the last pass has ended."""
+        return self._get_document(f"/v1/sessions/{session_id}/prices", PriceReport)
+
+    def wait_for_prices(
+        self, session_id: str, timeout_seconds: float = math.inf, linked_cost: "LinkedCost | None" = None
+    ) -> PriceReport:
+        """Return the final `get_prices`, or raise SessionRefusedError. `linked_cost` answers the passes."""
+        start_seconds = time.monotonic()
+        check_not_refused(self.wait_until_final(session_id, timeout_seconds))
+
+        def get_final_report() -> PriceReport:
+            if (report := self.get_prices(session_id)).is_final:
+                return report
+            if linked_cost is not None and report.current_session:
+                self._answer_pass(session_id, linked_cost)
+            raise UnavailableError(f"{len(report.passes)} of {report.pass_count} passes have finished")
+
+        return retry_requests(get_final_report, session_id, timeout_seconds, start_seconds)
+
     def get_node(self, own_costs: bool = False) -> NodeInfo:
         """Return the node's state. Only with `own_costs` do its warnings quote this member's files."""
         return self._get_document("/v1/node", NodeInfo, **({"own_costs": True} if own_costs else {}))
@@ -424,6 +465,15 @@ class Client:
         lines = self._request_bytes("GET", "/metrics").decode().splitlines()
         samples = (line.rpartition(" ") for line in lines if not line.startswith("#"))
         return {name: float(value) for name, _, value in samples}
+
+    def _answer_pass(self, session_id: str, linked_cost: "LinkedCost") -> None:
+        from peermean.statistics.profit.fleet import differentiate_cost  # Loads numpy.
+
+        path = f"/v1/sessions/{session_id}/current-pass"
+        with contextlib.suppress(ConflictError):  # The pass has this member's answer, or has closed.
+            question = self._get_document(path, PassQuestion)
+            answer = PassAnswer(question.number, differentiate_cost(linked_cost, question.loads).tolist())
+            self._request_bytes("PUT", path, msgspec.json.encode(answer), "application/json")
 
     def _wait_for_status(self, session_id: str, timeout_seconds: float, until_final: bool) -> SessionInfo:
         start_seconds = time.monotonic()

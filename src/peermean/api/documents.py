@@ -225,7 +225,8 @@ class AnnouncementQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     sheet: Annotated[str | None, Meta(description="Worksheet of an xlsx file.")] = None
     decimal_separator: Annotated[Literal[".", ","] | None, Meta(description="By default inferred.")] = None
     objective: Annotated[
-        Literal["none", "quadratic", "curve"] | None, Meta(description="The type of the joint prices.")
+        Literal["none", "quadratic", "curve", "profit"] | None,
+        Meta(description="The type of the joint prices."),
     ] = None
     below_cost_penalty: Annotated[float | None, Meta(description="For a quadratic objective.")] = None
     max_slope: Annotated[float | None, Meta(description="For a curve objective.")] = None
@@ -234,6 +235,8 @@ class AnnouncementQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     ] = None
     currency: Annotated[str | None, Meta(description="The ISO 4217 code of all costs.")] = None
     cost_includes: Annotated[str | None, Meta(description="What a cost must contain.")] = None
+    pass_count: Annotated[int | None, Meta(description="For a profit objective.")] = None
+    pass_seconds: Annotated[float | None, Meta(description="For a profit objective.")] = None
 
 
 class SessionListQuery(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -43,9 +43,13 @@ def create_session(
     decimal_separator: Annotated[
         str | None, typer.Option(help="By default inferred.", rich_help_panel=_SPREADSHEET)
     ] = None,
-    objective: Annotated[str | None, typer.Option(help="Joint prices: quadratic, curve or none.")] = None,
+    objective: Annotated[
+        str | None, typer.Option(help="Joint prices: quadratic, curve, profit or none.")
+    ] = None,
     below_cost_penalty: Annotated[float | None, typer.Option(help="For a quadratic objective.")] = None,
     max_slope: Annotated[float | None, typer.Option(help="For a curve objective.")] = None,
+    pass_count: Annotated[int | None, typer.Option(help="For a profit objective: 1 to 30 passes.")] = None,
+    pass_seconds: Annotated[float | None, typer.Option(help="How long a pass awaits absent members.")] = None,
     copy_from: Annotated[
         str | None, typer.Option(metavar="SESSION", help="Copy this session. FILE then replaces its lanes.")
     ] = None,
@@ -86,6 +90,8 @@ def create_session(
         copy_from,
         currency,
         cost_includes,
+        pass_count,
+        pass_seconds,
     )
     try:
         query = msgspec.convert(

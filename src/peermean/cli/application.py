@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from peermean import errors
-from peermean.cli import announcements, comparisons, contributions, organizing, results, sessions
+from peermean.cli import announcements, comparisons, contributions, organizing, prices, results, sessions
 from peermean.cli.common import ExitCode, escape_text
 from peermean.client import SessionRefusedError, WaitTimeoutError
 
@@ -33,6 +33,7 @@ sessions.app.command("unschedule")(organizing.unschedule_topic)
 sessions.app.command("schedules")(organizing.list_schedules)
 sessions.app.command("fetch-earlier")(organizing.fetch_earlier_results)
 sessions.app.command("result")(results.show_result)
+sessions.app.command("prices")(prices.show_prices)
 sessions.app.command("contribution")(contributions.show_contribution)
 sessions.app.command("compare")(comparisons.compare_session)
 sessions.app.command("history")(comparisons.show_history)

@@ -3,21 +3,25 @@
 import codecs
 import contextlib
 import re
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Container, Sequence
 
-from peermean.errors import InvalidInputError, LimitExceededError
-from peermean.files.costs.alignment import check_quoting
+from peermean.errors import InvalidInputError
 from peermean.files.costs.currency_columns import CurrencyColumns
+from peermean.files.costs.lane_tables import (
+    check_hidden_cells,
+    check_unread_rows,
+    parse_number_cell,
+    read_table_rows,
+)
 from peermean.files.costs.side_tables import check_catalog_side_table
 from peermean.files.costs.totals import find_total_label
 from peermean.files.options import ReadOptions
-from peermean.files.readers.cells import Cell, Grid, quote_cell, quote_cells
+from peermean.files.readers.cells import Cell, Grid, quote_cells
 from peermean.files.readers.grids import open_grids
-from peermean.files.readers.numbers import NumberFormatError, NumberParser, has_currency, is_number
+from peermean.files.readers.numbers import NumberParser, has_currency, is_number
 from peermean.files.readers.tables import Table, TableNotFoundError, find_tables, normalize_column_name
 from peermean.statistics.catalog import DISTANCE_ATTRIBUTES, LaneSpec
 from peermean.statistics.names import normalize_name
-from peermean.statistics.validation import MAX_LANE_COUNT
 
 DEFAULT_ATTRIBUTES = (*DISTANCE_ATTRIBUTES, "equipment")
 """Any other column is published only on request, because it may hold the organizer's own costs."""
@@ -43,8 +47,8 @@ def read_catalog(
     """Return the lanes of a CSV or xlsx file. None selects the `DEFAULT_ATTRIBUTES` that it has."""
     grids = open_grids(data, options)
     table = _find_catalog(grids, options)
-    _check_unread_rows(table, grids)
-    rows = _read_rows(table)
+    check_unread_rows(table, grids)
+    rows = read_table_rows(table)
     attribute_indexes = _find_attributes(table, attribute_names)
     if attribute_names is None:
         _check_default_attributes(table, attribute_indexes, rows)
@@ -56,13 +60,15 @@ def read_catalog(
         cells = (row[index] for row in rows.values() for index in number_indexes)
         return NumberParser(cells, options.decimal_separator, currency)
 
-    _check_hidden_cells(table, [*number_indexes, *name_indexes], rows)
+    check_hidden_cells(table, [*number_indexes, *name_indexes], rows)
     parser = create_parser()
     currencies = CurrencyColumns(table, [minimum_index, maximum_index, *price_indexes])
 
     def parse_amount(row_number: int, column: str, index: int) -> float:
         cells = rows[row_number]
-        return _parse_number(parser, row_number, column, cells[index], currencies.get_currency(cells, index))
+        return parse_number_cell(
+            parser, row_number, column, cells[index], currencies.get_currency(cells, index)
+        )
 
     columns = {
         name: _read_attribute(name, rows, index, create_parser()) for name, index in attribute_indexes.items()
@@ -114,35 +120,6 @@ def _find_catalog(grids: Sequence[Grid], options: ReadOptions) -> Table:
     return table
 
 
-def _check_unread_rows(table: Table, grids: Sequence[Grid]) -> None:
-    """Raise InvalidInputError if a row above the header or on another worksheet may be a lane."""
-
-    def has_range(cells: Sequence[Cell]) -> bool:
-        return sum(map(is_number, cells)) >= 2 and sum(map(bool, cells)) >= 3
-
-    for row_number, cells in table.read_title_rows():
-        if has_range(cells):
-            raise InvalidInputError(
-                f"row {row_number} ({quote_cells(cells[:10])}) may be a lane, but is above the header in "
-                f"row {table.header.row_number}; move it below the header, or remove it"
-            )
-    for grid in grids:
-        for row_number, cells in grid.read_rows() if grid.title != table.grid.title else ():
-            if has_range(cells):
-                raise InvalidInputError(
-                    f"sheet {grid.title!r} may have a lane in row {row_number}; move all lanes to sheet "
-                    f"{table.grid.title!r}, or set sheet to read only that one"
-                )
-
-
-def _check_hidden_cells(table: Table, column_indexes: Sequence[int], row_numbers: Iterable[int]) -> None:
-    hidden = table.grid.find_hidden_cells()
-    names = [f"column {table.names[index]!r}" for index in column_indexes if index in hidden.column_indexes]
-    names += [f"row {row_number}" for row_number in row_numbers if row_number in hidden.row_numbers]
-    if names:
-        raise InvalidInputError(f"{', '.join(names[:5])}: hidden in the worksheet; unhide or remove it")
-
-
 def _check_default_attributes(table: Table, indexes: dict[str, int], rows: dict[int, list[Cell]]) -> None:
     """Raise InvalidInputError if a column that the organizer did not request may hold its own costs."""
     for name, index in indexes.items():
@@ -157,26 +134,6 @@ def _check_default_attributes(table: Table, indexes: dict[str, int], rows: dict[
 
 def _is_equipment_cost(cell: Cell) -> bool:
     return bool(_AMOUNT_TEXT.search(str(cell))) or (is_number(cell) and not _LENGTH.fullmatch(str(cell)))
-
-
-def _read_rows(table: Table) -> dict[int, list[Cell]]:
-    """Return the non-empty rows by row number, each with one cell per header cell."""
-    rows, width = {}, len(table.names)
-    for row_number, row in table.grid.read_rows():
-        check_quoting(table, row_number, row)
-        if row_number <= table.header.row_number:
-            continue
-        cells = [cell.strip() if isinstance(cell, str) else cell for cell in row]
-        if table.delimiter is not None and len(cells) != width and any(cells):
-            raise InvalidInputError(
-                f"row {row_number} has {len(cells)} fields, but the header has {width}; "
-                f"quote any value that contains {table.delimiter!r}"
-            )
-        if any(cells):
-            rows[row_number] = [*cells[:width], *[""] * (width - len(cells))]
-        if len(rows) > MAX_LANE_COUNT:
-            raise LimitExceededError(f"the file has more than {MAX_LANE_COUNT:,} lanes")
-    return rows
 
 
 def _find_attributes(table: Table, attribute_names: Sequence[str] | None) -> dict[str, int]:
@@ -200,7 +157,8 @@ def _read_attribute(
 
     def parse_numbers() -> dict[int, str | float]:
         return {
-            row_number: _parse_number(parser, row_number, name, cell) for row_number, cell in cells.items()
+            row_number: parse_number_cell(parser, row_number, name, cell)
+            for row_number, cell in cells.items()
         }
 
     if name in DISTANCE_ATTRIBUTES:
@@ -209,12 +167,3 @@ def _read_attribute(
         with contextlib.suppress(InvalidInputError):
             return parse_numbers()
     return {row_number: str(cell) for row_number, cell in cells.items()}
-
-
-def _parse_number(
-    parser: NumberParser, row_number: int, column: str, cell: Cell, currency: str = ""
-) -> float:
-    try:
-        return float(parser.parse_cell(cell, currency))
-    except NumberFormatError as error:
-        raise InvalidInputError(f"row {row_number}: {column} {quote_cell(cell)} {error}") from error

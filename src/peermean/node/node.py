@@ -28,6 +28,7 @@ from peermean.node.owner.proposals import list_veto_warnings
 from peermean.node.owner.result_figures import FigureCache
 from peermean.node.owner.sessions import SessionService
 from peermean.node.owner.turnout import TurnoutPoll
+from peermean.node.passes.runner import PassRunner
 from peermean.node.runtime.engines import EngineGroup
 from peermean.node.runtime.memory import InstanceReclaimer
 from peermean.node.runtime.roster_copies import RosterCopyStore
@@ -71,6 +72,7 @@ class Node:
         self.engines.statistics_listener = self.figures.create_writer
         self.light_gateway = LightGateway(self.engines, self.sessions)
         self.turnout = TurnoutPoll(self.engines, self.sessions, identity.name)
+        self.passes = PassRunner(config, identity, self.engines, self.sessions, self.turnout, self.store)
         self.schedules = ScheduleStore(self.store, self.sessions, identity.name)
         self.earlier_results = EarlierResultExchange(
             self.engines, self.sessions, identity.name, lambda: roster_watcher.rosters
@@ -172,7 +174,7 @@ class Node:
             f"two nodes have run with the key of {name} in the last minute" for name in duplicate_names
         ]
         errors = [self._archiver.error, *(webhook.error for webhook in self.webhooks)]
-        errors.append(self.clock.describe_wrong_clock())
+        errors += [self.clock.describe_wrong_clock(), *self.passes.errors.values()]
         failures = [render_message(text, shows_own_costs) for text in self._automation.errors.values()]
         failures += filter(None, errors)
         state_loss = self.sessions.describe_state_loss(

@@ -207,6 +207,7 @@ class _Supervisor:
             "roster installer": node.run_roster_installer,
             "light gateway": node.light_gateway.run,
             "archiver": node.run_archiver,
+            "later passes": node.passes.run,
             "clock monitor": node.clock.run,
             "earlier roster versions": node.sessions.periods.earlier_versions.run,
             "removal of fetched copies": partial(_remove_own_copies, node),

@@ -196,8 +196,12 @@ class Layout(ABC):
     ) -> Columns:
         if self.spec.objective is None:
             return {}
+        cost = self._read_cost(total, opened_groups)
+        if self.spec.needs_fleet and isinstance(cost, QuadraticCost):
+            weights = cost.weights * self.spec.scale  # Every column is in fixed-point units.
+            return {"starting_price": cost.compute_prices(None), "starting_weight": weights}
         solution = decode_solution(self._constraints, prices) if prices else None
-        return self._read_cost(total, opened_groups).compute_columns(solution, liar_counts)
+        return cost.compute_columns(solution, liar_counts)
 
     def _compute_prices(self, cost: SummedCost, prices: bytes) -> FloatArray:
         return cost.compute_prices(decode_solution(self._constraints, prices) if prices else None)

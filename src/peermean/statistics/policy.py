@@ -15,7 +15,8 @@ _NEGLIGIBLE_STEP_SHARE = 0.01
 
 def check_policy(spec: SessionSpec, policy: SessionPolicy, member_count: int) -> None:
     """Raise InvalidInputError if `spec` asks for more than `policy` allows."""
-    if spec.mode == "exact" and not policy.allow_exact:
+    # A later pass takes no costs, but only the capped and noisy answers that a node computes itself.
+    if spec.mode == "exact" and not policy.allow_exact and spec.later_pass is None:
         raise InvalidInputError('the roster\'s policy does not allow "mode": "exact" (allow_exact is false)')
     _check_ranges(spec, policy, member_count)
     check_closing_time(spec.period, spec.closes_at, policy.min_data_age_days)

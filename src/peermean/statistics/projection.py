@@ -35,6 +35,7 @@ def project_submission(submission: Submission, indexes: IntegerArray) -> Submiss
         None if submission.volumes is None else submission.volumes[indexes],
         None if submission.slopes is None else submission.slopes[indexes],
         None if submission.remainders is None else submission.remainders[indexes],
+        submission.fleet,
     )
 
 

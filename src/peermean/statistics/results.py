@@ -113,6 +113,11 @@ class LaneResult(msgspec.Struct, frozen=True, gc=False):
     """With the window, it defines the objective of a protected price from curves or with a penalty."""
     price_liar_bound: Figure = UNSET
     """The largest distance from `price` to the honest contributors' under that objective, with 2 liars."""
+    starting_price: Figure = UNSET
+    starting_weight: Figure = UNSET
+    """A profit session has these two instead of `price`: the weighted mean of the members' preferred prices,
+    and the sum of its capped weights. Its later passes start there.
+    """
 
 
 class Protections(msgspec.Struct, frozen=True):

@@ -30,6 +30,8 @@ DEFAULT_MODE: "Mode" = "protected"
 DEFAULT_GRACE_SECONDS = 0.0
 UNENCODED_GRACE_SECONDS = 1.2
 """The value that the canonical encoding omits. Stored announcements and approvals rely on it."""
+DEFAULT_PASS_COUNT, MAX_PASS_COUNT = 10, 30
+DEFAULT_PASS_SECONDS = 30.0
 STATISTIC_NAMES = ("mean", "weighted_mean", "trimmed_mean", "median", "quartiles")
 RANK_STATISTIC_NAMES = frozenset({"trimmed_mean", "median", "quartiles"})
 MAX_JSON_TOKEN_COUNT = 3_000_000
@@ -63,17 +65,30 @@ class Coupling(Struct, frozen=True, forbid_unknown_fields=True):
 class Objective(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """The family of private costs whose sum the announced prices minimize."""
 
-    type: Literal["quadratic", "curve"]
+    type: Literal["quadratic", "curve", "profit"]
     below_cost_penalty: float = 1.0
     max_slope: float | None = None
     grid_size: int = 12
     couplings: tuple[Coupling, ...] = ()
     constraints: tuple[Constraint, ...] = ()
+    pass_count: int = DEFAULT_PASS_COUNT
+    """The passes of a `profit` objective, including the first."""
+    pass_seconds: float = DEFAULT_PASS_SECONDS
+    """How long a later pass waits for the members that have not answered."""
 
     @property
     def is_tabulated(self) -> bool:
         """Whether members contribute slopes on a grid rather than the coefficients of a parabola."""
         return self.type == "curve" or self.below_cost_penalty != 1
+
+
+class LaterPass(Struct, frozen=True, forbid_unknown_fields=True):
+    """Marks a session as pass `number` of the profit session `first_session`. Nodes derive such sessions."""
+
+    first_session: str
+    previous_session: str
+    number: int
+    min_input_count: int
 
 
 class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, dict=True):
@@ -101,6 +116,7 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     cost_includes: str | None = None
     """What a cost must and must not contain, such as fuel and tolls. Members see it before they submit."""
     markets: Sequence[Market] = ()
+    later_pass: LaterPass | None = None
 
     def __post_init__(self) -> None:
         for name in ("lanes", "markets"):
@@ -138,8 +154,12 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
         return self.objective is not None and self.objective.type == "curve"
 
     @property
+    def needs_fleet(self) -> bool:
+        return self.objective is not None and self.objective.type == "profit"
+
+    @property
     def needs_volumes(self) -> bool:
-        has_quadratic_objective = self.objective is not None and self.objective.type == "quadratic"
+        has_quadratic_objective = self.objective is not None and self.objective.type != "curve"
         is_weighted = has_quadratic_objective or "weighted_mean" in self.statistics
         return is_weighted and (self.max_volume or 1) > 1
 

@@ -28,6 +28,7 @@ class _EncodedSubmission(msgspec.Struct, array_like=True):
     slopes: bytes | None
     grid_size: _Count
     remainders: bytes | None = None
+    fleet: bytes | None = None
 
 
 @dataclass(frozen=True, eq=False)
@@ -38,6 +39,7 @@ class Submission:
     cost curve at each grid price, and `costs` then holds the price that minimizes each curve.
     `remainders` are the fractions of a unit that rounding took from `costs`. A protected session adds
     them before its noise, which two roundings of a cost with the organizer's `decimals` would reveal.
+    `fleet` is the encoded `Fleet` from which an input to a profit session derives.
     """
 
     present: BooleanArray
@@ -45,6 +47,7 @@ class Submission:
     volumes: IntegerArray | None = None
     slopes: FloatArray | None = None
     remainders: FloatArray | None = None
+    fleet: bytes | None = None
 
     @property
     def unrounded_costs(self) -> FloatArray:
@@ -74,9 +77,11 @@ class Submission:
             remainders=None
             if remainders is None
             else _encode_array("remainders", remainders, present, "<f8"),
+            fleet=self.fleet,
         )
-        # Without remainders, the bytes equal those that earlier releases stored.
-        return msgspec.msgpack.encode(msgspec.structs.astuple(encoded)[: -1 if remainders is None else None])
+        # Without the last fields, the bytes equal those that earlier releases stored.
+        stop = None if self.fleet is not None else -1 if remainders is not None else -2
+        return msgspec.msgpack.encode(msgspec.structs.astuple(encoded)[:stop])
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
@@ -102,6 +107,7 @@ class Submission:
             None if encoded.volumes is None else expand_column(encoded.volumes, "<i8"),
             None if encoded.slopes is None else expand_column(encoded.slopes, "<f8", encoded.grid_size),
             None if encoded.remainders is None else expand_column(encoded.remainders, "<f8"),
+            encoded.fleet,
         )
 
 
@@ -140,12 +146,15 @@ def create_extreme_submission(spec: SessionSpec) -> Submission:
 def validate_submission(spec: SessionSpec, submission: Submission) -> None:
     """Raise InvalidInputError, naming the lane and value, if `submission` is malformed or out of range.
 
-    A protected session limits a volume above `max_volume` and a curve's minimizer, so those are no errors.
+    A protected session limits a volume above `max_volume`, a curve's minimizer and a fleet's preferred
+    price, so those are no errors.
     """
     validate_structure(spec, submission)
     for limit in list_limits(spec, submission):
         lane = spec.lanes[spec.lane_indexes[limit.lane]]
-        if limit.field == "cost" and not (spec.needs_curves and spec.mode == "protected"):
+        if limit.field == "cost" and not (
+            spec.needs_fleet or (spec.needs_curves and spec.mode == "protected")
+        ):
             raise InvalidInputError(
                 f"lane {lane.lane!r}: cost {limit.submitted:.{spec.decimals}f} is outside "
                 f"the range {lane.min:.{spec.decimals}f} to {lane.max:.{spec.decimals}f}"
@@ -167,6 +176,8 @@ def validate_structure(spec: SessionSpec, submission: Submission) -> None:
         _check_array("remainders", remainders, (spec.lane_count,), np.floating)
         if not (np.abs(remainders[submission.present]) <= 0.5).all():
             raise InvalidInputError("remainders must be from -0.5 to 0.5")
+    if spec.needs_fleet and submission.present.any() and submission.fleet is None:
+        raise InvalidInputError("this session maximizes profit, so the input must derive from a Fleet")
     if spec.needs_volumes and submission.present.any():
         _check_volumes(spec, submission)
     if spec.objective is not None and spec.needs_curves and submission.present.any():

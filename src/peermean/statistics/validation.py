@@ -17,7 +17,11 @@ from peermean.statistics.markets import MAX_LOCATION_COUNT
 from peermean.statistics.names import normalize_location, normalize_name
 from peermean.statistics.pricing.constraints import PriceConstraints
 from peermean.statistics.spec import (
+    DEFAULT_PASS_COUNT,
+    DEFAULT_PASS_SECONDS,
+    MAX_PASS_COUNT,
     STATISTIC_NAMES,
+    LaterPass,
     Objective,
     SessionSpec,
     decode_encoded_spec,
@@ -37,6 +41,7 @@ MAX_TABLE_SIZE = 64
 # A lane-mask dealing has about 90 bytes per group and must fit in one frame of 16 MiB.
 MAX_GROUP_COUNT = 120_000
 MAX_PENALTY = 100
+MAX_PASS_SECONDS = 3600
 MAX_TERM_COUNT = 100_000
 MAX_COEFFICIENT = 1e6
 _MAX_VALUES_PER_TERM = 9  # The encoding of a constraint with one term and both bounds.
@@ -63,6 +68,8 @@ def validate_spec(spec: SessionSpec, member_count: int) -> None:
         _check_objective(spec, spec.objective)
         _check_exposure(spec, spec.objective)
         _check_price_bounds(spec)
+    if spec.later_pass is not None:
+        _check_later_pass(spec.later_pass)
     _check_group_count(spec, member_count)
 
 
@@ -244,6 +251,31 @@ def _check_objective(spec: SessionSpec, objective: Objective) -> None:
     elif objective.max_slope is not None:
         raise InvalidInputError("max_slope applies only to a curve objective; use max_volume")
     _check_linear_terms(spec, objective)
+    if objective.type == "profit":
+        _check_profit_objective(spec, objective)
+    elif (objective.pass_count, objective.pass_seconds) != (DEFAULT_PASS_COUNT, DEFAULT_PASS_SECONDS):
+        raise InvalidInputError("pass_count and pass_seconds apply only to a profit objective")
+
+
+def _check_profit_objective(spec: SessionSpec, objective: Objective) -> None:
+    _check_interval("pass_count", objective.pass_count, 1, MAX_PASS_COUNT)
+    _check_interval("pass_seconds", objective.pass_seconds, 1, MAX_PASS_SECONDS)
+    if spec.mode == "exact" or objective.below_cost_penalty != 1:
+        raise InvalidInputError("a profit objective needs a protected session without below_cost_penalty")
+    if not spec.needs_volumes:
+        raise InvalidInputError("a profit objective needs max_volume, the cap on volume times elasticity")
+    if objective.couplings or any(len(constraint.terms) > 1 for constraint in objective.constraints):
+        raise InvalidInputError("a profit objective allows no couplings, and constraints only on one lane")
+    for index in np.flatnonzero(spec.minimums <= 0)[:1]:
+        raise InvalidInputError(f"lane {spec.lane_names[index]!r}: a profit objective needs a positive min")
+
+
+def _check_later_pass(later_pass: LaterPass) -> None:
+    """A node also compares the whole specification with the one that it derives, before it answers."""
+    if not all(re.fullmatch("[0-9a-f]{64}", item) for item in msgspec.structs.astuple(later_pass)[:2]):
+        raise InvalidInputError("first_session and previous_session of later_pass must be session ids")
+    _check_interval("the number of later_pass", later_pass.number, 2, MAX_PASS_COUNT)
+    _check_interval("min_input_count of later_pass", later_pass.min_input_count, 1, MAX_MEMBER_COUNT)
 
 
 def _check_linear_terms(spec: SessionSpec, objective: Objective) -> None:

@@ -18,6 +18,7 @@ from peermean.files.costs.cost_tables import CostFile, open_cost_file
 from peermean.files.costs.currency_columns import check_title_currency
 from peermean.files.costs.daily_loads import encode_daily_loads
 from peermean.files.costs.findings import Findings
+from peermean.files.costs.fleets import read_fleet
 from peermean.files.costs.labels import apply_labels
 from peermean.files.costs.plain import read_plain_submission
 from peermean.files.costs.records import RecordReader
@@ -55,7 +56,7 @@ def parse_plain_file(
     ranges: FloatArray | None = None,
 ) -> ParsedFile | None:
     """Return what `parse_file` would, or None if the fast path declines `data`."""
-    if saved and saved.is_from_template and saved.select_options(options):
+    if spec.needs_fleet or (saved and saved.is_from_template and saved.select_options(options)):
         return None
     submission = read_plain_submission(
         data, spec if ranges is None else replace_ranges(spec, ranges), options
@@ -81,6 +82,9 @@ def parse_file(
     """
     if parsed := parse_plain_file(data, spec, options, saved, ranges):
         return parsed
+    if spec.needs_fleet:
+        fleet, report = read_fleet(data, spec, options, checks_ranges=ranges is None)
+        return ParsedFile(fleet.create_submission(spec), report)
     limits = rate_spec = spec
     if ranges is not None:
         rate_spec = replace_ranges(spec, select_rate_ranges(ranges, spec.catalog.bounds))

@@ -13,6 +13,8 @@ def export_template(spec: SessionSpec, file_format: str = "csv") -> bytes:
         value_columns.append("volume")
     if spec.needs_curves:
         value_columns.insert(0, "price")
+    if spec.needs_fleet:
+        value_columns += ["price", "elasticity", "miles"]
     empty_cells = [None] * len(value_columns)
     rows = [
         [name, *empty_cells, Decimal(minimum).scaleb(-spec.decimals), Decimal(maximum).scaleb(-spec.decimals)]

@@ -16,7 +16,7 @@ from peermean.files.readers.currencies import find_currency_code
 from peermean.node.owner.sessions import SessionService
 from peermean.statistics.spec import Objective, SessionSpec, decode_spec
 
-_OBJECTIVE_PARAMETERS = ("below_cost_penalty", "max_slope")
+_OBJECTIVE_PARAMETERS = ("below_cost_penalty", "max_slope", "pass_count", "pass_seconds")
 
 
 async def read_announcement(data: bytes, query: AnnouncementQuery, sessions: SessionService) -> SessionSpec:

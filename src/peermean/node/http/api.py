@@ -33,6 +33,7 @@ from peermean.api.documents import (
     TopicQuery,
 )
 from peermean.api.monitoring import AlertList, LinkedMemberList
+from peermean.api.passes import PassAnswer
 from peermean.api.proposals import InvitationQuery, ProposalList, ProposalQuery
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError, LimitExceededError
@@ -228,6 +229,21 @@ class _Handlers:
 
     async def get_turnout(self, request: web.Request) -> web.Response:
         return _encode_response(await self._node.turnout.estimate_turnout(request.match_info["id"]))
+
+    async def get_prices(self, request: web.Request) -> web.Response:
+        return _encode_response(await self._node.passes.read_report(request.match_info["id"]))
+
+    async def get_pass_question(self, request: web.Request) -> web.Response:
+        return _encode_response(await self._node.passes.answerer.get_question(request.match_info["id"]))
+
+    async def answer_pass(self, request: web.Request) -> web.Response:
+        async with self._receive_upload(request) as data:
+            try:
+                answer = msgspec.json.decode(data, type=PassAnswer)
+            except msgspec.DecodeError as error:
+                raise InvalidInputError(f"invalid answer: {error}") from error
+            await self._node.passes.answerer.submit_function_costs(request.match_info["id"], answer)
+        return await self.get_prices(request)
 
     async def schedule_topic(self, request: web.Request) -> web.Response:
         query = _parse_query(request, ScheduleQuery)

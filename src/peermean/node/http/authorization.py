@@ -12,7 +12,15 @@ from peermean.errors import ForbiddenError
 
 TOKEN_KEY = web.RequestKey("token", TokenInfo)
 
-_COST_OPERATIONS = {"preview_input", "submit_input", "withdraw_input", "get_input", "get_contribution"}
+_COST_OPERATIONS = {
+    "preview_input",
+    "submit_input",
+    "withdraw_input",
+    "get_input",
+    "get_contribution",
+    "get_pass_question",
+    "answer_pass",
+}
 _OWN_COSTS_DEFAULTS = {"get_node": False, "get_comparison": True, "get_history": True}
 """The operations whose parameter `own_costs` decides whether they show costs, with its default."""
 _VIEWER_OPERATIONS = {
@@ -20,6 +28,7 @@ _VIEWER_OPERATIONS = {
     "get_exposure",
     "get_openapi",
     "get_outcome",
+    "get_prices",
     "get_proposal",
     "get_report",
     "get_result",

@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from peermean.api import documents, proposals
+from peermean.api import documents, passes, proposals
 from peermean.api.monitoring import AlertList, LinkedMemberList
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
@@ -158,6 +158,28 @@ ENDPOINTS = (
         "get_turnout",
         "Roughly how many members have submitted, on the organizer's node.",
         (documents.Turnout,),
+    ),
+    Endpoint(
+        "GET",
+        f"{_SESSION}/prices",
+        "get_prices",
+        "The passes of a profit session, and the prices after the last one.",
+        (passes.PriceReport,),
+    ),
+    Endpoint(
+        "GET",
+        f"{_SESSION}/current-pass",
+        "get_pass_question",
+        "The loads at which this member's own function must answer the open pass, or status 409.",
+        (passes.PassQuestion,),
+    ),
+    Endpoint(
+        "PUT",
+        f"{_SESSION}/current-pass",
+        "answer_pass",
+        "Answer the open pass with the gradient of that function.",
+        (passes.PriceReport,),
+        (passes.PassAnswer,),
     ),
     Endpoint(
         "PUT",

@@ -51,6 +51,7 @@ from peermean.protocol.sessions.replication import REPLICA_COUNT
 from peermean.protocol.status import LossCause, SessionStatus
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.names import normalize_session_name
+from peermean.statistics.profit.fleet import Fleet
 from peermean.statistics.projection import find_unchanged_lanes, project_submission
 from peermean.statistics.repeats.differencing import summarize_submission
 from peermean.statistics.repeats.exposure_report import ExposureReport
@@ -173,12 +174,17 @@ class SessionService:
             raise InvalidInputError(f"the body is not {SUBMISSION_MEDIA_TYPE}: {error}") from error
         async with self._record_check(session_id, data, ReadOptions(saved_options="ignore")) as first:
             spec = self.get_spec(session_id)
+            if submission.fleet is not None:
+                await asyncio.to_thread(Fleet.from_bytes, submission.fleet)
             validate_submission(spec if first.ranges is None else remove_limits(spec), submission)
             return await self._submit_manual_input(session_id, ParsedFile(submission), allow_repeat, request)
 
     def accepts_automatic_input(self, session_id: str) -> bool:
         """See `SubmissionStore.accepts_automatic_input`."""
         return self._find_version(session_id).engine.owner.accepts_automatic_input(session_id)
+
+    def is_withdrawn(self, session_id: str) -> bool:
+        return self._find_version(session_id).engine.owner.is_withdrawn(session_id)
 
     def has_automatic_call(self, session_id: str) -> bool:
         return self._find_version(session_id).engine.owner.has_automatic_call(session_id)
@@ -230,6 +236,16 @@ class SessionService:
         unfinished_ids = {session.id for session in self.list_unfinished_sessions()}
         notice = "; ".join(filter(None, changes))
         self.standing_notices.save_notice(spec.topic, session_id, notice, unfinished_ids)
+        await self.wait_until_durable()
+
+    async def submit_pass_answer(
+        self, session_id: str, answer: Submission, standing: StandingRequest
+    ) -> None:
+        """Like `submit_automatic_input`, for a later pass of a profit session."""
+        if not self._find_version(session_id).engine.owner.accepts_standing_submissions:
+            raise UnavailableError("too few neighbors have confirmed that this node's store is current")
+        await self._prepare_locks(session_id, answer, False, standing)
+        self._store_input(session_id, ParsedFile(answer), False, InputRequest(0, lambda: None), standing)
         await self.wait_until_durable()
 
     async def preview_file(

@@ -25,5 +25,7 @@ def compute_min_input_count(roster: Roster, spec: SessionSpec) -> int:
     history_count = roster.policy.session_policy.min_history_share * roster.member_count
     is_protected = spec.mode == "protected"
     return max(
-        roster.policy.minimum_inputs, math.ceil(MIN_HISTORY_INPUT_RATIO * history_count * is_protected)
+        roster.policy.minimum_inputs,
+        math.ceil(MIN_HISTORY_INPUT_RATIO * history_count * is_protected),
+        spec.later_pass.min_input_count if spec.later_pass else 0,
     )

@@ -61,6 +61,8 @@ class StandingRequest(NamedTuple):
     summary: bytes
     """It covers every approved lane, so that no check depends on which of them the organizer has kept."""
     max_repeats: int | None
+    is_pass_answer: bool = False
+    """Whether the input answers a later pass. `summary` is then that of the first pass."""
 
 
 class _Use(msgspec.Struct, array_like=True, frozen=True, gc=False):

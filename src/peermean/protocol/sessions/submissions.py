@@ -12,6 +12,8 @@ excludes this member.
 
 A standing input without rows is counted, so it locks its period like any other. `min_period_hours` after it
 applies only to standing submissions, which would reveal it otherwise.
+
+A later pass of a profit session follows the column of a protected one, except for `min_period_hours`.
 """
 
 import msgspec
@@ -132,14 +134,21 @@ class SubmissionStore:
         """
         if standing is not None and not self.accepts_automatic_input(record):
             raise ConflictError("a standing submission cannot replace a manual submission or a withdrawal")
+        is_pass_answer = standing is not None and standing.is_pass_answer
+        if spec.later_pass is not None and not is_pass_answer:
+            raise ConflictError(
+                f"the session is a later pass, which your node answers from your input to session "
+                f"{spec.later_pass.first_session}"
+            )
         check_policy(spec, self._policy, self._member_count)
         check_combination(spec)
         check_data_age(spec.period, self._policy.min_data_age_days, self._host.get_unix_seconds())
         summary = standing.summary if standing else summarize_submission(spec, submission)
-        is_exact = spec.mode == "exact"
+        is_exact = spec.mode == "exact" and not is_pass_answer
         if not (is_exact and allow_repeat):
             self._check_period(record, _OVERRIDE_HINT if is_exact else _PROTECTED_PERIOD_HINT)
-        self._check_rate(record, is_standing=standing is not None)
+        if not is_pass_answer:
+            self._check_rate(record, is_standing=standing is not None)
         exposure = charge = None
         if not is_exact:
             replaced = (self._read_lock(_get_lock_key(record)) or _Lock()).charge

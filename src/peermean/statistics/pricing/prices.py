@@ -178,6 +178,10 @@ class QuadraticCost(SummedCost):
         super().__init__(spec, constraints, totals)
         self._average = average
 
+    @property
+    def weights(self) -> FloatArray:
+        return self._average.weights
+
     def _tabulate_slopes(self) -> Interval:
         knots = np.stack([self._spec.minimums, self._spec.maximums]).astype(np.float64)
         return knots, self._average.weights * knots - self._average.sums

@@ -23,6 +23,14 @@ _COMMON_AMPLITUDE, _LANE_AMPLITUDE = math.sqrt(3 * 9 / 16), math.sqrt(3 * 7 / 16
 MAX_PERSISTENT_DEVIATIONS = _COMMON_AMPLITUDE + _LANE_AMPLITUDE
 
 
+def compute_persistent_factors(
+    spec: SessionSpec, present: BooleanArray, member_secret: bytes, persistent_noise: float
+) -> FloatArray:
+    """Return a row each for the costs, the volumes and the curves' steepness."""
+    common_offsets, lane_offsets = derive_persistent_offsets(member_secret, spec, present)
+    return 1 + persistent_noise * (_COMMON_AMPLITUDE * common_offsets + _LANE_AMPLITUDE * lane_offsets)
+
+
 @dataclass(frozen=True, repr=False)
 class MemberInputs:
     """`costs` may be outside the range. `curves` is None unless the session has a price table."""
@@ -43,9 +51,9 @@ class MemberInputs:
     ) -> Self:
         """A curve's steepness is measured at a distance that is relative to at least `min_magnitudes`."""
         present, ranges = submission.present, list_weight_ranges(spec)
-        common_offsets, lane_offsets = derive_persistent_offsets(member_secret, spec, present)
-        deviations = _COMMON_AMPLITUDE * common_offsets + _LANE_AMPLITUDE * lane_offsets
-        cost_factors, volume_factors, steepness_factors = 1 + persistent_noise * deviations
+        cost_factors, volume_factors, steepness_factors = compute_persistent_factors(
+            spec, present, member_secret, persistent_noise
+        )
         true_costs = np.where(present, submission.unrounded_costs, 0)
         # Without rounding, a cost of a few units would be recognizable, and so would its factor.
         costs = np.rint(true_costs * cost_factors)

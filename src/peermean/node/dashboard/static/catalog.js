@@ -90,6 +90,8 @@ function describeProtection({ mode, noise }) {
 }
 
 function describePrices({ type, below_cost_penalty: penalty = 1, max_slope: maxSlope, constraints = [] }) {
+  if (type === "profit")
+    return "They maximize the summed profit over several passes. `peermean session prices` shows them.";
   const parameter = type === "curve" ? `Max slope ${maxSlope}.` : `Below cost penalty ${penalty}.`;
   if (constraints.length === 0) return parameter;
   return `${parameter} Subject to ${formatCount(constraints.length, "constraint")} of the organizer.`;

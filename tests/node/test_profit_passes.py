@@ -1,0 +1,182 @@
+"""Profit sessions on node processes."""
+
+import json
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from peermean.api.documents import SessionListQuery
+from peermean.cli.common import ExitCode
+from peermean.errors import ConflictError, InvalidInputError
+from peermean.statistics.profit.search import PriceSearch
+from peermean.statistics.spec import Objective
+from peermean.statistics.submission import Submission
+from peermean.testing.fleet_market import FleetMarket
+from tests.cli.support import run_command
+from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
+
+MEMBER_COUNT, LANE_COUNT = 12, 60
+pytestmark = pytest.mark.xdist_group("profit passes")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("cluster"), node_count=MEMBER_COUNT) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def clients(cluster):
+    cluster.start()
+    return [node.create_client() for node in cluster.nodes]
+
+
+def open_session(clients, seed, function_count=0, **objective):
+    """The last `function_count` members have a function, so their nodes do not answer by themselves."""
+    market = FleetMarket(MEMBER_COUNT, LANE_COUNT, 0.9, seed)
+    spec = replace(market.create_spec("2027-01", Objective("profit", **objective)), topic=f"profit {seed}")
+    session_id = clients[0].create_session(spec)
+    for index, client in enumerate(clients):
+        client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        if index < MEMBER_COUNT - function_count:
+            client.submit_file(session_id, market.create_file(index))
+        else:
+            client.submit_fleet(session_id, market.create_fleet(index), lambda loads: 0.0)
+    clients[0].close_session(session_id)
+    return session_id, market
+
+
+def wait_for_pass(client, session_id, number):
+    def find_session():
+        report = client.get_prices(session_id)
+        return len(report.passes) == number - 1 and report.current_session
+
+    return wait_until(find_session)
+
+
+def count_uses(client, topic):
+    return max(item.used_count for item in client.get_exposure().cost_sets if topic in item.topics)
+
+
+def test_passes_survive_a_restart_and_an_absent_member(cluster, clients, tmp_path):
+    session_id, market = open_session(clients, seed=1, function_count=1, pass_count=5, pass_seconds=4)
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(
+            clients[-1].wait_for_prices, session_id, 2 * TIMEOUT_SECONDS, lambda loads: 0.0
+        )
+        wait_for_pass(clients[0], session_id, 3)
+        for node in cluster.nodes:
+            node.send_signal(signal.SIGKILL)
+        wait_until(lambda: not any(node.get_running_pid() for node in cluster.nodes))
+        cluster.start([node.name for node in cluster.nodes if node is not cluster.nodes[5]])
+        report = future.result()
+    cluster.start()
+    assert all(client.wait_for_prices(session_id, TIMEOUT_SECONDS) == report for client in clients)
+    names = [node.name for node in cluster.nodes]
+    assert (report.status, report.passes[0].counted) == ("done", names)
+    assert names[5] not in report.passes[-1].counted
+    assert all(names[-1] in item.counted for item in report.passes[:2])
+    prices, starts = np.array([(lane.price, lane.starting_price) for lane in report.lanes]).T
+    optimum = market.solve_centrally()
+    assert (
+        market.compute_lost_share(prices, optimum)
+        < market.compute_lost_share(market.compute_unlinked_prices(), optimum) / 2
+    )
+    assert not np.allclose(prices, starts)
+    assert {lane.count for lane in clients[1].get_result(report.passes[-1].session).lanes} == {
+        len(report.passes[-1].counted)
+    }
+    assert count_uses(clients[1], "profit 1 (pass 5)") == sum(
+        names[1] in item.counted for item in report.passes
+    )
+
+    arguments = "session", "prices", session_id[:12], "--config", cluster.nodes[2].config_file
+    assert json.loads(run_command(*arguments, "--json")) == msgspec.to_builtins(report)
+    assert "Status: done, 5 of 5 passes" in run_command(*arguments, "--wait")
+    run_command(*arguments, "-o", tmp_path / "prices.csv")
+    assert (tmp_path / "prices.csv").read_text().splitlines()[1].split(",")[2] == repr(report.lanes[0].price)
+
+
+def test_organizer_can_neither_choose_a_pass_nor_open_it_early(cluster, clients, tmp_path):
+    session_id, _ = open_session(clients, seed=2, function_count=4, pass_count=3, pass_seconds=600)
+    pass_id = wait_for_pass(clients[0], session_id, 2)
+    wait_until(
+        lambda: all(
+            client.wait_for_announcement(pass_id).input_state == "committed" for client in clients[:8]
+        )
+    )
+    with pytest.raises(ConflictError, match="is a later pass"):
+        clients[9].submit_input(
+            pass_id, Submission(np.ones(LANE_COUNT, bool), np.ones(LANE_COUNT, int)), True
+        )
+    arguments = (
+        "session",
+        "prices",
+        session_id,
+        "--config",
+        cluster.nodes[2].config_file,
+        "-o",
+        tmp_path / "p.csv",
+    )
+    assert "no final prices" in run_command(*arguments, expected_code=ExitCode.CONFLICT)
+
+    # Without noise, with a lower turnout, and as another pass.
+    spec = clients[0].get_spec(pass_id)
+    assert spec.later_pass.min_input_count == 9
+    forged_specs = [
+        replace(spec, topic="probe", noise=0.0),
+        replace(
+            spec, topic="profit 2 (pass 3)", later_pass=replace(spec.later_pass, number=3, min_input_count=1)
+        ),
+    ]
+    forged_ids = list(map(clients[0].create_session, forged_specs))
+    clients[3].withdraw_input(pass_id)
+    clients[0].close_session(pass_id)
+    assert clients[1].wait_until_final(pass_id, TIMEOUT_SECONDS).status == "refused"
+
+    second_id = wait_until(
+        lambda: (current := clients[1].get_prices(session_id).current_session) != pass_id and current
+    )
+    answering = clients[:3] + clients[4:8]
+    wait_until(
+        lambda: all(
+            client.wait_for_announcement(second_id).input_state == "committed" for client in answering
+        )
+    )
+    assert count_uses(clients[1], "profit 2") == 2  # The refused pass has been refunded.
+    assert not clients[3].wait_for_announcement(second_id).has_input
+    assert not any(client.wait_for_announcement(item).has_input for client in clients for item in forged_ids)
+
+    clients[0].cancel_session(second_id)
+    report = clients[1].wait_for_prices(session_id, TIMEOUT_SECONDS)
+    assert (report.status, len(report.passes)) == ("stopped", 1)
+    assert "cancelled" in report.reason
+    assert all(lane.price == lane.starting_price for lane in report.lanes)
+    assert len(clients[0].get_session_page(SessionListQuery(topic="profit 2 (pass 2)")).sessions) == 2
+
+
+def test_pass_that_differs_from_the_derived_one_is_not_answered(clients):
+    """The forged session precedes the real one, and differs only in its noise."""
+    market = FleetMarket(MEMBER_COUNT, LANE_COUNT, 0.9, seed=3)
+    spec = replace(market.create_spec("2027-01", Objective("profit", pass_count=2)), topic="profit 3")
+    session_id = clients[0].create_session(spec)
+    for index, client in enumerate(clients):
+        client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        client.submit_fleet(session_id, market.create_fleet(index))
+    with pytest.raises(InvalidInputError, match="no header row"):
+        clients[1].submit_file(session_id, b"lane,cost,volume\nM00-M01,1000,3")
+    search = PriceSearch(spec, (session_id,), MEMBER_COUNT, *[np.zeros(0)] * 3, (np.zeros(0),))
+    forged_id = clients[0].create_session(replace(search.create_pass_spec(), noise=0.0))
+    clients[0].close_session(session_id)
+    first_pass = clients[1].wait_for_result(session_id, TIMEOUT_SECONDS)
+    assert PriceSearch.from_first_pass(spec, first_pass).create_pass_spec() == search.create_pass_spec()
+    wait_until(lambda: all(client.get_prices(session_id).passes for client in clients))
+    assert all(client.get_prices(session_id).current_session != forged_id for client in clients)
+    assert not any(client.wait_for_announcement(forged_id).has_input for client in clients)
+    clients[0].cancel_session(forged_id)
+    report = clients[1].wait_for_prices(session_id, TIMEOUT_SECONDS)
+    assert (report.status, len(report.passes[1].counted)) == ("done", MEMBER_COUNT)
