@@ -4,6 +4,7 @@ from pathlib import Path
 
 import httpx
 import jsonschema
+import numpy as np
 import openpyxl
 import pytest
 
@@ -20,7 +21,15 @@ from peermean.errors import (
 )
 from peermean.files.options import ReadOptions
 from peermean.node.http.openapi import ENDPOINTS
-from tests.node.support import TIMEOUT_SECONDS, finish_session, open_session, read_log_events, run_cluster
+from peermean.statistics.profit.fleet import Fleet, FleetLane
+from tests.node.support import (
+    TIMEOUT_SECONDS,
+    finish_session,
+    open_session,
+    read_log_events,
+    run_cluster,
+    wait_until,
+)
 
 UPLOAD_LIMIT = 50_000
 
@@ -200,12 +209,28 @@ def test_metrics_count_the_work_and_neither_they_nor_logs_hold_a_cost(cluster, c
     assert [cost for cost in costs if f"{cost}\n" in text or f"{cost} " in text or f'{cost}"' in text] == []
 
 
+def open_later_pass(clients):
+    """Return a profit session whose second pass awaits the function of the first member."""
+    spec = create_spec("openapi-5", mode="protected", max_volume=500)
+    session_id = clients[0].create_session(spec | {"objective": {"type": "profit", "pass_count": 2}})
+    fleet = Fleet([FleetLane("CHI-ATL", 1500, 40, 2200, 3)])
+    for client in clients:
+        client.wait_for_announcement(session_id)
+        client.submit_fleet(session_id, fleet, np.sum if client is clients[0] else None)
+    clients[0].close_session(session_id)
+    wait_until(lambda: clients[0].get_prices(session_id).current_session)
+    return session_id
+
+
 def test_every_operation_answers_as_the_openapi_description_says(clients, http, done_session):
     description = http.get("/v1/openapi.json").json()
     open_id = clients[0].create_session(create_spec("openapi"))
     proposal_id = clients[0].propose_changes(ProposalRequest(settings={"max_volume": 7})).id
     file = {"content": b"lane,cost\nCHI-ATL,4321\n"}
+    profit_id = open_later_pass(clients)
     requests = {
+        **dict.fromkeys(("get_prices", "get_pass_question"), (profit_id, {})),
+        "answer_pass": (profit_id, {"json": {"number": 2, "marginal_costs": [1.0]}}),
         "create_session": (None, {"json": create_spec("openapi-2", closes_at="2100-01-01T00:00:00Z")}),
         "get_history": (None, {"params": {"topic": clients[0].get_session(done_session[0]).topic}}),
         "preview_input": (open_id, file),

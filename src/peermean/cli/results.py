@@ -131,6 +131,8 @@ def show_result(
             _print_result(document)
         else:
             write_output(export_result(document, file_format), output_file)
+        if "starting_price" in document["lanes"][0]:
+            print("This is only the first pass; `peermean session prices` has the prices.", file=sys.stderr)
         if reason := document["excluded"].get(member_name):
             print(escape_text(f"Your costs were not counted: {reason}"), file=sys.stderr)
         elif document.get("protections", {}).get("has_bands"):
