@@ -166,10 +166,12 @@ async def test_end_that_starts_later_dials_the_standby_link(network, is_reversed
 
 @run_with_network
 async def test_dials_to_a_silent_peer_become_rarer_and_still_find_it(network):
-    alice, bob = await network.start_pair(silence_timeout_seconds=0.04)
+    alice = await network.start_endpoint("alice", port=None, silence_timeout_seconds=0.04)
+    bob = await network.start_endpoint("bob", silence_timeout_seconds=1e9)  # It must not end the link itself.
     relay = add_relay(network, bob)
     introduce_endpoints([alice, bob])
     await deliver_frame(alice, bob, b"first")
+    await wait_until(lambda: not alice.transport._environment.active_peers)
     relay.silences_new_connections = True
     relay.silence_connections()
     link, failed_count = alice.transport._peers["bob"].links[0], alice.transport.counters.failed_handshakes
@@ -178,3 +180,22 @@ async def test_dials_to_a_silent_peer_become_rarer_and_still_find_it(network):
     assert 2 <= alice.transport.counters.failed_handshakes - failed_count <= 5
     relay.silences_new_connections = False
     await deliver_frame(alice, bob, b"second")
+
+
+@pytest.mark.parametrize(("is_pinned", "min_seconds", "max_seconds"), [(True, 0.1, 0.8), (False, 0.8, 60)])
+@run_with_network
+async def test_only_a_pinned_peer_is_dialed_during_a_short_silence(
+    network, is_pinned, min_seconds, max_seconds
+):
+    alice = await network.start_endpoint("alice", port=None, silence_timeout_seconds=0.1)
+    bob = await network.start_endpoint("bob")
+    relay = add_relay(network, bob)
+    introduce_endpoints([alice, bob], is_pinned)
+    await deliver_frame(alice, bob, b"first")
+    peer = alice.transport._peers["bob"]
+    await wait_until(lambda: peer.is_settled and len(peer.links) == 1 and not peer._dial_task)
+    relay.silence_connections()
+    link, start_dial, silences = peer.links[0], peer._dial_once, []
+    peer._dial_once = lambda: silences.append(link.silent_seconds) or start_dial()
+    await deliver_frame(alice, bob, b"second")
+    assert min_seconds <= round(silences[0], 6) < max_seconds

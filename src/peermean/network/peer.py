@@ -41,6 +41,9 @@ MIN_THROTTLE_SECONDS = 0.05
 """A shorter pause would let a flooding peer wake this node for every few frames."""
 SLOW_DIAL_SILENCE_FACTOR = 2
 """For a name lookup, and for a handshake, which a starved peer answers late."""
+UNPINNED_SILENCE_FACTOR = 8
+"""A silent unpinned peer is first dialed after this many timeouts, unless another link has been replaced.
+Otherwise a paused holder would resume with hundreds of abandoned handshakes."""
 MAX_SILENT_REDIAL_SECONDS = 60.0
 UNDIALABLE_SILENCE_FACTOR = 2
 """A silent link to a peer without an address is closed after this many timeouts, so that the peer dials."""
@@ -109,7 +112,7 @@ class Peer:
         self._dial_result: asyncio.Future[None] | None = None
         self._backoff_seconds = 0.0
         self._is_standby_dial_due = False
-        self._redial_silence_seconds = 0.0
+        self._redial_silence_seconds = UNPINNED_SILENCE_FACTOR * self._limits.silence_timeout_seconds
         """The silence of the first link at which the next dial is due."""
         self._is_closed = False
         self._throttle_timer: asyncio.TimerHandle | None = None
@@ -200,8 +203,9 @@ class Peer:
             else:
                 link.count_silence(elapsed_seconds)
                 has_silent_link |= link.is_silent
+        if not any(link.silent_seconds for link in self.links):
+            self._redial_silence_seconds = UNPINNED_SILENCE_FACTOR * self._limits.silence_timeout_seconds
         if not has_silent_link:
-            self._redial_silence_seconds = 0.0
             return
         if self._is_contested or not self.is_silent:
             self._abort_silent_links()
@@ -222,6 +226,7 @@ class Peer:
         self.start_dial()
 
     def ping_links(self) -> None:
+        """Check the links, and dial as soon as they are silent."""
         self._environment.active_peers.add(self)
         self._redial_silence_seconds = 0.0
         for link in self.links:

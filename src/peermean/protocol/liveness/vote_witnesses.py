@@ -18,6 +18,7 @@ needs a read quorum of each group before it votes, so a witness that is not faul
 
 from dataclasses import dataclass
 from functools import partial
+from operator import attrgetter
 
 from peermean.protocol.core.frames import WitnessAcknowledgement, WitnessAnswer, WitnessConflict
 from peermean.protocol.core.host import Host
@@ -27,6 +28,8 @@ from peermean.protocol.core.timeouts import SUBSTITUTE_AFTER_SECONDS, WITNESS_RE
 from peermean.protocol.liveness.epoch import Epoch
 from peermean.protocol.liveness.failure_detector import FailureDetector
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
+
+_is_superseded = attrgetter("is_superseded")
 
 
 @dataclass(eq=False)
@@ -68,7 +71,7 @@ class VoteWitnesses:
 
     @property
     def is_superseded(self) -> bool:
-        return any(detector.is_superseded for detector in self.detectors)
+        return any(map(_is_superseded, self.detectors))  # Each batch of frames reads it.
 
     def call_when_witnessed(self, slot_number: int, send_vote: Callback) -> None:
         vote = _PendingVote(slot_number, send_vote)
