@@ -36,7 +36,7 @@ def select_stopped_members(network: CheckedNetwork, fault: str, coordinator: int
 
 def measure_close(network: CheckedNetwork, session_count: int, fault: str, fail_after_seconds: float) -> str:
     simulation = network.simulation
-    session_ids = [network.announce_session() for _ in range(session_count)]
+    session_ids = [network.announce_session(topic=f"topic {index}") for index in range(session_count)]
     keys, chains = set(map(bytes.fromhex, session_ids)), [node.engine.chain for node in simulation.nodes]
     simulation.run_until(lambda: all(keys <= chain.sessions.states.keys() for chain in chains))
     simulation.run_for(RECOVERY_SECONDS)

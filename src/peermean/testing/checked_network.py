@@ -52,11 +52,16 @@ class CheckedNetwork:
         return sum(self.get_engine(member).counters[counter_name] for member in self.members)
 
     def announce_session(
-        self, period: str | None = None, market: Market | None = None, organizer: int = 0, **fields: Any
+        self,
+        period: str | None = None,
+        market: Market | None = None,
+        organizer: int = 0,
+        topic: str = "freight",
+        **fields: Any,
     ) -> str:
         """Announce a session with fresh data, by default for a new period, and return its ID."""
         market = market or generate_market(len(self.members), 4, self.simulation.random.getrandbits(32), True)
-        document = market.get_spec_document("freight", period or str(len(self.markets)), **fields)
+        document = market.get_spec_document(topic, period or str(len(self.markets)), **fields)
         spec = decode_spec(json.dumps(document))
         session_id = self.simulation.announce(spec, organizer)
         self.history.record_session(session_id, spec, organizer)

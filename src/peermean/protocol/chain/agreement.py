@@ -35,8 +35,7 @@ MANIFEST_ROUND_TRIPS = ANSWER_ROUND_TRIPS
 TIMED_VIEW_COUNT = 4
 """`MANIFEST_ROUND_TRIPS` applies in the first views only. Later ones have just the longer view timeout."""
 BURST_HOLD_ROUND_TRIPS = 1.5
-MIN_AWAITED_SESSION_COUNT = 4
-"""While this many frozen sessions lack a snapshot, a coordinator waits that long to save a second slot."""
+"""A coordinator waits this long for the snapshots of other recent closes, to save them a second slot."""
 
 
 class AgendaAgreement(Subject[SlotValue]):
@@ -124,8 +123,9 @@ class AgendaAgreement(Subject[SlotValue]):
         """Each failed proposal halves the agenda, so an item that voters cannot confirm blocks no other."""
         session_ids, context = self.rules.list_ready_sessions(), self.context
         closed_ids = list(filter(self.rules.pool.is_complete, session_ids))
-        if len(self.proposed_views) == 1 and 0 < len(closed_ids) < len(session_ids):
-            session_ids = closed_ids  # They have a short timeout, which the other items may have exceeded.
+        may_be_late = len(closed_ids) < len(session_ids) or self.consensus.accepted_view >= 0
+        if len(self.proposed_views) == 1 and closed_ids and may_be_late:
+            session_ids = closed_ids  # Their timeout is short, so its first expiry does not split a burst.
         elif self.proposed_views:
             # The views 1 and 2, 3 and 4 and so on take opposite ends of one random order.
             pair_number, is_second = divmod(self.consensus.clock.view - 1, 2)
@@ -177,7 +177,7 @@ class AgendaAgreement(Subject[SlotValue]):
         """Return whether the proposal should wait for further snapshots. The first True starts a timer."""
         context, rules = self.context, self.rules
         if (
-            len(rules.pool.list_awaited_sessions()) < MIN_AWAITED_SESSION_COUNT
+            all(map(rules.pool.is_overdue, rules.pool.list_awaited_sessions()))
             or not rules.has_ready_manifest()
         ):
             return False

@@ -112,6 +112,11 @@ class CertificatePool(Component):
         """Return the frozen sessions that lack a certificate."""
         return [key for key in self._sessions.list_sessions(SessionStage.FROZEN) if not self.is_complete(key)]
 
+    def is_overdue(self, session_id: bytes) -> bool:
+        """Return whether one of `list_awaited_sessions` has been frozen for `STALL_ROUND_TRIPS`."""
+        stall_seconds = STALL_ROUND_TRIPS * self.services.clock.round_trip_seconds
+        return self._sessions.get_stage_seconds(session_id) >= stall_seconds
+
     def expects_proposal(self, session_id: bytes) -> bool:
         """A holder learns from its shard that a frozen session progresses. The others can only assume it."""
         return session_id in self._certificates or not self._held_shard_indexes
@@ -167,16 +172,8 @@ class CertificatePool(Component):
     def handle_round(self) -> None:
         self._answered_peers.clear()
         self._muted_peers.clear()
-        clock = self.services.clock
-        round_trip_count, stall_seconds = (
-            clock.count_round_trips(),
-            STALL_ROUND_TRIPS * clock.round_trip_seconds,
-        )
-        session_ids = [
-            key
-            for key in self.list_awaited_sessions()
-            if self._sessions.get_stage_seconds(key) >= stall_seconds
-        ]
+        round_trip_count = self.services.clock.count_round_trips()
+        session_ids = list(filter(self.is_overdue, self.list_awaited_sessions()))
         is_due = session_ids and round_trip_count >= self._next_query_round_trips
         if is_due and (neighbors := self._list_live_neighbors()):
             self._next_query_round_trips = round_trip_count + ANSWER_ROUND_TRIPS

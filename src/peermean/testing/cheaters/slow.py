@@ -1,11 +1,13 @@
-"""Follows the protocol, but sends each frame just before the timeout that would replace it.
+"""Sends each frame just before the timeout that would replace it.
 
 An issuer delays an acknowledgement the most, and a coordinator a result: it proposes only one session of a
-burst, so that the others need a second slot. It also starts a needless flood of each snapshot certificate.
+burst, so that the others need a second slot. It also starts a needless flood of each snapshot certificate,
+and its invalid votes make each collector bisect the aggregate.
 Defense: every timeout is bounded, and no quorum needs a cheater.
 """
 
 from collections.abc import Callable
+from copy import copy
 from functools import partial
 from typing import Any
 
@@ -58,8 +60,17 @@ class _Proposer(Proposer[SlotValue]):
         self.context.call_after_round_trips(delay_round_trips, partial(super().send_certificate, certificate))
 
 
+def _sign_other_digest(sign_vote: Callable[[bytes], bytes], digest: bytes) -> bytes:
+    return sign_vote(digest[::-1])
+
+
 class SlowAgreement(CheatingAgreement):
     proposer_class = _Proposer
+
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        identity = self.context.identity = copy(self.context.identity)
+        vars(identity)["sign_vote"] = partial(_sign_other_digest, identity.sign_vote)
 
     def forge_value(self, value: SlotValue) -> SlotValue | None:
         if len(value.agenda.closed_ids) < 2:
