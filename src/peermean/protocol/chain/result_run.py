@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Sequence
 
-import numpy as np
 from msgspec.structs import replace
 
 from peermean.crypto.hashing import compute_digest
@@ -29,7 +28,7 @@ class ResultRun(Endpoint):
         self,
         services: Services,
         slot_number: int,
-        coordinator: int,
+        first_collector: int,
         on_result: ResultCallback,
         session_ids: Sequence[bytes],
     ) -> None:
@@ -39,7 +38,7 @@ class ResultRun(Endpoint):
         self.session_ids = session_ids
         self.results: dict[bytes, tuple[SessionProgress, SessionPart | None]] = {}
         self.certification = Certification(self.context, self._finish_if_certified)
-        self._coordinator = coordinator
+        self._first_collector = first_collector
         self._on_result = on_result
         self._add_steps(*self.certification.steps)
 
@@ -51,9 +50,7 @@ class ResultRun(Endpoint):
         self.results[progress.session_id] = progress, part
         if len(self.results) == len(self.session_ids):
             digests = tuple(self.results[session_id][0].compute_digest() for session_id in self.session_ids)
-            self.certification.start(
-                digests, self._coordinator, np.ones(self.context.roster.member_count, np.bool_)
-            )
+            self.certification.start(digests, self._first_collector)
             self.context.call_soon(self._finish_if_certified)
 
     def _finish_if_certified(self) -> None:
@@ -79,11 +76,11 @@ class PricedResultRun(ResultRun):
         self,
         services: Services,
         slot_number: int,
-        coordinator: int,
+        first_collector: int,
         on_result: ResultCallback,
         part: SessionPart,
     ) -> None:
-        super().__init__(services, slot_number, coordinator, on_result, [part.progress.session_id])
+        super().__init__(services, slot_number, first_collector, on_result, [part.progress.session_id])
         self.price_agreement = SessionPriceAgreement(self.context, part.layout, self._handle_prices)
         self._part = part
         self._add_steps(*self.price_agreement.consensus.steps)

@@ -1,7 +1,8 @@
 """One slot on one member: its consensus, and the result runs of the sessions that it has consumed.
 
-The refusals share one run, and so do the sessions without linked prices, so a batch costs one vote. If that
-run is late, each session with totals also gets its own: one that waits for a share then holds up no other.
+The refusals share one run, and so do the sessions without linked prices, so a batch costs one vote. If the
+totals of that run stop arriving, each session with totals also gets its own: one that waits for a share then
+holds up no other. Those runs have different collectors, because each costs a vote of every member.
 """
 
 from collections.abc import Callable, Sequence
@@ -20,13 +21,14 @@ from peermean.protocol.chain.result_run import PricedResultRun, ResultCallback, 
 from peermean.protocol.chain.rules import SlotRules
 from peermean.protocol.chain.values import Opening, SlotValue
 from peermean.protocol.consensus.decision import Decision
-from peermean.protocol.core.quorum import decode_bitmap, encode_bitmap
+from peermean.protocol.core.quorum import decode_bitmap, encode_bitmap, get_leader
 from peermean.protocol.core.slots import compute_consensus_id
 from peermean.protocol.core.timeouts import JOINT_RESULT_ROUND_TRIPS
 from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.instance.results import SessionOpening, SessionProgress
 from peermean.protocol.instance.router import FrameRouter
+from peermean.protocol.phases.certification.phase import RESULT_ROLE
 from peermean.protocol.services import Services
 from peermean.protocol.status import Observation
 from peermean.statistics.plan import PassTotals
@@ -65,6 +67,7 @@ class Slot(Endpoint):
         self._first_runs: dict[bytes, ResultRun] = {}
         """Per session, the run that all members start at the decision."""
         self._is_joint_run_late = False
+        self._split_at_round_trips = 0.0
         self._add_steps(*self.agreement.consensus.steps)
 
     @property
@@ -82,7 +85,7 @@ class Slot(Endpoint):
         if joint_ids := [
             item.admission.session_id for item in value.openings if not item.needs_price_agreement
         ]:
-            self._start_run(value, joint_ids)
+            self._start_run(value.coordinator, joint_ids)
         if value.refusals:
             self._start_refusal_run(value, value.refusals)
 
@@ -114,12 +117,13 @@ class Slot(Endpoint):
         run.add_part(part)
         if len(run.session_ids) == 1:
             return
+        self._split_at_round_trips = (
+            self._shared.services.clock.count_round_trips() + JOINT_RESULT_ROUND_TRIPS
+        )
         if self._is_joint_run_late:
-            self._start_run(self.decided, [session_id]).add_part(part)
+            self._start_separate_run(run, session_id)
         elif len(run.results) == 1:
-            self.context.call_after_round_trips(
-                JOINT_RESULT_ROUND_TRIPS, partial(self._split_run, self.decided, run)
-            )
+            self._split_run_when_late(run)
 
     def mark_finished(self) -> None:
         for run in self.runs:
@@ -140,23 +144,34 @@ class Slot(Endpoint):
                 (leader, "coordinator") for leader in leaders if leader != services.own_index
             )
 
-    def _split_run(self, value: SlotValue, joint_run: ResultRun) -> None:
+    def _split_run_when_late(self, joint_run: ResultRun) -> None:
+        remaining_round_trips = self._split_at_round_trips - self._shared.services.clock.count_round_trips()
+        if remaining_round_trips >= 1:
+            self.context.call_after_round_trips(
+                remaining_round_trips, partial(self._split_run_when_late, joint_run)
+            )
+            return
         self._is_joint_run_late = True
         for session_id in filter(self._sessions.is_unfinished, joint_run.results):
-            self._shared.services.counters["separate_result_runs"] += 1
-            self._start_run(value, [session_id]).add_result(*joint_run.results[session_id])
+            self._start_separate_run(joint_run, session_id)
+
+    def _start_separate_run(self, joint_run: ResultRun, session_id: bytes) -> None:
+        context, index = self.context, joint_run.session_ids.index(session_id)
+        self._shared.services.counters["separate_result_runs"] += 1
+        collector = get_leader(context.roster, context.rotation_seed, RESULT_ROLE, index)
+        self._start_run(collector, [session_id]).add_result(*joint_run.results[session_id])
 
     def _start_refusal_run(self, value: SlotValue, refusals: Sequence[tuple[bytes, str]]) -> None:
-        run = self._start_run(value, [session_id for session_id, _ in refusals])
+        run = self._start_run(value.coordinator, [session_id for session_id, _ in refusals])
         for session_id, reason in refusals:
             run.add_result(
                 SessionProgress(session_id, b"", b"", 0, refusal=reason, format_version=FORMAT_VERSION), None
             )
 
-    def _start_run(self, value: SlotValue, session_ids: Sequence[bytes]) -> ResultRun:
+    def _start_run(self, first_collector: int, session_ids: Sequence[bytes]) -> ResultRun:
         shared = self._shared
         return self._add_run(
-            ResultRun(shared.services, self.number, value.coordinator, shared.on_result, session_ids)
+            ResultRun(shared.services, self.number, first_collector, shared.on_result, session_ids)
         )
 
     def _add_run(self, run: ResultRun) -> ResultRun:

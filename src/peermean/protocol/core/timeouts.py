@@ -42,7 +42,7 @@ MAX_PREPARATION_SECONDS = 5 * MAX_ROUND_TRIP_SECONDS
 
 # Chain
 JOINT_RESULT_ROUND_TRIPS = 3 * STALL_ROUND_TRIPS
-"""From the first totals of a slot until its sessions are also certified one by one."""
+"""From the latest totals of a slot until its sessions are also certified one by one."""
 SEAL_TIMEOUT_SECONDS = 15 * IDLE_ROUND_SECONDS
 """After the installation of a roster file, for the earlier chain to decide its seal. It allows two views."""
 LOST_SUMMARY_SECONDS = 2 * SEAL_TIMEOUT_SECONDS

@@ -1,7 +1,6 @@
 """Moves each session from its announcement through its close to its stored outcome."""
 
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import replace
 from functools import partial
 from itertools import filterfalse
 
@@ -403,7 +402,7 @@ class SessionLifecycle:
     def _settle_outcome(
         self, record: SessionRecord, verified: VerifiedOutcome, part: SessionPart | None
     ) -> None:
-        if self._services.own_index in verified.contributors:
+        if verified.is_counted(self._services.own_index):
             self.submissions.restore_lock(record)
         elif verified.refusal != HALF_OPENED_REASON:
             self.submissions.release_lock(record)
@@ -415,9 +414,7 @@ class SessionLifecycle:
         """The history counts as the topic's at once, but computing it must not delay a batch's results."""
         roster, host = self._services.roster, self._services.host
         if rank := verified.find_history_rank(roster):
-            summarize = partial(
-                replace(verified, encoded=b"").compute_summary, roster, part, self.statistics_listener
-            )
+            summarize = partial(verified.compute_summary, roster, part, self.statistics_listener)
             self.histories.defer_history(record.topic, rank, summarize)
             deadline_seconds = host.get_monotonic_seconds() + MAX_LAG_SECONDS
             host.call_later(

@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import msgspec
+import numpy as np
 
 from peermean.decoding import decode_peer_data
 from peermean.errors import ConflictError
@@ -19,7 +20,7 @@ from peermean.frozen import verification as frozen_verification
 from peermean.frozen.structures import Version2Outcome, read_format_version
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import encode
-from peermean.protocol.core.quorum import decode_bitmap
+from peermean.protocol.core.quorum import decode_bitmap, encode_bitmap
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.results import NO_INPUT_REASON, SessionOpening, SessionProgress
 from peermean.protocol.instance.session_part import SessionPart
@@ -74,11 +75,21 @@ class Outcome(msgspec.Struct):
 class VerifiedOutcome:
     session_id: bytes
     refusal: str | None
-    contributors: frozenset[int]
-    """The members with an input in an opened sum."""
-    encoded: bytes
+    counted: bytes
+    """A bitmap of the members with an input in an opened sum."""
     decoded: Outcome | Version2Outcome | None
     """None for format version 1."""
+    version1_encoded: bytes = b""
+
+    @property
+    def encoded(self) -> bytes:
+        if self.decoded is None:
+            return self.version1_encoded
+        return self.decoded.to_bytes() if isinstance(self.decoded, Outcome) else encode(self.decoded)
+
+    @property
+    def contributors(self) -> frozenset[int]:
+        return frozenset(np.flatnonzero(np.unpackbits(np.frombuffer(self.counted, np.uint8))).tolist())
 
     @property
     def outcome(self) -> Outcome | None:
@@ -93,11 +104,14 @@ class VerifiedOutcome:
         concurrent_ids = self.outcome.progress.concurrent_history_ids if self.outcome else ()
         return (self.decoded.progress.history_id, *concurrent_ids)
 
+    def is_counted(self, member: int) -> bool:
+        return bool(self.counted[member // 8] & 0x80 >> member % 8)
+
     def find_exclusion_reason(self, roster: Roster, member: int) -> str | None:
         """Return why the result does not count `member`, or None if it does. `refusal` must be None."""
         if self.decoded is None:
             return version1.compute_result(roster, self.encoded).excluded.get(roster.members[member].name)
-        is_implied = self.decoded.format_version > LAST_FROZEN_VERSION and member not in self.contributors
+        is_implied = self.decoded.format_version > LAST_FROZEN_VERSION and not self.is_counted(member)
         return dict(_get_opening(self.decoded).exclusions).get(
             member, NO_INPUT_REASON if is_implied else None
         )
@@ -170,7 +184,8 @@ def verify_outcome(roster: Roster, data: bytes) -> VerifiedOutcome:
     outcome = decode_outcome(data)
     if outcome is None:
         old = version1.verify_outcome(roster, data)
-        return VerifiedOutcome(old.session_id, old.refusal, frozenset(old.counted), encode(old.outcome), None)
+        counted = encode_bitmap(np.isin(range(roster.total_member_count), list(old.counted)))
+        return VerifiedOutcome(old.session_id, old.refusal, counted, None, encode(old.outcome))
     if isinstance(outcome, Version2Outcome) or outcome.format_version <= LAST_FROZEN_VERSION:
         frozen_verification.verify_outcome(roster, data)
     else:
@@ -196,9 +211,10 @@ def describe_outcome(roster: Roster, outcome: Outcome | Version2Outcome) -> Veri
     openings: Sequence[_Opening | None] = (
         outcome.progress.passes if isinstance(outcome, Version2Outcome) else [progress.opening]
     )
-    contributors = frozenset().union(*(list_counted(roster, opening) for opening in openings if opening))
-    encoded = outcome.to_bytes() if isinstance(outcome, Outcome) else encode(outcome)
-    return VerifiedOutcome(progress.session_id, progress.refusal, contributors, encoded, outcome)
+    is_counted = np.zeros(roster.total_member_count, np.bool_)
+    for opening in filter(None, openings):
+        is_counted |= decode_bitmap(opening.counted, roster.total_member_count)
+    return VerifiedOutcome(progress.session_id, progress.refusal, encode_bitmap(is_counted), outcome)
 
 
 def read_contributors(roster: Roster, stored_outcome: bytes) -> frozenset[int]:

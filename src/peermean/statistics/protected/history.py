@@ -135,6 +135,8 @@ class History:
 
     def _encode_prices(self, bands: Bands, retired_indexes: NDArray[np.intp]) -> tuple[bytes, bytes, bytes]:
         """Return the fields `prices`, `price_origins` and `price_conditions`."""
+        if bands.published_prices is None and np.isnan(self._prices).all():
+            return b"", b"", b""
         indexes = np.append(self._price_indexes, retired_indexes)
         prices, origins = self._prices[indexes], self._origins[indexes]
         lane_count = self._spec.lane_count

@@ -11,7 +11,7 @@ import itertools
 from collections.abc import Iterator
 from functools import partial
 
-from peermean.protocol.core.quorum import MemberMask, QuorumCertificate, get_leader, send_vote
+from peermean.protocol.core.quorum import QuorumCertificate, get_leader, send_vote
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS
 from peermean.protocol.delivery.collector import VoteCollector
@@ -44,20 +44,19 @@ class Certification(Step):
     def get_handlers(self) -> Handlers:
         return {ResultAnnouncement: self._handle_announcement}
 
-    def start(self, digests: tuple[bytes, ...], coordinator: int, live_members: MemberMask) -> None:
-        """Vote for `digests`. The collectors are `coordinator`, then `live_members`, then the others."""
+    def start(self, digests: tuple[bytes, ...], first_collector: int) -> None:
+        """Vote for `digests`. `first_collector` also selects the order of the other collectors."""
         self._digests = digests
-        collectors = itertools.cycle(self._iterate_collectors(coordinator, live_members))
+        collectors = itertools.cycle(self._iterate_collectors(first_collector))
         self._send_votes(digests, collectors, INITIAL_COLLECTOR_COUNT)
 
-    def _iterate_collectors(self, coordinator: int, live_members: MemberMask) -> Iterator[int]:
+    def _iterate_collectors(self, first_collector: int) -> Iterator[int]:
         context = self.context
-        yield coordinator
-        for is_live in (True, False):
-            for view in range(context.roster.member_count):
-                leader = get_leader(context.roster, context.rotation_seed, RESULT_ROLE, view)
-                if leader != coordinator and live_members[leader] == is_live:
-                    yield leader
+        yield first_collector
+        for view in range(first_collector, first_collector + context.roster.member_count):
+            leader = get_leader(context.roster, context.rotation_seed, RESULT_ROLE, view)
+            if leader != first_collector:
+                yield leader
 
     def _send_votes(self, digests: tuple[bytes, ...], collectors: Iterator[int], count: int) -> None:
         if self.certificate is not None:
