@@ -20,8 +20,9 @@ MIN_SLICE_SECONDS = 0.004
 LONG_SLICE_SECONDS = 0.015
 IO_ITERATION_COUNT = 4
 """Loop iterations after a long slice. A dial or accept takes several, each of which would run a job."""
-MAX_OUTPUT_DELAY_SECONDS = 0.008
-"""A commit costs about 4% of this."""
+MAX_FRAME_DELAY_SECONDS = 0.004
+MAX_COMMIT_DELAY_SECONDS = 0.025
+"""Beside a busy loop, a commit costs about 3% of this."""
 THREAD_SWITCH_SECONDS = 0.0001
 """While a thread computes, the event loop waits this long for the interpreter lock after each system call."""
 
@@ -57,7 +58,7 @@ class Scheduler:
         self.sources: list[JobSource] = []
         self.failure_count = 0
         self._store = store
-        self._flushed_at_seconds = 0.0
+        self._flushed_at_seconds = self._committed_at_seconds = 0.0
         self._on_slice_end = on_slice_end
         self._loop = asyncio.get_running_loop()
         self._is_scheduled = False
@@ -77,8 +78,13 @@ class Scheduler:
 
     def flush_overdue_output(self) -> None:
         """Release frames and commits that have waited for the loop. Never call it from within a job."""
-        if self._is_scheduled and time.monotonic() - self._flushed_at_seconds >= MAX_OUTPUT_DELAY_SECONDS:
-            self._flush_output()
+        now_seconds = time.monotonic()
+        if self._is_scheduled and now_seconds - self._flushed_at_seconds >= MAX_FRAME_DELAY_SECONDS:
+            if now_seconds - self._committed_at_seconds >= MAX_COMMIT_DELAY_SECONDS:
+                self._committed_at_seconds = now_seconds
+                self._store.advance_commits()
+            self._on_slice_end()
+            self._flushed_at_seconds = time.monotonic()
 
     def stop(self) -> None:
         """Run no more jobs or callbacks."""
