@@ -30,6 +30,8 @@ In the third case the dialer keeps hearing its peer, so its own silence starts l
 
 A test found one flaw. If the dialer has no address and only its direction is dead, the acceptor cannot dial, and the relay swallows its reset. The acceptor now sends a close frame first.
 
+Later, replies stopped needing an answer, and dials to other peers than neighbors became rare ([speed-fan-out.md](speed-fan-out.md)).
+
 ## Keys
 
 The first idea was to let the displaced process adopt the higher counter. That needs a new safety argument, and two live copies would displace each other forever, each time through the window between a check and its first witnessed record.

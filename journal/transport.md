@@ -44,6 +44,8 @@ takes a link end from 114 to 62 KiB ([speed-runtime.md](speed-runtime.md)). A lo
 (18 to 21 us before, 22 to 25 after). Five more runs could not tell them apart: 16 to 25 before, 16 to 26 after, and 18 to 23
 with the present slices in place of memory views.
 
+All links now share their memory buffers, which leaves 30 KiB ([speed-fan-out.md](speed-fan-out.md)).
+
 ## The handshake
 
 The first version cost 7 to 13 ms per handshake. The assumed cause was certificate parsing in OpenSSL 3.0. Timing each
