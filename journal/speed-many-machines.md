@@ -24,3 +24,7 @@ At 150 nodes nearly everybody is a holder, with 75 sharings per session, and all
 - Idle links had been closed, so TLS handshakes took 38 ms per node during the close, and 300 ms of a lone session's entry.
 - A lone session's entries timed out 1.5 times each, and sent their evidence to further verifiers: 2.4 of the 3.9 MB.
 - Histories, archiving and deletions took 0.8 s per node after the result.
+
+## Question 2: which waits remain once a holder's serial work is cut?
+
+The first run led to changes in the snapshot, the opening, the links and the entry's timeouts. Their effect on the waits between 256 holders with 320 sharings each shows on no smaller alliance, so the same run is repeated.
