@@ -112,8 +112,7 @@ class SnapshotComponent(Component):
             self._stop_proposals(session_id, shard_index)
             roles.signer.finish_session(session_id)
             roles.tables.remove_session(session_id)
-        if not self._sessions:
-            self._summands.clear_cache()
+        self._summands.clear_caches()
 
     def close_sessions(self, session_ids: Iterable[bytes]) -> None:
         """Freeze and report. Call it only after a valid close, and again after each restart."""

@@ -26,6 +26,8 @@ class VersionLists:
         self._repair = repair
         self._lists: defaultdict[bytes, dict[bytes, bytes]] = defaultdict(dict)
         """By session and digest."""
+        self._derived_lists: dict[bytes, bytes] = {}
+        """By digest, since a session last finished. The sessions of a burst have mostly equal lists."""
         self._record_keys: defaultdict[bytes, set[str]] = defaultdict(set)
         """By session: those of the snapshots that this member has signed."""
         self._unread_ids: set[bytes] = set()
@@ -39,6 +41,7 @@ class VersionLists:
 
     def finish_session(self, session_id: bytes) -> None:
         self._lists.pop(session_id, None)
+        self._derived_lists.clear()
         self._record_keys.pop(session_id, None)
         self._unread_ids.discard(session_id)
         self._callbacks = {key: item for key, item in self._callbacks.items() if key.session_id != session_id}
@@ -71,10 +74,12 @@ class VersionLists:
     ) -> None:
         """Call `on_list` with the snapshot's list for `shard_index`, which this member need not hold."""
         digest, known = certificate.snapshots[session_id].list_digests[shard_index], self._lists[session_id]
+        if digest not in known and digest in self._derived_lists:
+            known[digest] = self._derived_lists[digest]
         if digest not in known:
             for version_list in self._guess_lists(session_id, certificate, shard_index):
                 if compute_list_digest(version_list) == digest:
-                    known[digest] = version_list
+                    known[digest] = self._derived_lists[digest] = version_list
                     break
         if digest in known:
             on_list(known[digest])

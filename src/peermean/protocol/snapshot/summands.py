@@ -18,7 +18,6 @@ from peermean.protocol.snapshot.lists import VersionLists
 
 SharingIds = tuple[SharingId, ...]
 SharingsCallback = Callable[[SharingIds], None]
-MAX_INTERNED_ID_COUNT = 2**15
 _DIGEST_TYPE = np.dtype((np.void, DIGEST_SIZE))
 
 
@@ -32,17 +31,22 @@ class SummandResolver:
         self._repair = repair
         self._lists = lists
         self._intern_id = cache(SharingId)
-        """One entry usually serves many sessions."""
+        self._decode_list = cache(self._create_ids)
+        """Most entries and many lists serve several sessions."""
+        self._readable_lists: set[tuple[bytes, bytes, Role]] = set()
+        """The session, version list and role of each list that lacks no share."""
 
-    def clear_cache(self) -> None:
+    def clear_caches(self) -> None:
+        """Call it whenever a session finishes, which bounds them."""
         self._intern_id.cache_clear()
+        self._decode_list.cache_clear()
+        self._readable_lists.clear()
 
     def prefetch_shares(self, session_id: bytes, certificate: SnapshotCertificate, shard_index: int) -> None:
         """Use the time of the vote to repair a snapshot that the manifest will probably name."""
 
         def handle_list(version_list: bytes) -> None:
-            sharing_ids = self._decode_list(certificate, shard_index, version_list)
-            missing = self._list_missing_versions(session_id, certificate, shard_index, sharing_ids)
+            _, missing = self._check_list(session_id, certificate, shard_index, version_list)
             lane_mask_ids = _list_packed_lane_masks(session_id, certificate, shard_index)
             if shard_index == LANE_MASK_SHARD_INDEX:
                 lane_mask_ids += _list_lane_masks(session_id, certificate, Role.UNPACKED_LANE_MASK)
@@ -69,8 +73,9 @@ class SummandResolver:
             summands: list[SharingIds] = []
             missing: list[SharingReference] = []
             for item in certificates:
-                sharing_ids = self._decode_list(item, shard_index, version_lists[item.shard_index])
-                references = self._list_missing_versions(session_id, item, shard_index, sharing_ids)
+                sharing_ids, references = self._check_list(
+                    session_id, item, shard_index, version_lists[item.shard_index]
+                )
                 missing += [reference for reference in references if reference.owner not in dropped_members]
                 if dropped_members:
                     owners = item.list_owners(self._repair.services.roster, session_id, shard_index)
@@ -113,24 +118,22 @@ class SummandResolver:
     def _list_sources(self, certificate: SnapshotCertificate) -> list[int]:
         return self._repair.exchange.rotate_sources(list_signers(certificate.signatures))
 
-    def _decode_list(
-        self, certificate: SnapshotCertificate, shard_index: int, version_list: bytes
-    ) -> SharingIds:
-        if self._intern_id.cache_info().currsize > MAX_INTERNED_ID_COUNT:
-            self.clear_cache()
-        role = Role.INPUT if shard_index == certificate.shard_index else Role.MASK
-        digests = np.frombuffer(version_list, _DIGEST_TYPE).tolist()
-        return tuple(map(self._intern_id, digests, repeat(role)))
+    def _create_ids(self, version_list: bytes, role: Role) -> SharingIds:
+        return tuple(map(self._intern_id, np.frombuffer(version_list, _DIGEST_TYPE).tolist(), repeat(role)))
 
-    def _list_missing_versions(
-        self, session_id: bytes, certificate: SnapshotCertificate, shard_index: int, sharing_ids: SharingIds
-    ) -> list[SharingReference]:
-        """`sharing_ids` is the whole list of `certificate` for `shard_index`."""
-        missing_ids = self._repair.shares.find_missing_shares(session_id, sharing_ids)
-        if not missing_ids:
-            return []
+    def _check_list(
+        self, session_id: bytes, certificate: SnapshotCertificate, shard_index: int, version_list: bytes
+    ) -> tuple[SharingIds, list[SharingReference]]:
+        """Return the sharings of `version_list`, and those of which this holder lacks its share."""
+        role = Role.INPUT if shard_index == certificate.shard_index else Role.MASK
+        sharing_ids, key = self._decode_list(version_list, role), (session_id, version_list, role)
+        if key in self._readable_lists or not (
+            missing_ids := self._repair.shares.find_missing_shares(session_id, sharing_ids)
+        ):
+            self._readable_lists.add(key)
+            return sharing_ids, []
         owners = certificate.list_owners(self._repair.services.roster, session_id, shard_index)
-        return [
+        return sharing_ids, [
             SharingReference(sharing_id, certificate.shard_index, owner)
             for owner, sharing_id in zip(owners, sharing_ids, strict=True)
             if sharing_id in missing_ids
