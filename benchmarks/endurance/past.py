@@ -32,6 +32,7 @@ from peermean.protocol.instance.results import SessionOpening, SessionProgress
 from peermean.protocol.phases.certification.messages import ResultCertificate, compute_result_statement
 from peermean.protocol.sessions.announcement import sign_announcement, sign_close
 from peermean.protocol.sessions.history import HistoryRecord, HistoryStore
+from peermean.protocol.sessions.migration import LOCKS_MIGRATED_KEY
 from peermean.protocol.sessions.outcome import Outcome, describe_outcome
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry
@@ -117,7 +118,7 @@ class PastWriter:
         self._outcomes = OutcomeStore(roster, host, self._registry, self._histories)
         self._figures = FigureCache(None, store, SOFTWARE_VERSION)
         self._submissions = SubmissionStore(host, roster)
-        self._submissions.migrate_locks(self._registry)
+        host.write(LOCKS_MIGRATED_KEY, b"1")
 
     def write_slot(self, number, period, stores_figures):
         """Write one session of each topic."""
@@ -188,7 +189,7 @@ class PastWriter:
             submission.costs[submission.present], sequence % TOPIC_COUNT
         )
         summary = summarize_submission(spec, submission)
-        self._submissions._write_lock(record, summary, allow_repeat=False)
+        self._submissions.locks.write_lock(record, summary, allow_repeat=False)
         history = history_id * bool(period.previous_history), period.previous_history, sequence // TOPIC_COUNT
         return (
             record,

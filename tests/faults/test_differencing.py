@@ -165,6 +165,7 @@ def test_data_submitted_after_a_withdrawal_is_locked(simulation):
     for index in range(2):
         store.save_submission(records[index], spec, market.get_submission(index), False)
     store.withdraw_submission(records[0])
+    store.locks.release_lock(records[0])
     store.save_submission(records[0], spec, market.get_submission(2), False)
     with pytest.raises(ConflictError, match="mostly repeats the submission to session 00"):
         store.save_submission(records[2], spec, market.get_submission(2), False)

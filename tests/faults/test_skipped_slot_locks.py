@@ -45,7 +45,7 @@ def test_restored_lock_does_not_conflict_with_its_own_session():
     simulation = Simulation(MEMBER_COUNT, seed=1)
     session = FreightSession(simulation, dense=True, submitters=OTHERS)
     lifecycle = simulation.nodes[MEMBER].engine.lifecycle
-    lifecycle.submissions.restore_lock(lifecycle.registry.unfinished[bytes.fromhex(session.id)])
+    lifecycle.submissions.locks.restore_lock(lifecycle.registry.unfinished[bytes.fromhex(session.id)])
     session.close()
     session.wait_for_result(range(MEMBER_COUNT))
     assert simulation.nodes[MEMBER].engine.owner.get_status(session.id).observations == []

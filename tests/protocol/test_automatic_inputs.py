@@ -16,7 +16,7 @@ def test_automatic_input_replaces_only_an_automatic_one(change):
     if change == "submission":
         member.submit_costs(generate_costs(0), record)
     elif change == "withdrawal":
-        member.store.withdraw_submission(record, keeps_lock=True)
+        member.store.withdraw_submission(record)
         record.has_input = False
     else:
         member.store.discard_stale_submission(record, stays_readable=True)

@@ -64,6 +64,10 @@ class Member:
         standing = exposure.StandingRequest(summary, self.max_repeats) if is_standing else None
         return self.store.save_submission(record, spec, submission, allow_repeat, is_dry_run, standing)
 
+    def commit_withdrawal(self, record):
+        self.store.withdraw_submission(record)
+        self.store.locks.release_lock(record)
+
     def count_accepted(self, cost_sets, **options):
         """Submit `cost_sets` until one is rejected."""
         for count, costs in enumerate(cost_sets):
@@ -166,7 +170,7 @@ def test_dry_runs_corrections_and_withdrawals_cost_nothing(member):
     record = member.create_record()
     for is_dry_run in (True, False, True, False):
         assert member.submit_costs(record=record, is_dry_run=is_dry_run).used_count == 60
-    member.store.withdraw_submission(record)
+    member.commit_withdrawal(record)
     member.submit_costs(record=(record := member.create_record()))
     member.submit_costs(generate_costs(1), record)
     assert member.count_accepted([COSTS] * 2) == 1
@@ -284,9 +288,9 @@ def test_wrong_file_does_not_take_the_lost_contributions_from_the_real_costs(mem
     record = record_lost_contributions(member, 2)
     member.submit_costs(generate_costs(1), record)
     if ending == "withdrawn":
-        member.store.withdraw_submission(record)
+        member.commit_withdrawal(record)
     elif ending == "excluded":
-        member.store.release_lock(record)
+        member.store.locks.settle_lock(record, is_counted=False)
     if ending != "corrected":
         record = replace(member.create_record(), topic=record.topic, period="2028")
     assert member.submit_costs(COSTS, record).used_count == 3
@@ -339,7 +343,7 @@ def test_one_lane_in_repeated_small_catalogs_gets_fewer_than_two_budgets(member,
 def test_discarded_submission_of_a_counted_session_is_charged_to_the_topic_instead(member):
     member.submit_costs(generate_costs(1), record := member.create_record())
     member.store.discard_stale_submission(record, stays_readable=False)
-    member.store.restore_lock(replace(record, finished_at=1.0))
+    member.store.locks.settle_lock(record, is_counted=True)
     next_record = replace(member.create_record(), topic=record.topic, period="2028")
     assert member.submit_costs(COSTS, next_record).used_count == 2
     assert member.submit_costs(generate_costs(1)).used_count == 1
@@ -354,7 +358,7 @@ def test_clock_that_is_briefly_a_year_fast_erases_no_charge(member, action, is_r
     if is_restarted:
         member.store = member.open_store()
     if action == "refund":
-        member.store.withdraw_submission(record)
+        member.commit_withdrawal(record)
     else:
         member.submit_costs(generate_costs(int(action == "other costs")), is_dry_run=action == "preview")
     member.advance_days(-400)

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from peermean.protocol.sessions import exposure
-from peermean.protocol.sessions.submissions import _get_lock_key
 from tests.protocol.test_exposure import COSTS, Member, generate_costs
 
 
@@ -22,7 +21,7 @@ def test_small_steps_away_from_a_file_do_not_renew_its_budget(ending):
     for step, record in enumerate(records, 1):
         member.submit_costs(scale_costs(1.015**step), record)
     for record in records if ending == "withdrawn" else ():
-        member.store.withdraw_submission(record)
+        member.commit_withdrawal(record)
     member.store = member.open_store()
     expected_count = {"corrected": 10, "withdrawn": 10, "counted": 9}[ending]
     moved_count = {"corrected": 51, "withdrawn": 50, "counted": 56}[ending]
@@ -76,7 +75,7 @@ def test_no_withdrawn_random_walk_gets_a_file_beyond_its_budget(seed):
         for factor, record in zip(factors, records, strict=True):
             member.submit_costs(scale_costs(factor), record, allow_repeat=True)
         for record in records:
-            member.store.withdraw_submission(record)
+            member.commit_withdrawal(record)
     assert accepted_count == 60
 
 
@@ -110,7 +109,7 @@ def test_exposure_is_the_number_of_matching_files_unless_moving_sets_have_more(s
         if action == "restart":
             member.store = member.open_store()
         if action == "withdraw" and not is_new:
-            member.store.withdraw_submission(record)
+            member.commit_withdrawal(record)
             continue
         level = level if random.random() < 0.3 else 0.9 * level + random.uniform(-0.025, 0.025)
         costs = np.round([*base_costs.values()] * random.lognormal(level, deviation, lane_count), 2)
@@ -119,7 +118,7 @@ def test_exposure_is_the_number_of_matching_files_unless_moving_sets_have_more(s
         file_counts = sum(find_repeated_lanes(costs, earlier) for earlier, _ in contributions.values())
         set_counts = sum(find_repeated_lanes(costs, set_costs[item]) for _, item in contributions.values())
         assert receipt.used_count == 1 + np.max([file_counts, set_counts])
-        set_id = member.store._read_lock(_get_lock_key(record)).charge.set_id
+        set_id = member.store.locks.get_lock(record).charge.set_id
         matching_ids = {item for item in used_set_ids if find_repeated_lanes(costs, set_costs[item]).any()}
         assert set_id in matching_ids if matching_ids else set_id not in set_costs
         contributions[record.topic], set_costs[set_id] = (costs, set_id), costs

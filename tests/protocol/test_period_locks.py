@@ -18,7 +18,7 @@ from tests.statistics.support import create_spec
 @pytest.mark.parametrize("interval_hours", [24, 168])
 def test_interval_that_equals_min_period_hours_accepts_every_period_and_no_session_between(interval_hours):
     member = Member()
-    member.store._policy = SessionPolicy(min_period_hours=interval_hours)
+    member.store.locks._policy = SessionPolicy(min_period_hours=interval_hours)
 
     def submit_at(seconds):
         member.node.clock_skew_seconds = seconds
@@ -49,7 +49,7 @@ def test_placeholder_locks_its_period(is_standing):
 
 def test_min_period_hours_after_a_placeholder_applies_only_to_standing_submissions():
     member = Member()
-    member.store._policy = SessionPolicy(min_period_hours=24)
+    member.store.locks._policy = SessionPolicy(min_period_hours=24)
     first = save_placeholder(member)
     second = replace(member.create_record(), topic=first.topic, period="another")
     with pytest.raises(ConflictError, match="min_period_hours"):
@@ -62,12 +62,12 @@ def test_min_period_hours_after_a_placeholder_applies_only_to_standing_submissio
 @pytest.mark.parametrize("change", ["rows", "set-aside", "discarded"])
 def test_placeholder_that_rows_may_have_replaced_counts_for_min_period_hours(change):
     member = Member()
-    member.store._policy = SessionPolicy(min_period_hours=24)
+    member.store.locks._policy = SessionPolicy(min_period_hours=24)
     first = save_placeholder(member)
     if change == "rows":
         member.submit_costs(record=first, is_standing=True)
     elif change == "set-aside":
-        member.store.restore_lock(first)
+        member.store.locks.restore_lock(first)
     else:
         member.store.discard_stale_submission(first, stays_readable=False)
     with pytest.raises(ConflictError, match="min_period_hours"):
@@ -88,12 +88,12 @@ def test_fresh_files_with_a_few_of_100_lanes_are_no_repeats():
 @pytest.mark.parametrize("is_dry_run", [True, False])
 def test_request_under_a_fast_clock_does_not_end_min_period_hours(is_dry_run):
     member = Member()
-    member.store._policy = SessionPolicy(min_period_hours=24)
+    member.store.locks._policy = SessionPolicy(min_period_hours=24)
     first, second, third = (replace(member.create_record(), topic="van", period=name) for name in "123")
     member.submit_costs(record=first)
     member.advance_days(365)
     member.submit_costs(record=second, is_dry_run=is_dry_run)
     member.advance_days(-365)
-    member.store.withdraw_submission(second)
+    member.commit_withdrawal(second)
     with pytest.raises(ConflictError, match="min_period_hours"):
         member.submit_costs(record=third)

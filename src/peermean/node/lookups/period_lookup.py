@@ -93,7 +93,7 @@ class PeriodLookup:
         counting_ids = {item.session_id for item in sessions if item.state == "counted"}
         counting_ids.update(self._list_counting_ids(version, record))
         for counting_id in counting_ids:
-            lifecycle.submissions.restore_lock(
+            lifecycle.submissions.locks.restore_lock(
                 SessionRecord(counting_id, 0, 0, record.topic, record.period, 0.0, None)
             )
         # An engine that is ready restores the locks of its running sessions itself.

@@ -321,7 +321,7 @@ class Chain:
             if record.is_half_opened:
                 self._close_times.pop(session_id, None)
                 if not record.has_input:  # Its sums may include an input that this disk has lost.
-                    self._submissions.restore_lock(record)
+                    self._submissions.locks.restore_lock(record)
             elif not record.is_open:
                 self._close_times.setdefault(session_id, host.get_monotonic_seconds())
                 self._restore_lock_if_counted(record)
@@ -351,7 +351,7 @@ class Chain:
         if value and (opening := value.find_opening(record.session_id)):
             is_counted = decode_bitmap(opening.counted, self._services.roster.total_member_count)
             if is_counted[self._services.own_index]:
-                self._submissions.restore_lock(record)
+                self._submissions.locks.restore_lock(record)
 
     def _add_slot(self, number: int) -> Slot:
         rules = SlotRules(

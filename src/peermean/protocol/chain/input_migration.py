@@ -72,7 +72,7 @@ class InputMigration:
             rank = Rank.STANDING if submissions.accepts_automatic_input(record) else Rank.MIGRATED
             # The repeat may have ended before the upgrade, so the original needs its consent too.
             is_exact = self._registry.get_spec(record).mode == "exact"
-            allows_repeat = is_exact and record.has_input and submissions.has_repeat_consent(record)
+            allows_repeat = is_exact and record.has_input and submissions.locks.has_repeat_consent(record)
             services.host.write(UNSHARED_REQUEST_PREFIX + session_id.hex(), _STARTED)
             self._inputs.add_request(record, lambda: None, rank, allows_repeat)
             self._inputs.add_callback(session_id, lambda _: self._on_change())
@@ -80,7 +80,7 @@ class InputMigration:
     def _find_withholding_reason(self, record: SessionRecord) -> str | None:
         if exposes_highest_cost(self._registry.get_spec(record)):  # Release 0.3.0 accepted such an input.
             return "the session would expose a cost"
-        conflict = self._submissions.find_late_conflict(record)
+        conflict = self._submissions.locks.find_late_conflict(record)
         # Within this roster version, the chain drops a member that the other session has counted.
         if conflict is not None and self._registry.get_record(bytes.fromhex(conflict)) is None:
             return f"session {conflict} has the same topic and period"

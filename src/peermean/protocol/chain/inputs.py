@@ -283,7 +283,7 @@ class InputRequests(Component):
         self._apply_event(session_id, RequestEvent.RESOLVED)
         record = self._registry.unfinished.get(session_id)
         if record and self._submissions.is_withdrawn(record):
-            self._submissions.release_lock(record)
+            self._submissions.locks.release_lock(record)
 
     def _discard_stale_savepoints(self) -> None:
         if self.services.rollback_detector.loss_cause is not None:

@@ -381,8 +381,6 @@ class SessionLifecycle:
         if verified.refusal is None:
             record.exclusion_reason = verified.find_exclusion_reason(services.roster, services.own_index)
             record.is_counted = record.exclusion_reason is None
-        if verified.refusal == HALF_OPENED_REASON:
-            self.submissions.restore_lock(record)
         self.registry.finish_session(record, verified.refusal)
         self.outcomes.add_outcome(record, verified)
         self.chain.inputs.finish_session(record)  # Before the outcome settles the locks.
@@ -402,10 +400,8 @@ class SessionLifecycle:
     def _settle_outcome(
         self, record: SessionRecord, verified: VerifiedOutcome, part: SessionPart | None
     ) -> None:
-        if verified.is_counted(self._services.own_index):
-            self.submissions.restore_lock(record)
-        elif verified.refusal != HALF_OPENED_REASON:
-            self.submissions.release_lock(record)
+        is_counted = verified.is_counted(self._services.own_index)
+        self.submissions.locks.settle_lock(record, is_counted, verified.refusal == HALF_OPENED_REASON)
         self._defer_history(record, verified, part)
 
     def _defer_history(

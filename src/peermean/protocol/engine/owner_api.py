@@ -197,7 +197,7 @@ class OwnerApi:
         """Do in steps what an exact `submit_input` right after them would otherwise do at once."""
         if (spec := self.get_spec(session_id)).mode == "exact":
             summary = standing.summary if standing else summarize_submission(spec, submission)
-            yield from self._submissions.repeats.prepare_search(bytes.fromhex(session_id), summary)
+            yield from self._submissions.locks.repeats.prepare_search(bytes.fromhex(session_id), summary)
 
     def has_owner_request(self, session_id: str) -> bool:
         return self._submissions.has_owner_request(self._find_record(session_id))
@@ -471,9 +471,9 @@ class OwnerApi:
             if record.is_half_opened or (slot and slot.decided):
                 continue  # The chain has restored its lock, if the manifest counts this member.
             if input_state == "committed":
-                self._submissions.restore_lock(record)
+                self._submissions.locks.restore_lock(record)
             elif input_state == "none":
-                self._submissions.release_lock(record)
+                self._submissions.locks.release_lock(record)
             else:
                 raise UnavailableError(
                     f"this node has yet to learn whether session {record.session_id.hex()}, which has the "
@@ -494,7 +494,7 @@ class OwnerApi:
         return exposure
 
     def _store_withdrawal(self, record: SessionRecord) -> None:
-        withdraw = partial(self._submissions.withdraw_submission, record, keeps_lock=True)
+        withdraw = partial(self._submissions.withdraw_submission, record)
         self._chain.inputs.add_request(record, withdraw, Rank.MANUAL)
         self._record_input_change(record, has_input=False)
 

@@ -209,7 +209,7 @@ class LightEngine:
         return exposure
 
     def withdraw_input(self, record: SessionRecord, on_done: ConfirmationCallback) -> None:
-        withdraw = partial(self.submissions.withdraw_submission, record, keeps_lock=True)
+        withdraw = partial(self.submissions.withdraw_submission, record)
         self.inputs.add_request(record, withdraw, Rank.MANUAL)
         self._await_request(record, False, on_done)
 
@@ -231,10 +231,9 @@ class LightEngine:
             record.is_counted = record.exclusion_reason is None
         self.registry.finish_session(record, verified.refusal)
         self.inputs.finish_session(record)
-        if record.is_counted or verified.refusal == HALF_OPENED_REASON:
-            self.submissions.restore_lock(record)
-        else:
-            self.submissions.release_lock(record)
+        self.submissions.locks.settle_lock(
+            record, bool(record.is_counted), verified.refusal == HALF_OPENED_REASON
+        )
         self.entry.finish_session(record.session_id)
 
     def _await_request(self, record: SessionRecord, has_input: bool, on_done: ConfirmationCallback) -> None:

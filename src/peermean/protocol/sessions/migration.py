@@ -11,22 +11,33 @@ also to members that lose their disks afterwards. `outcome_poll` ends such a hal
 
 import msgspec
 
+from peermean.crypto.hashing import compute_digest
 from peermean.frozen.interrupted.cancellations import Version2Close
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import Close, encode
-from peermean.protocol.core.host import Host
+from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, MANIFEST_ROLE
 from peermean.protocol.instance.context import SCRATCH_PREFIX, get_scratch_prefix
 from peermean.protocol.sessions.announcement import convert_cancellation, sign_close
+from peermean.protocol.sessions.period_locks import (
+    RECENT_PREFIX,
+    RecentSubmission,
+    get_lock_key,
+    get_recent_prefix,
+    read_lock,
+)
 from peermean.protocol.sessions.registry import Registry
+from peermean.protocol.sessions.repeats import SUMMARY_PREFIX
 from peermean.protocol.sessions.submissions import SubmissionStore
+from peermean.statistics.repeats.differencing import summarize_submission
 
 UNSHARED_REQUEST_PREFIX = "unshared-request/"
 BARRIER_PREFIX = "migration-barrier/"
 _MIGRATED_KEY = "chain-started"
 _SHARDED = b"2"
 """The value of `_MIGRATED_KEY` after `_migrate_to_shards`. Releases 0.3.0 and 0.4.0 wrote 1."""
+LOCKS_MIGRATED_KEY = "locks-normalized"
 RELEASED_SESSIONS_KEY = "released-sessions"
 """The IDs of the sessions that were unfinished at the first start of release 0.4.0 or later."""
 _OBSOLETE_PREFIXES = (
@@ -71,8 +82,9 @@ def migrate_store(
         host.write(RELEASED_SESSIONS_KEY, encode(list(registry.unfinished)))
     if stage is None:
         _migrate_to_chain(roster, identity, host, registry)
-    submissions.migrate_locks(registry)
-    submissions.migrate_recent_submissions()
+    if host.read(LOCKS_MIGRATED_KEY) is None:
+        _normalize_locks(host, registry, submissions)
+    _move_recent_submissions(host)
     _migrate_to_shards(host, registry, submissions)
 
 
@@ -95,6 +107,31 @@ def _migrate_to_chain(roster: Roster, identity: Identity, host: Host, registry: 
     for prefix in _OBSOLETE_PREFIXES:
         host.delete_prefix(prefix)
     host.write(_MIGRATED_KEY, b"1")
+
+
+def _normalize_locks(host: Host, registry: Registry, submissions: SubmissionStore) -> None:
+    """Rebuild the locks of release 0.1.0, which did not normalize names, from the stored submissions."""
+    for record in registry.list_records():
+        period_digest = compute_digest("period", record.topic, record.period)[:12]
+        old_key = f"{LOCK_PREFIX}{period_digest.hex()}/{record.session_id.hex()}"
+        if (lock := read_lock(host, old_key)) is not None:
+            host.delete_prefix(old_key)
+            host.write(get_lock_key(record), encode(lock))
+            if (submission := submissions.read_submission(record)) is not None:
+                summary = summarize_submission(registry.get_spec(record), submission)
+                submissions.locks.write_lock(record, summary, lock.allows_repeat)
+    host.write(LOCKS_MIGRATED_KEY, b"1")
+
+
+def _move_recent_submissions(host: Host) -> None:
+    """Move those of release 0.2.0 under their topics, unless their locks have been released since."""
+    for key in host.list_keys(RECENT_PREFIX):
+        if "/" not in (session_id := key.removeprefix(RECENT_PREFIX)):
+            topic, announced_at, submitted_at, _ = msgspec.msgpack.decode(host.read(key) or b"")
+            new_key = get_recent_prefix(topic) + session_id
+            if host.list_keys(f"{SUMMARY_PREFIX}{session_id}/") and not host.read(new_key):
+                host.write(new_key, encode(RecentSubmission(announced_at, submitted_at)))
+            host.delete_prefix(key)
 
 
 def _migrate_to_shards(host: Host, registry: Registry, submissions: SubmissionStore) -> None:
