@@ -87,7 +87,7 @@ Even with exact histograms, the worst assignment of its volumes is a median of 2
 | Open a high tier in every period | Not built | | | |
 
 The last option is not free. The high tier is mostly the largest carrier's noisy cost, which a grid shows once. A band would show it in every period, and averaging would remove the fresh noise. The inherited shift opens nothing new.
-Its limit is that it ages: if the heavy members raise their costs by half after the grid, the coverage is still 81%. Covering that without a new sum takes the third row's width on every lane.
+But it ages, which the [next section](#members-that-move-after-the-grid) repairs.
 
 One heavy member had been missed in first periods too (81%), and with curves (63% to 78% later). Its rounding does not average out, so the share of the worst case now grows with the Herfindahl index of the hidden weight.
 That alone brought such curves to 95%, and let the ordinary share fall from 0.38 to 0.18. Flat bottoms, which the survey takes for smooth curves, went from 93.7% to 95% with 2.3 instead of 2.1 deviations. Corners offset that with a larger share of deciding members.
@@ -97,6 +97,24 @@ Weighted prices, penalties, smooth curves, parabolas and slopes up to 10 to 1 ha
 
 The margin after a move by 60% stays at about 13 times the error's 95th percentile on one seed. On 89% of the lanes a member has rounded to the outermost knot, at 1.5 times the new mean, and no sum bounds its cost below the range's end, at 3.3 times.
 Even a cost at that knot would give about 3 times. Narrowing it needs further sums.
+
+### Members that move after the grid
+
+Other moves were worse than the known one: two carriers with 100 times the volume that rise by 30% were covered on 75% of the lanes. Coverage in a fourth period, on seeds 1 to 4 for the two middle rows and 601 to 608 for the others:
+
+| Option | 2 with 20 times, +50% | 2 with 100 times, +30% | 1 with 20 times, +50% | Each freight lane's largest, +50% | Ordinary margin over the error's 95th percentile |
+|---|---|---|---|---|---|
+| The inherited shift alone | 85 | 75 | 92 | 90 | 1.45 |
+| Add twice the growth of the worst case since the grid | 96 | 90 | 96 | 95 | 2.19 |
+| Widen by the growth of the costs' tail since the grid | 97 | 93 | 97 | 96 | 2.43 |
+| **A second histogram of volumes, for members over 24% from the center** | 98 | 96 | 96 | 98 | 1.42 |
+
+The first two additions open nothing, but rounding and omissions change a tail by as much as a move does. The chosen margin is at least 2.3 times the distant share of the volume, times the distance to the extreme cost.
+That let the inherited shift count 0.5 instead of 0.7, and the floor fall from 0.84 to 0.78 of the worst case. A threshold of 15% made ordinary margins 1.8 to 2.4 times the error, and subtracting 0.15 from the share lost the single carrier (90).
+
+- **Length.** The histogram omits its lowest threshold and so takes one element per lane: 9,000 instead of 7,000 for 2,000 lanes. With that threshold it took 10,900 for the same coverage.
+- **Width.** With two heavy members at +50% the margin is now 2.5 instead of 1.6 times the error's 95th percentile. In a catalog of up to 500 lanes, the ordinary ratio is 1.57, against 1.61 before.
+- **Privacy.** The sum has no sign, and each cost gets a fresh factor of up to 7% before the comparison. A regression on 12 periods locates a freight lane's largest carrier with a median error of 7.1% instead of 7.5%; guessing has 10.2%.
 
 ## Later repairs
 

@@ -15,4 +15,5 @@ Ten carriers with volumes around 3 to 200, in percent, before and after. Pairs a
 
 - **Cost.** The low cap had also limited a liar. In the second period one now gains up to 0.5 points more than in later ones, because it raises the upper tier's fill. A factor of at most 1.5 avoids that on the larger catalog, but leaves 29% of its caps too low.
 - **What remains.** A weight has 3 steps on a grid, so the fill of ten members has a deviation of 12% or more. The lowest 1% of the larger catalog's caps are at least 8% too low; before, it was 48%.
+- **Tried and rejected.** Adding a half or a whole standard error to the upper tier's fill leaves 2.1% or 1.2% of the larger catalog's caps too low instead of 4.0%, but gives one liar 5.0 or 5.1 instead of 4.8 on every lane. A cap below equal volumes changes no weight's share: those lanes have a median error of 1.15, and all lanes 1.21.
 - **Test.** `tests/statistics/test_grid_caps.py`.

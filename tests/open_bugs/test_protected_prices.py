@@ -20,15 +20,6 @@ def measure_margin_ratio(session, optimum):
     return np.nanmedian(scores["margin"]) / np.nanquantile(scores["error"], 0.95)
 
 
-@expect_failure("a band's sums do not show on which side the volume above the cap is")
-def test_margin_covers_two_large_carriers_that_raise_their_costs_after_the_first_period():
-    market = create_market("large volumes at +50%", 401)
-    submissions = market.create_submissions()
-    earlier = [replace(item, costs=item.costs * 2 // 3) for item in submissions[:2]] + submissions[2:]
-    _, session = run_topic(market, [earlier, submissions], 401)
-    assert score_session(session, market.find_optimum())["is_covered"].mean() >= 0.93
-
-
 @expect_failure("a linked lane's margin adds the errors of all lanes in its rows")
 def test_margin_under_a_mild_budget_is_narrow():
     market, optimum = create_market("quadratic 1", 401, lane_count=100).add_budget(0.9)

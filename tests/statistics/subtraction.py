@@ -51,7 +51,8 @@ def read_observations(session, references):
 def read_price_sums(item, references):
     """Return the histogram of volumes, or a price table's survey and its slopes around `references`."""
     if (table := item.table) is None:
-        return [item.read_sums("volume knot").sum(axis=0)] if len(item.encoding.volume_knots) > 1 else []
+        kinds = ("volume knot", "distant volume knot") if len(item.encoding.volume_knots) > 1 else ()
+        return [item.read_sums(kind).sum(axis=0) for kind in kinds]
     prices = np.outer([0.4, 0.7, 0.85, 0.95, 1, 1.05, 1.2, 1.4, 2.5], references)
     slopes = interpolate_values(table.parameters.points, table.slopes, prices)
     deviations = table.survey.minimizers.counts * (table.parameters.minimizer_knots / references - 1)

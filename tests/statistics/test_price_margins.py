@@ -10,7 +10,7 @@ from peermean.statistics.protected.history import EncodedHistory
 from peermean.statistics.spec import Objective
 from peermean.testing.topic import Topic
 from tests.statistics.curve_markets import CurveLiar, generate_market
-from tests.statistics.price_markets import PriceMarket, create_market, score_session
+from tests.statistics.price_markets import PriceMarket, create_market, run_topic, score_session
 from tests.statistics.support import create_spec
 
 
@@ -66,6 +66,28 @@ def test_margin_covers_the_optimum_of_two_steep_members(name):
 def test_margin_covers_the_optimum_of_heavy_members_in_every_period(name):
     coverages = [measure_coverage(create_market(name, seed), 3, seed) for seed in range(401, 407)]
     assert np.mean(coverages, axis=0).min() >= 0.93
+
+
+@pytest.mark.parametrize(
+    ("name", "factor", "member_count"),
+    [
+        ("large volumes at +50%", 1.5, 2),
+        ("large volumes at +30%", 1.3, 2),
+        ("large volumes at -35%", 0.65, 2),
+        ("one large volume at +50%", 1.5, 1),
+    ],
+)
+def test_margin_covers_large_carriers_that_move_after_the_first_period(name, factor, member_count):
+    coverages = []
+    for seed in range(401, 405):
+        market = create_market(name, seed)
+        submissions = market.create_submissions()
+        earlier = [replace(item, costs=np.rint(item.costs / factor).astype(np.int64)) for item in submissions]
+        _, session = run_topic(
+            market, [earlier[:member_count] + submissions[member_count:], submissions], seed
+        )
+        coverages.append(score_session(session, market.find_optimum())["is_covered"].mean())
+    assert np.mean(coverages) >= 0.93
 
 
 def test_margin_covers_large_volumes_if_the_history_has_no_measured_shift():

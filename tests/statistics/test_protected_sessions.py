@@ -334,7 +334,7 @@ def test_the_owner_sees_which_values_are_limited():
     ("lane_count", "fields", "expected"),
     [
         (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "f816c7eadb88af1c"),
-        (600, {"objective": Objective("quadratic")}, "ded6a96177114207"),
+        (600, {"objective": Objective("quadratic")}, "a34fbb6cd203abcb"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(lane_count, fields, expected):

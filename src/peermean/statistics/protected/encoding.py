@@ -10,8 +10,8 @@ from peermean.statistics.protected.inputs import MemberInputs
 from peermean.statistics.protected.knots import LaneClass
 from peermean.statistics.protected.packing import Levels
 from peermean.statistics.protected.table_hints import place_table
-from peermean.statistics.protected.volume_survey import place_volume_knots
-from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.protected.volume_survey import DISTANCE_NOISE, MIN_DISTANCE, place_volume_knots
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.vector.randomness import LaneRandomness
 
 # The summed variance of a lane's fresh factors, and the most that one member has. Both include rounding.
@@ -129,9 +129,12 @@ class ClassEncoding:
             tails = lane_class.count_exceeded_tails((costs + shifts) * factors)
         cost_levels = round_values("cost", lane_class.locate_costs(costs + shifts))
         volume_knots, table = np.zeros(len(lanes), np.int64), TableLevels()
+        distant_knots = volume_knots
         if len(self.volume_knots) > 1:
             fractions = randomness.draw_fractions("volume knot rounding")[lanes]
             volume_knots = round_weights(self.volume_knots, inputs.weights["volume"][lanes], fractions)
+            factors = 1 + DISTANCE_NOISE * randomness.draw_offsets("distance")[lanes]
+            distant_knots = volume_knots * self._find_distant_costs((costs + cost_noise) * factors)
         if self.table is not None and inputs.curves is not None:
             shifts = costs * self.max_noise_amplitudes * randomness.draw_offsets("tail")[lanes] + cost_noise
             table = compute_table_levels(
@@ -139,18 +142,20 @@ class ClassEncoding:
                 inputs.curves.select_lanes(lanes, shifts),
                 lambda label: randomness.draw_fractions(label)[lanes],
             )
-        return Levels(is_counted, cost_levels, weight_levels, tails, volume_knots, table)
+        return Levels(is_counted, cost_levels, weight_levels, tails, volume_knots, distant_knots, table)
 
     def create_levels(self, costs: FloatArray, weight_share: float) -> Levels:
         """Return the levels of a liar that claims `costs` without noise, with the steepest curve."""
         lane_class, lane_format = self.lane_class, self.lane_class.format
         weight = round(weight_share * lane_format.weight_steps)
+        volume_knots = np.full(len(costs), round(weight_share * (len(self.volume_knots) - 1)))
         return Levels(
             np.ones(len(costs), bool),
             np.rint(lane_class.locate_costs(costs)).astype(np.int64),
             {name: np.full((count, len(costs)), weight) for name, count in lane_format.cap_counts},
             lane_class.count_exceeded_tails(costs),
-            np.full(len(costs), round(weight_share * (len(self.volume_knots) - 1))),
+            volume_knots,
+            volume_knots * self._find_distant_costs(costs),
             {} if self.table is None else create_table_levels(self.table, costs, weight_share),
         )
 
@@ -159,6 +164,9 @@ class ClassEncoding:
         minimum, maximum = self.weight_ranges[name]
         exponents = tiers / dict(self.lane_class.format.cap_counts)[name]
         return minimum * compute_powers(np.full(tiers.shape, maximum / minimum), exponents)
+
+    def _find_distant_costs(self, costs: FloatArray) -> BooleanArray:
+        return np.abs(costs - self.centers) > MIN_DISTANCE * self.lane_class.compute_magnitudes(self.centers)
 
     def _compute_omission_rates(self, costs: FloatArray) -> FloatArray | float:
         if self.spec.lane_count == 1:

@@ -96,6 +96,11 @@ class LaneFormat:
     """The size of the histogram of volumes, from which a weighted price's margin derives."""
 
     @property
+    def distant_threshold_count(self) -> int:
+        """A band repeats the volumes' thresholds but the lowest, for the members far from its center."""
+        return max(self.volume_knot_count - 2, 0) if self.core else 0
+
+    @property
     def grid_positions(self) -> FloatArray:
         """The position of each knot of a grid, in undivided segments."""
         thirds = [1 if row in self.fine_rows else _FINE_STEP_COUNT for row in range(len(self.steps))]

@@ -57,6 +57,8 @@ class Levels:
     tails: IntegerArray
     """How many of the tail distances the cost exceeds. It counts only at the lowest and the highest level."""
     volume_knots: IntegerArray
+    distant_volume_knots: IntegerArray
+    """`volume_knots` if the cost is far from the band's center, and otherwise 0."""
     table: TableLevels
 
 
@@ -96,6 +98,7 @@ class _Statement:
         for kind, gate, threshold_count in (
             ("tail", counted - segments[0] + segments[-1], lane_format.tail_count),
             ("volume knot", counted, lane_format.volume_knot_count - 1),
+            ("distant volume knot", counted, lane_format.distant_threshold_count),
         ):
             bits = add_thresholds(self._block, gate, threshold_count)
             fields += [((kind, index), bit, 1) for index, bit in enumerate(bits)]
@@ -182,7 +185,10 @@ class ClassVector:
         volumes = encode_thresholds(
             levels.volume_knots, levels.is_counted, self._format.volume_knot_count - 1
         )
-        rows = [np.ones((1, len(self._lanes)), np.uint32), digits, tails, volumes]
+        distant_volumes = encode_thresholds(
+            levels.distant_volume_knots - 1, levels.is_counted, self._format.distant_threshold_count
+        )
+        rows = [np.ones((1, len(self._lanes)), np.uint32), digits, tails, volumes, distant_volumes]
         for name, _ in self._format.cap_counts:
             # The prover computes the products.
             products = np.zeros((self._format.product_count, len(self._lanes)), np.uint32)

@@ -1,6 +1,7 @@
 """The knots of the histogram of volumes that a weighted price has. Only `price_margin` uses it.
 
-It shows how much volume the cap hides, and not whose cost that volume belongs to.
+It shows how much volume the cap hides, and not whose cost that volume belongs to. A band has it a second
+time for the members with a distant cost, on either side (journal/price-review.md).
 """
 
 import numpy as np
@@ -12,6 +13,8 @@ from peermean.statistics.spec import FloatArray, SessionSpec
 _KNOT_RATIO, _COARSE_KNOT_RATIO, _MAX_FINE_LANE_COUNT = 3, 9, 30_000
 # A band's knots start at the cap. Their thresholds take one element.
 _BAND_KNOT_COUNT = 6
+MIN_DISTANCE, DISTANCE_NOISE = 0.24, 0.07
+"""A cost is distant if it is the first share from the center, after a fresh factor of up to the second."""
 
 
 def count_volume_knots(spec: SessionSpec, has_band: bool) -> int:

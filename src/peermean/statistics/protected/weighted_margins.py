@@ -1,7 +1,8 @@
 """Estimates the interval around a weighted mean that contains the mean under the true volumes and costs.
 
 Only a grid shows on which side the heaviest members are. A band opens no such sum, because it would show the
-largest carrier's cost in every period. It inherits the shift of the lane's last grid from the history.
+largest carrier's cost in every period. It inherits the shift of the lane's last grid from the history. In
+case they have moved since, it opens how much volume is far from its center, but not on which side.
 """
 
 import numpy as np
@@ -10,6 +11,7 @@ from peermean.statistics.histogram.distribution import Distribution
 from peermean.statistics.price_table.axis import SIGNS, convert_to_locations
 from peermean.statistics.pricing.hidden_weights import CappedWeights, compute_shift_factors
 from peermean.statistics.protected.figures import compute_statistic_columns
+from peermean.statistics.protected.knots import add_rows
 from peermean.statistics.protected.opening import OpenedClass
 from peermean.statistics.protected.sums import ClassSums
 from peermean.statistics.spec import FloatArray
@@ -21,9 +23,11 @@ _CORE_POINT_COUNT, _CORE_REACH = 7, 0.9
 _MEASURED_SHARE = 0.38
 # The share of the worst case that a band's margin has at least, since the heavy members can have moved after
 # the grid. The second applies if the history has no shift, as that of release 0.4.0.
-_INHERITED_SHARE, _UNMEASURED_SHARE = 0.84, 1.6
+_INHERITED_SHARE, _UNMEASURED_SHARE = 0.78, 1.6
 # A band's worst case is coarser and larger than a grid's, so the inherited shift needs less weight.
-_INHERITED_BIAS_SHARE = 0.7
+_INHERITED_BIAS_SHARE = 0.5
+# A histogram rounds a volume by up to a factor of 3, and a band an extreme cost to its knots.
+_DISTANT_VOLUME_FACTOR = 2.3
 
 
 def read_volumes(item: OpenedClass) -> CappedWeights:
@@ -63,7 +67,24 @@ def _add_volume_errors(item: OpenedClass, margins: FloatArray) -> FloatArray:
     if "volume" in sums.tiers:
         return distances + biases
     min_distances = add_worst_shifts(np.where(item.heavy_shifts == 0, _UNMEASURED_SHARE, _INHERITED_SHARE))
+    min_distances = np.maximum(min_distances, _estimate_distant_shifts(item, volumes))
     return np.maximum(distances + _INHERITED_BIAS_SHARE * biases, min_distances)
+
+
+def _estimate_distant_shifts(item: OpenedClass, volumes: CappedWeights) -> FloatArray:
+    """Return the shifts down and up if all volume far from the band's center is at an extreme cost."""
+    weights, costs = volumes.weights, _estimate_costs(item.sums)
+    # The first sum stands for the step below it too. A `max_volume` of up to 3 has no such sum.
+    steps = np.diff(np.vstack([weights.locations[:1], weights.locations[2:]]), axis=0)
+    if not len(steps):
+        return np.zeros((2, len(item.lanes)))
+    distant_volumes = add_rows(item.read_sums("distant volume knot") * steps)
+    shares = np.minimum(distant_volumes / add_rows(weights.counts * weights.locations), 1)
+    offsets = np.where(costs.counts > 0, costs.locations - item.sums.weighted_means, 0)
+    shifts: FloatArray = (
+        _DISTANT_VOLUME_FACTOR * shares * np.stack([-offsets.min(axis=0), offsets.max(axis=0)])
+    )
+    return shifts
 
 
 def _estimate_worst_shifts(sums: ClassSums, volumes: CappedWeights) -> tuple[FloatArray, FloatArray]:
