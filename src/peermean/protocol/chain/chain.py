@@ -192,6 +192,14 @@ class Chain:
             record.session_id
         )
 
+    def restore_lock_if_counted(self, record: SessionRecord) -> None:
+        """Lock the session's period if its decided manifest counts an input that this disk lacks."""
+        value = None if record.has_input else self._find_value(record.session_id)
+        if value and (opening := value.find_opening(record.session_id)):
+            is_counted = decode_bitmap(opening.counted, self._services.roster.total_member_count)
+            if is_counted[self._services.own_index]:
+                self._submissions.locks.restore_lock(record)
+
     def list_missing_sessions(self) -> list[bytes]:
         """Return the sessions of decided slots, cancelled ones too, whose announcements this member lacks."""
         consumed_ids = (session_id for slot in self.slots.values() for session_id in slot.session_ids)
@@ -324,7 +332,7 @@ class Chain:
                     self._submissions.locks.restore_lock(record)
             elif not record.is_open:
                 self._close_times.setdefault(session_id, host.get_monotonic_seconds())
-                self._restore_lock_if_counted(record)
+                self.restore_lock_if_counted(record)
         for listener in self.update_listeners:
             listener()
         for slot in list(self.slots.values()):
@@ -345,13 +353,6 @@ class Chain:
                 record = self._registry.unfinished.get(session_id)
                 if record and record.signed_cancellation is not None:
                     slot.refuse_half_opened_session(session_id)
-
-    def _restore_lock_if_counted(self, record: SessionRecord) -> None:
-        value = None if record.has_input else self._find_value(record.session_id)
-        if value and (opening := value.find_opening(record.session_id)):
-            is_counted = decode_bitmap(opening.counted, self._services.roster.total_member_count)
-            if is_counted[self._services.own_index]:
-                self._submissions.locks.restore_lock(record)
 
     def _add_slot(self, number: int) -> Slot:
         rules = SlotRules(

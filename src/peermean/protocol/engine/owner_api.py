@@ -468,9 +468,11 @@ class OwnerApi:
                 self._chain.find_slot(record.session_id),
                 self._statuses.get_input_status(record),
             )
-            if record.is_half_opened or (slot and slot.decided):
-                continue  # The chain has restored its lock, if the manifest counts this member.
-            if input_state == "committed":
+            if record.is_half_opened:
+                self._submissions.locks.restore_lock(record)
+            elif slot and slot.decided:
+                self._chain.restore_lock_if_counted(record)
+            elif input_state == "committed":
                 self._submissions.locks.restore_lock(record)
             elif input_state == "none":
                 self._submissions.locks.release_lock(record)
