@@ -216,7 +216,7 @@ class Roster:
 
     def get_any_index(self, name: str) -> int:
         """Return the index of `name` in `all_members`."""
-        light_index = self.find_light_index(name)
+        light_index = None if name in self._indexes else self.find_light_index(name)
         return self.get_index(name) if light_index is None else self.member_count + light_index
 
     def is_light(self, member: int) -> bool:

@@ -112,9 +112,8 @@ class LightGateway:
             return encode(await self._list_sessions(name, query.selection))
         for version in reversed(self._engines.versions):
             lifecycle = version.engine.lifecycle
-            if version.roster.find_light_index(name) is None:
-                continue
-            if (record := lifecycle.registry.get_record(query.session_id)) is None:
+            record = lifecycle.registry.get_record(query.session_id)
+            if record is None or version.roster.find_light_index(name) is None:
                 continue
             if isinstance(query, light.AnnouncementQuery):
                 return encode(lifecycle.registry.read_announcement(record))

@@ -42,6 +42,8 @@ class _IssuedInvitation(msgspec.Struct, frozen=True, array_like=True):
     full_request: Member | None = None
     proposal_id: bytes = b""
     light_request: LightMember | None = None
+    roster_version: int = 0
+    """The newest one when it was issued, which did not list the name."""
 
     @property
     def request(self) -> Record | None:
@@ -71,7 +73,9 @@ class InvitationService:
             raise LimitExceededError(f"this node has {MAX_INVITATION_COUNT} unexpired invitations")
         invitation = Invitation(name, inviter.address, inviter.signing_key, secrets.token_bytes(SEED_SIZE))
         guest = invitation.create_guest_identity().describe_member(None)
-        issued = _IssuedInvitation(guest, time.time() + INVITATION_LIFETIME_SECONDS)
+        issued = _IssuedInvitation(
+            guest, time.time() + INVITATION_LIFETIME_SECONDS, roster_version=roster.version
+        )
         self._save_invitation(issued)
         return CreatedInvitation(invitation.to_text(), issued.expires_at)
 
@@ -111,7 +115,7 @@ class InvitationService:
                 "the invitation was used with other keys or another address; ask for a new one"
             )
         # A record is public, so only the one that this invitation has added earns a roster.
-        if issued.request and (roster := self._find_first_roster(request)):
+        if issued.request and (roster := self._find_first_roster(request, issued.roster_version)):
             return JoinReply("admitted", roster=roster.document)
         component = get_proposal_component(self._engines)
         if issued.request and _lists_key(component.roster, request):
@@ -130,8 +134,9 @@ class InvitationService:
             "pending", f"proposal {tally.proposal_id.hex()[:PROPOSAL_ID_LENGTH]} awaits approvals"
         )
 
-    def _find_first_roster(self, member: Record) -> Roster | None:
-        return next((item for item in self._engines.installed_rosters if _lists_key(item, member)), None)
+    def _find_first_roster(self, member: Record, earlier_version: int) -> Roster | None:
+        rosters = (item for item in self._engines.installed_rosters if item.version > earlier_version)
+        return next((item for item in rosters if _lists_key(item, member)), None)
 
 
 def _lists_key(roster: Roster, member: Record) -> bool:
