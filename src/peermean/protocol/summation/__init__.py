@@ -3,11 +3,12 @@
 The manifest determines every value of a session, and a `Key` names each:
 
 1. `SUM_SHARE`: a holder's input shares minus its mask shares plus its lane-mask shares.
-2. `STATE`: in round 0, a shard's masked sum, from 36 shares on one polynomial. Each further round is a
-   Laplacian step on the Hamming graph of the shards. In the last state the neighbors' masks have canceled.
+2. `STATE`: in round 0, a shard's masked sum, from 36 shares on one polynomial. 20 of them arrive whole, and
+   the others as digests. Each further round is a Laplacian step on the Hamming graph of the shards. In the
+   last state the neighbors' masks have canceled.
 3. `MASK_SHARE`: a share of the sum of all lane masks, at the positions of one stage. Each holder of the
    lane-mask shard derives those from the last state and the earlier stages. No frame names a position.
-4. `MASKS`: that sum, from 36 shares.
+4. `MASKS`: that sum, from 36 shares, of which 17 arrive whole.
 5. `TOTALS`: the last state minus the masks of all stages.
 
 One group per shard, the session's *replicas*, computes these values. Every other member subscribes to them,

@@ -259,7 +259,7 @@ class SummationComponent(Component):
             key = item.key
             digest_size = DIGEST_SIZE
             if key.kind in SHARE_KINDS:
-                digest_size *= len(self.topology.list_share_indexes(key, peer))
+                digest_size *= len(self.topology.get_share_indexes(key).get(peer, ()))
             if not item.digest or len(item.digest) != digest_size:
                 raise ProtocolViolationError(f"a digest has {len(item.digest)} bytes, expected {digest_size}")
             if item.session_id in self._summations:
@@ -291,7 +291,7 @@ class SummationComponent(Component):
         share_bytes = ELEMENT_SIZE * self._entry.context.get_aligned_length(session_id) // ROW_COUNT
         if (
             not self.topology.is_served(key)
-            or payload.share_index not in self.topology.list_share_indexes(key, peer)
+            or payload.share_index not in self.topology.get_share_indexes(key).get(peer, ())
             or len(payload.data) != share_bytes
         ):
             raise ProtocolViolationError("an unsolicited share has a wrong shard, share_index or length")

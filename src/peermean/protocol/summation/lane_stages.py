@@ -25,7 +25,7 @@ class LaneStages:
         self._opened_groups = np.zeros(layout.group_count, np.bool_)
         layout.threshold.record_light_inputs(self._total, light_input_count)
         public_groups = layout.threshold.list_public_groups(light_input_count)
-        self.positions = [np.flatnonzero(np.isin(self._groups, public_groups))]
+        self.positions = [np.flatnonzero(np.equal.outer(public_groups, self._groups).any(axis=0))]
         """The aligned positions of each stage that is selected so far."""
 
     @property

@@ -51,6 +51,8 @@ class NeighborFilter(Receiver):
         """The spread lasts from the first digest to the accepted one."""
         self._payload_sources: dict[int, float] = {}
         """The peers that were asked for the payload, with the start of each one's hedge."""
+        self._canceled_sources: set[int] = set()
+        """Their payload may have left before the cancellation arrived."""
         self._payloads: dict[int, tuple[bytes, bytes]] = {}
         """By sender, with their digests."""
 
@@ -70,8 +72,9 @@ class NeighborFilter(Receiver):
             self._deliver_value()
 
     def add_payload(self, peer: int, payload: Payload) -> None:
-        if self._subscriptions.get(peer) and peer in self._digests:
-            del self._subscriptions[peer]
+        is_requested = peer in self._payload_sources or peer in self._canceled_sources
+        if is_requested and peer in self._digests and peer not in self._payloads:
+            self._subscriptions.pop(peer, None)
             self._payloads[peer] = payload.data, hash_value(payload.data)
             if self._accepted_digest is not None:
                 self._deliver_value()
@@ -172,6 +175,7 @@ class NeighborFilter(Receiver):
         """A source that lacks the value so far would otherwise upload a second copy later."""
         for peer in sorted(self._payload_sources.keys() - self._digests.keys()):
             del self._payload_sources[peer]
+            self._canceled_sources.add(peer)
             self._subscribe_to_peer(peer, needs_payload=False)
 
     def _is_payload_expected(self, peer: int) -> bool:

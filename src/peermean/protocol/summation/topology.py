@@ -63,6 +63,7 @@ class Topology:
         self.graph = HammingGraph(len(assignment.shards))
         self.held_shard_indexes = assignment.list_held_shard_indexes(member)
         self.is_served = lru_cache(MAX_CACHED_KEY_COUNT)(self._is_served)
+        self.get_share_indexes = lru_cache(MAX_CACHED_KEY_COUNT)(self._get_share_indexes)
         self.list_groups = lru_cache(MAX_CACHED_KEY_COUNT)(self._list_groups)
         self._shards = assignment.shards
         self._totals_group_index: int | None = None
@@ -83,10 +84,10 @@ class Topology:
         shard_indexes = self.graph.list_shards(key)
         return any(index in shard_indexes for index in self.held_shard_indexes)
 
-    def list_share_indexes(self, key: Key, holder: int) -> tuple[int, ...]:
-        """Return the indexes of `holder` among the shares `key`. There are none if `key` is invalid."""
+    def _get_share_indexes(self, key: Key) -> dict[int, tuple[int, ...]]:
+        """Return each holder's indexes among the shares `key`. There are none if `key` is invalid."""
         shard_indexes = self.graph.list_shards(key)
-        return self._shards[shard_indexes[0]].share_indexes.get(holder, ()) if shard_indexes else ()
+        return self._shards[shard_indexes[0]].share_indexes if shard_indexes else {}
 
     def select_shard(self, key: Key) -> Shard:
         """Return the first own shard that serves the valid `key`, or else the adjacent one."""
