@@ -186,8 +186,17 @@ class ForkRequest(BaseFrame, tag=21, frozen=True):
     session_id: bytes
 
 
+class AnnouncementDelta(msgspec.Struct, array_like=True, frozen=True):
+    """An encoded announcement, compressed with the specification of session `base_id` as the dictionary."""
+
+    organizer: int
+    sequence: int
+    base_id: bytes
+    data: bytes
+
+
 class AnnouncementReply(BaseFrame, tag=15, frozen=True):
-    announcements: tuple[bytes, ...]
+    announcements: tuple[bytes | AnnouncementDelta, ...]
 
 
 BulkRequest = AnnouncementRequest | ForkRequest | OutcomeRequest | HistoryRequest | HistoryRecordRequest

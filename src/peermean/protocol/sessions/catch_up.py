@@ -45,9 +45,9 @@ from peermean.protocol.services import Services
 from peermean.protocol.sessions.announcement import (
     Announcement,
     InvalidSpecError,
-    decode_announcement,
     verify_announcement,
 )
+from peermean.protocol.sessions.announcement_deltas import AnnouncementDeltas
 from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import (
@@ -111,6 +111,7 @@ class CatchUp:
         self._uploader = uploader
         self._downloader = downloader
         self._registry = registry
+        self._deltas = AnnouncementDeltas(registry, services.roster.organizers)
         self._on_announcement = on_announcement
         self._chain = chain
         self._deadlines = deadlines
@@ -257,7 +258,7 @@ class CatchUp:
 
     def handle_announcement_reply(self, peer: int, frame: AnnouncementReply) -> None:
         advanced_organizers, missing_ids, violation = set(), self._chain.list_missing_sessions(), None
-        for announcement in map(decode_announcement, frame.announcements):
+        for announcement in self._deltas.decode_announcements(frame.announcements):
             organizer = announcement.organizer
             if self._registry.can_add(announcement, missing_ids, self._lacks_consumed_sequence(organizer)):
                 violation = self._add_announcement(announcement) or violation
@@ -312,13 +313,17 @@ class CatchUp:
         announcements: list[bytes] = []
         max_bytes = UNCOUNTED_BATCH_BYTES if request.max_count is None else ANNOUNCEMENT_BATCH_BYTES
         max_count = MAX_UNFINISHED_SESSIONS if request.max_count is None else request.max_count
-        for sequence in range(max(request.first_sequence, 0), durable_count)[:max_count]:
+        sequences = range(max(request.first_sequence, 0), durable_count)[:max_count]
+        for sequence in sequences:
             if self._registry.skipped.find_range(request.organizer, sequence):
                 break
             announcements.append(self._registry.read_encoded_announcement(request.organizer, sequence))
             if sum(map(len, announcements)) >= max_bytes:
                 break
-        return AnnouncementReply(tuple(announcements))
+        if request.max_count is not None:
+            return AnnouncementReply(tuple(announcements))
+        compress = partial(self._deltas.compress_announcement, request.organizer)
+        return AnnouncementReply(tuple(map(compress, sequences, announcements)))
 
     def _build_fork_reply(self, record: SessionRecord | None) -> AnnouncementReply | None:
         return AnnouncementReply((encode(self._registry.read_announcement(record)),)) if record else None
@@ -429,8 +434,9 @@ class CatchUp:
             # Near the organizer's limit, most of a large reply would be discarded and fetched again.
             is_near_limit = self._registry.count_free_sessions(organizer) < MAX_UNFINISHED_SESSIONS // 4
             sequence = self._registry.announcement_counts.get(organizer, 0)
+            is_counted = is_near_limit or organizer in self._deltas.organizers_without_base
             request = AnnouncementRequest(
-                organizer, sequence, MAX_UNFINISHED_SESSIONS if is_near_limit else None
+                organizer, sequence, MAX_UNFINISHED_SESSIONS if is_counted else None
             )
             self._downloader.send_request(sources[self._source_counts[organizer] % len(sources)], request)
             self._track_request(self._announcement_fetches, organizer, self._fetch_announcements)
