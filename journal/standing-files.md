@@ -56,6 +56,8 @@ The first version kept a partial first day for good. An existing test showed tha
 
 The cost: a cumulative export that deletes its whole first day was right once it had grown, and now keeps that day. A window also stays at one first date over a weekend without loads, so nothing tells them apart.
 
+A [review](recovery-review.md) changed two things. The window starts after the dropped days, not at the file's first date, because one old row made a window look cumulative. The loads belong to the rule and the period, not to a session.
+
 ## Which period is an undated file for?
 
 | Option | Verdict |

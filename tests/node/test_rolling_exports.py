@@ -2,11 +2,13 @@
 
 import random
 from statistics import fmean
+from types import SimpleNamespace
 
 import pytest
 
 from peermean.files.costs import daily_loads
 from peermean.node.automation import export_decisions
+from peermean.node.automation.standing import LOAD_RETENTION_SECONDS
 from tests.node.test_standing_replacements import OPTIONS, WEEK, FollowingNode
 
 
@@ -80,3 +82,48 @@ def test_window_with_too_many_loads_to_store_replaces_no_longer_export(node, mon
     node.export_loads(WEEK[:4])
     assert node.export_loads(WEEK[4:]) == [550]
     assert "lacks the period's first rows" in node.get_warning()
+
+
+@pytest.mark.parametrize("early_day", [1, 4])
+def test_window_with_one_early_row_keeps_the_dropped_days(node, early_day):
+    """An export that selects by another date, such as the invoice's, can repeat an old load."""
+    loads = [(day, 100 * day) for day in range(4, 11) for _ in range(6)]
+    for today in range(5, 11):
+        window = [load for load in loads if today - 2 < load[0] <= today]
+        costs = node.export_loads([(early_day, 400)] * (today > 6 or early_day < 4) + window)
+        assert costs[-1] == fmean(cost for day, cost in loads if day <= today)
+
+
+def end_session(node, status):
+    node.open_sessions.clear()
+    ended = SimpleNamespace(status=status, is_final=True, finished_at=node.now_seconds)
+    node.sessions.get_session = lambda _: ended
+    node.run_passes()
+
+
+def test_session_that_replaces_a_refused_one_has_its_loads(node):
+    node.export_loads(WEEK[:3])
+    node.export_loads(WEEK[3:5])
+    end_session(node, "refused")
+    node.open_session("organizer 1")
+    node.open_sessions[0].period = "2027-W01"
+    assert node.run_passes() == [500, 600, 600]
+    assert node.export_loads(WEEK[5:])[-1] == 700
+
+
+@pytest.mark.parametrize(("status", "retention_seconds"), [("done", 0), ("refused", LOAD_RETENTION_SECONDS)])
+def test_loads_are_deleted_after_their_session(node, status, retention_seconds):
+    node.export_loads(WEEK)
+    end_session(node, status)
+    node.now_seconds += retention_seconds
+    node.run_passes()
+    assert [key.split("/")[1] for key in node.stored_values] == ["latest-export-use"]
+
+
+def test_surplus_sessions_of_one_period_share_the_stored_loads(node):
+    for index in range(1, 20):
+        node.open_session(f"organizer {index}")
+        node.open_sessions[-1].period = "2027-W01"
+    node.export_loads(WEEK[:3])
+    assert node.export_loads(WEEK[3:]) == [500] * 20 + [700] * 20
+    assert sum(key.startswith("node/exported-loads/") for key in node.stored_values) == 1

@@ -52,7 +52,8 @@ class Node:
         store = Mock(
             read=values.get, write=values.__setitem__, delete_prefix=lambda key: values.pop(key, None)
         )
-        store.list_keys.return_value = store.list_lost_keys.return_value = []
+        store.list_keys = lambda prefix: [key for key in values if key.startswith(prefix)]
+        store.list_lost_keys.return_value = []
         config = Mock(recurring_sessions=(), standing_submissions=[self.rule])
         engines = Mock(versions=[])
         engines.scheduler.guard.history.is_suspended.return_value = False

@@ -19,6 +19,9 @@ from peermean.files.readers.cells import Record
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import remove_limits
 
+DROPPED_ROWS_PER_EARLY_ROW = 4
+"""Missing days were dropped if they had over this many rows per row before them, and else deleted."""
+
 
 def combine_exports(
     earlier_loads: bytes, parsed: ParsedFile, spec: SessionSpec, options: ReadOptions
@@ -71,17 +74,36 @@ def _select_dropped_days(
     A window can start at any time of its first day, so that day comes from the export with more of its rows.
     Until a whole day is dropped, an export that has grown is cumulative, and has deleted the missing rows.
     """
-    first_date = min(date_counts)
+    first_date = _find_window_start(earlier, date_counts)
     has_advanced = later.last_date > earlier.last_date
     has_fewer_rows = _count_rows(later) < _count_rows(earlier)
     if not (has_advanced or has_fewer_rows or any(item.is_carried for item in earlier.days.values())):
         return {}
-    days = {day: item for day, item in earlier.days.items() if day < first_date}
+    days = {
+        day: item
+        for day, item in earlier.days.items()
+        if day < first_date and item.row_count > date_counts.get(day, 0)
+    }
     first_day = earlier.days.get(first_date)
     if first_day is None or first_day.row_count <= date_counts[first_date]:
         return days
     is_window = bool(days) or (has_fewer_rows and (has_advanced or first_day.is_carried))
     return days | {first_date: first_day} if is_window else days
+
+
+def _find_window_start(earlier: DailyLoads, date_counts: dict[date, int]) -> date:
+    """Return the first date of `date_counts`, unless its first rows are outliers before the dropped days.
+
+    An export that selects by another date, such as the invoice's, can have a few rows before its window.
+    """
+    first_date, score, scores = min(date_counts), 0, {}
+    for day in sorted(earlier.days.keys() | date_counts.keys()):
+        if day in date_counts:
+            scores[day] = score
+            score -= DROPPED_ROWS_PER_EARLY_ROW * date_counts[day]
+        elif day > first_date:
+            score += earlier.days[day].row_count
+    return max(scores, key=scores.__getitem__)
 
 
 def _count_rows(loads: DailyLoads) -> int:

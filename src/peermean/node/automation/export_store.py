@@ -20,6 +20,7 @@ _SUBMITTED_PREFIX = "node/submitted-exports/"
 _LATEST_USE_PREFIX = "node/latest-export-use/"
 _PENDING_PREFIX = "node/pending-exports/"
 _LOADS_PREFIX = "node/exported-loads/"
+_LOAD_USE_PREFIX = "node/exported-load-uses/"
 
 
 class ExportUse(NamedTuple):
@@ -51,18 +52,32 @@ class ExportStore:
         stored = self._store.read(_SUBMITTED_PREFIX + session_id)
         return msgspec.msgpack.decode(stored, type=SubmittedExport) if stored else None
 
-    def save_loads(self, session_id: str, rule: StandingSubmission, terms: SessionSpec, loads: bytes) -> None:
-        """Store the `encoded_loads` of the session's exports, which were read with `rule` and `terms`."""
-        key, value = _LOADS_PREFIX + session_id, _compute_rule_digest(rule, terms) + loads
+    def save_loads(self, session_id: str, loads_id: str, loads: bytes) -> None:
+        """Store `encoded_loads` under the result of `compute_loads_id`, for as long as `session_id` needs them."""
         if not loads:
-            self._store.delete_prefix(key)
-        elif self._store.read(key) != value:
-            self._store.write(key, value)
+            self._store.delete_prefix(_LOADS_PREFIX + loads_id)
+            return
+        for key, value in (
+            (f"{_LOAD_USE_PREFIX}{session_id}/{loads_id}", b""),
+            (_LOADS_PREFIX + loads_id, loads),
+        ):
+            if self._store.read(key) != value:
+                self._store.write(key, value)
 
-    def read_loads(self, session_id: str, rule: StandingSubmission, terms: SessionSpec) -> bytes:
-        """Return no bytes if they were read with another rule or other terms."""
-        stored, digest = self._store.read(_LOADS_PREFIX + session_id), _compute_rule_digest(rule, terms)
-        return stored.removeprefix(digest) if stored and stored.startswith(digest) else b""
+    def read_loads(self, loads_id: str) -> bytes:
+        return self._store.read(_LOADS_PREFIX + loads_id) or b""
+
+    def delete_loads(self, has_released_loads: Callable[[str], bool]) -> None:
+        """Delete the loads that every session that has saved them has released."""
+        needed_keys = set()
+        for key in self._store.list_keys(_LOAD_USE_PREFIX):
+            session_id, _, loads_id = key.removeprefix(_LOAD_USE_PREFIX).partition("/")
+            if has_released_loads(session_id):
+                self._store.delete_prefix(key)
+            else:
+                needed_keys.add(_LOADS_PREFIX + loads_id)
+        for key in set(self._store.list_keys(_LOADS_PREFIX)) - needed_keys:
+            self._store.delete_prefix(key)
 
     def read_latest_use(self, topic: str) -> ExportUse | None:
         stored = self._store.read(_get_use_key(topic))
@@ -83,10 +98,15 @@ class ExportStore:
         return ParsedFile(Submission.from_bytes(export.encoded_submission), export.report)
 
     def delete_exports(self, is_session_finished: Callable[[str], bool]) -> None:
-        for prefix in (_SUBMITTED_PREFIX, _PENDING_PREFIX, _LOADS_PREFIX):
+        for prefix in (_SUBMITTED_PREFIX, _PENDING_PREFIX):
             for key in self._store.list_keys(prefix):
                 if is_session_finished(key.removeprefix(prefix)):
                     self._store.delete_prefix(key)
+
+
+def compute_loads_id(rule: StandingSubmission, terms: SessionSpec, period: str) -> str:
+    """The sessions of one period share their loads, so one that replaces a refused session has them too."""
+    return compute_digest("exported loads", _compute_rule_digest(rule, terms), period).hex()
 
 
 def _compute_rule_digest(rule: StandingSubmission, terms: SessionSpec) -> bytes:

@@ -50,7 +50,7 @@ from peermean.node.automation.export_decisions import (
 )
 from peermean.node.automation.export_files import ExportFile, ExportWatcher
 from peermean.node.automation.export_periods import check_export_period
-from peermean.node.automation.export_store import ExportStore
+from peermean.node.automation.export_store import ExportStore, compute_loads_id
 from peermean.node.owner.private_text import mark_private
 from peermean.node.owner.sessions import AutomaticInput, SessionService
 from peermean.statistics.periods import parse_period
@@ -63,6 +63,8 @@ CLOSING_MARGIN_SECONDS = 600.0
 """From this long before `closes_at`, no export is deferred."""
 MAX_SILENT_PENDING_SECONDS = 20.0
 """An input that is pending for longer gets a warning."""
+LOAD_RETENTION_SECONDS = 7 * DAY_SECONDS
+"""The loads of a refused session stay this long, for a session that replaces it."""
 _DEFAULT_OPTIONS = {"unknown_lanes": "skip", "rounding": "nearest"}
 _SAFE_PERIOD = re.compile(r"\w[\w. -]*")
 _EARLIER_EXPORT_COUNTS = "an earlier export counts"
@@ -170,6 +172,7 @@ class StandingSubmitter:
                 files.add(get_source_file(follower.rule, follower.period))
         self._watcher.forget_other_files(files)
         self._exports.delete_exports(self._is_finished)
+        self._exports.delete_loads(self._has_released_loads)
         return sessions
 
     def schedule_actions(
@@ -200,6 +203,14 @@ class StandingSubmitter:
         with contextlib.suppress(NotFoundError, UnavailableError):
             return session_id not in self._followers and self._sessions.get_session(session_id).is_final
         return False
+
+    def _has_released_loads(self, session_id: str) -> bool:
+        if not self._is_finished(session_id):
+            return False
+        session = self._sessions.get_session(session_id)
+        return (
+            session.status != "refused" or time.time() > (session.finished_at or 0) + LOAD_RETENTION_SECONDS
+        )
 
     async def _follow_file(self, follower: _Follower) -> None:
         session_id = follower.session_id
@@ -261,7 +272,8 @@ class StandingSubmitter:
         """Give the input the values of `file`, or raise why it keeps its own."""
         terms = follower.get_reading_terms(approved)
         parsed = await self._parse_file(follower, file, terms)
-        combined = await self._combine_exports(follower, parsed, terms)
+        loads_id = compute_loads_id(follower.rule, terms, follower.period)
+        combined = await self._combine_exports(follower, self._exports.read_loads(loads_id), parsed, terms)
         parsed, notice = combined or parsed, _COMBINED_NOTICE if combined else ""
         summary = summarize_export(file, parsed, follower.first_selected_date)
         submitted = self._exports.read_export(follower.session_id)
@@ -270,7 +282,7 @@ class StandingSubmitter:
         if submitted and decision is Decision.UNCHANGED and self._is_undone(follower.session_id, submitted):
             decision = Decision.SUBMIT
         if decision not in _REJECTIONS:  # The next export may already lack the rows of a deferred one.
-            self._exports.save_loads(follower.session_id, follower.rule, terms, parsed.encoded_loads)
+            self._exports.save_loads(follower.session_id, loads_id, parsed.encoded_loads)
         if submitted is None or decision is Decision.SUBMIT:
             await self._submit_rows(follower, approved, parsed, summary, file.version, notice)
         elif decision is Decision.UNCHANGED:
@@ -291,9 +303,8 @@ class StandingSubmitter:
             raise ConflictError(f"{_EARLIER_EXPORT_COUNTS}, because {_REJECTIONS[decision]}")
 
     async def _combine_exports(
-        self, follower: _Follower, parsed: ParsedFile, terms: SessionSpec
+        self, follower: _Follower, earlier_loads: bytes, parsed: ParsedFile, terms: SessionSpec
     ) -> ParsedFile | None:
-        earlier_loads = self._exports.read_loads(follower.session_id, follower.rule, terms)
         if not (earlier_loads and parsed.encoded_loads) or earlier_loads == parsed.encoded_loads:
             return None
         try:
