@@ -1,5 +1,7 @@
 """The limits of a light member's own key rotation, and what its replaced key can still do."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,10 +9,13 @@ from peermean.errors import ConflictError, InvalidInputError, UnavailableError
 from peermean.membership import proposals
 from peermean.membership.changes import RosterChanges, apply_changes
 from peermean.membership.derivation import derive_document
+from peermean.membership.identity import Identity
 from peermean.membership.proposals import Authority, Proposal, RecordList, apply_proposal, sign_proposal
 from peermean.membership.roster import Roster
 from peermean.protocol.proposals import pool
+from peermean.protocol.proposals.frames import ProposalUpdate
 from peermean.testing.light_network import LightSimulation
+from tests.protocol.amendments.support import MEMBERS, Network
 
 FULL_COUNT, DAY_SECONDS = 12, 86_400
 
@@ -72,10 +77,12 @@ def test_gateway_bounds_the_pending_rotations(network, monkeypatch):
             add_rotation(refused)
 
 
-def test_replaced_key_opens_no_tunnel_even_if_the_gateways_admit_it(network):
+@pytest.mark.parametrize("is_suspended", [False, True])
+def test_replaced_key_opens_no_tunnel_even_if_the_gateways_admit_it(network, is_suspended):
     session_id, member = network.open_session("1", range(6), mode="exact"), network.light_members[0]
     record = network.open_light_session(member, session_id)
-    changes = RosterChanges(updated=[network.identities[member].generate_successor().describe_light_member()])
+    successor = network.identities[member].generate_successor().describe_light_member()
+    changes = RosterChanges(updated=[successor], suspended=[successor.name] * is_suspended)
     roster = derive_roster(network.roster, apply_changes(network.roster, changes))
     for node in network.nodes[:FULL_COUNT]:
         node.engine.services.lineage.rosters[roster.version] = roster
@@ -83,3 +90,24 @@ def test_replaced_key_opens_no_tunnel_even_if_the_gateways_admit_it(network):
     network.get_light_engine(member).submit_input(record, submission, False, errors.append)
     network.run_until(lambda: errors)
     assert isinstance(errors[0], UnavailableError)
+
+
+def test_rotation_under_a_replaced_key_leaves_the_pool_and_is_no_violation_of_its_forwarder():
+    network, identity = Network(), Identity.generate("light")
+    network.wait_for_version(network.amend_roster(added=[identity.describe_light_member()]).version)
+    component, now_seconds = (
+        network.get_member(0).current_engine.proposals,
+        network.nodes[0].host.get_unix_seconds(),
+    )
+    for _ in range(2):
+        proposal = create_rotation(network.get_roster(), identity, now_seconds)
+        network.run_on_member(0, partial(component.add_light_rotation, identity.name, proposal))
+    proposals = [tally.proposal for tally in component.tallies.values()]
+    network.wait_for_version(3)
+    network.restart(1)
+    network.run_for(10)
+    for proposal in proposals:  # As from a neighbor that still has version 2.
+        update = ProposalUpdate(proposal.proposal_id, proposal, [], None, b"", {})
+        network.run_on_member(0, partial(component._handle_update, network.roster.neighbors[0][0], update))
+    assert not any(network.get_member(member).current_engine.proposals.tallies for member in MEMBERS)
+    assert network.sum_counter("protocol_violations") == 0

@@ -60,8 +60,10 @@ class LightService(Component):
 
     def _get_newest_key(self, peer: int) -> bytes:
         record, latest = self.services.roster.all_members[peer], self.services.lineage.latest
-        index = latest.find_light_index(record.name)
-        return (record if index is None else latest.light_members[index]).exchange_key
+        if (index := latest.find_light_index(record.name)) is not None:
+            return latest.light_members[index].exchange_key
+        suspended = latest.draft.list_suspended_records()  # Their inputs to earlier sessions still count.
+        return next((item for item in suspended if item.name == record.name), record).exchange_key
 
     def _receive_frame(self, peer: int, data: bytes) -> None:
         """All light members share one scope, so a defect that they trigger suspends no full member."""

@@ -60,7 +60,7 @@ class ProposalComponent(Component):
         self._pool.roster, self._seeded_id = roster, b""
         for tally in list(self.tallies.values()):
             tally.set_roster(roster)
-            if self._pool.is_void(tally.proposal):
+            if self._pool.is_void(tally.proposal) or self._pool.is_stale_rotation(tally.proposal):
                 self._pool.remove_proposal(tally.proposal_id)
         for peer in self.services.neighbors:
             self._pool.gossip.request_sync(peer)

@@ -45,6 +45,10 @@ class ProposalPool:
         is_expired = self._host.get_unix_seconds() >= proposal.expires_at
         return is_expired or find_void_reason(self.roster, proposal) is not None
 
+    def is_stale_rotation(self, proposal: Proposal) -> bool:
+        """Light members change within a chain, so an honest neighbor may have checked another key."""
+        return proposal.is_light_rotation and not proposal.is_signed(self.roster)
+
     def has_quota(self, proposal: Proposal) -> bool:
         """A withdrawn proposal counts until it expires, so that a member cannot flood by replacing them."""
         policy, name = self.roster.policy, proposal.proposer
@@ -107,7 +111,7 @@ class ProposalPool:
     def _receive_proposal(self, peer: int, update: ProposalUpdate) -> Tally | None:
         """An approved proposal needs no quota: a proposer may have filled it differently at each member."""
         proposal = update.proposal
-        if proposal is None or not self.is_current(proposal):
+        if proposal is None or not self.is_current(proposal) or self.is_stale_rotation(proposal):
             return None
         if proposal.proposal_id != update.proposal_id or not proposal.is_signed(self.roster):
             raise ProtocolViolationError("the roster proposal has another ID or an invalid signature")
