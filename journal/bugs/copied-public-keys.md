@@ -7,4 +7,4 @@
 - **Why that is safe.** The copier lacks the secret. Its links use its signing key. Tunnels, relayed frames, receipts and share streams all bind the member or its share index, so nothing that is meant for one of the two is valid for the other.
   With a copied vote key, anybody can repeat the owner's vote in the copier's name. The copier counts as a cheater, which may cast that vote anyway.
 - **Rejected.** A proof of possession for X25519 keys. It needs a new record format, and released records would have none.
-- **Test.** `tests/membership/test_copied_public_keys.py`.
+- **Test.** `tests/membership/test_copied_public_keys.py`, and `tests/faults/test_copied_keys.py` on the whole engine.

@@ -49,11 +49,11 @@ def create_next_draft(
 
 def _choose_seed_signers(previous: Roster, members: Sequence[Member]) -> tuple[str, ...]:
     """Choose F + 1 members with a common neighbor, among those that keep their keys and stay active."""
-    remaining_keys = {member.vote_key for member in members}
+    remaining_keys = {(member.name, member.vote_key) for member in members}
     start = int.from_bytes(previous.roster_id) % previous.member_count
     for row in previous.neighbors[start:] + previous.neighbors[:start]:
         candidates = [previous.members[index] for index in row]
-        names = [member.name for member in candidates if member.vote_key in remaining_keys]
+        names = [member.name for member in candidates if (member.name, member.vote_key) in remaining_keys]
         if len(names) > FAULT_BOUND:
             return tuple(names[: FAULT_BOUND + 1])
     raise InvalidInputError(
