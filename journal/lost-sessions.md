@@ -23,11 +23,11 @@ Cheaters gain nothing: with 16 indexes they need 13 lost ones, and could then st
 
 ## Limits
 
-- Inputs to the refused session must be submitted again. After a joint restore the standing submissions of that period stay paused, because a withdrawal may be lost.
+- Inputs to the refused session must be submitted again, which the alert `not_counted` says. After a joint restore the standing submissions of that period stay paused, because a withdrawal may be lost.
 - With 20 to 28 abstaining indexes a shard takes no input, and the session still ends with those that it has. Refusing there would let 16 cheating indexes and 4 lost ones void a session.
 - Absent holders and replaced keys send no abstention, so a session waits if only they complete the 29.
 - Disks that are lost after the manifest can still stall the opening or [the prices](bugs/lost-disks-stop-chain.md). A refusal could then contradict a result.
-- A joint restore also forgets results that came after the backups, so such a period can run again, as in 0.4.0.
+- A joint restore also forgets results that came after the backups, so such a period can run again, as in 0.4.0. A node that has such a result and starts late [then disagrees](recovery-review.md#open).
 
 ## Tests
 

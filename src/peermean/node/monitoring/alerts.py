@@ -13,6 +13,9 @@ from peermean.errors import NotFoundError, PeermeanError
 from peermean.node.monitoring.clock_monitor import ClockMonitor
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import EngineGroup
+from peermean.protocol.chain.refusals import LOST_SESSION_REASON
+from peermean.statistics.names import normalize_session_name
+from peermean.storage.session_table import SessionFilter
 
 NOT_COUNTED_ALERT_SECONDS = 86_400
 """How long after its result a session keeps the alert `not_counted`."""
@@ -66,10 +69,20 @@ class AlertMonitor:
             for session in self._sessions.list_unfinished_sessions()
             for kind, reason in self._list_conditions(session)
         ]
-        return alerts + [
-            _create_alert(session, "not_counted", f"the result omits this member: {session.exclusion_reason}")
-            for session in self._list_uncounted_sessions()
-        ]
+        for session in self._list_uncounted_sessions():
+            if session.status == "done":
+                reason = f"the result omits this member: {session.exclusion_reason}"
+                alerts.append(_create_alert(session, "not_counted", reason))
+            elif not self._has_other_input(session):
+                alerts.append(_create_alert(session, "not_counted", LOST_SESSION_REASON))
+        return alerts
+
+    def _has_other_input(self, session: SessionInfo) -> bool:
+        """Return whether a session of the same topic and period has an input, and is not refused."""
+        name = normalize_session_name(session.topic, session.period)
+        rows = self._sessions.find_rows(SessionFilter(normalized_name=name))
+        sessions = (self._sessions.get_session(row.id.hex()) for row in rows)
+        return any(item.has_input and item.status != "refused" for item in sessions)
 
     def _list_conditions(self, session: SessionInfo) -> Iterator[tuple[AlertKind, str]]:
         if session.status == "delayed":
@@ -91,13 +104,14 @@ class AlertMonitor:
         return 0 < record.closes_at - self._clock.get_alliance_time() <= self._closing_alert_seconds
 
     def _list_uncounted_sessions(self) -> list[SessionInfo]:
-        """Return the recent results that omit an input which the member has, or has tried to submit."""
+        """Return the recent results and lost sessions that omit a stored or failed input of the member."""
         now_seconds = time.time()
         oldest_seconds = now_seconds - NOT_COUNTED_ALERT_SECONDS
         since_seconds = min(self._scanned_until_seconds, now_seconds) - SCAN_OVERLAP_SECONDS
         for row in self._sessions.find_finished_rows(max(oldest_seconds, since_seconds)):
             session = self._sessions.get_session(row.id.hex())
-            if session.is_counted is False and (session.has_input or session.id in self._failure_reasons):
+            is_uncounted = session.is_counted is False or session.reason == LOST_SESSION_REASON
+            if is_uncounted and (session.has_input or session.id in self._failure_reasons):
                 self._uncounted_sessions[session.id] = session
         self._scanned_until_seconds = now_seconds
         self._uncounted_sessions = {
