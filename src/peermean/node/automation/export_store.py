@@ -53,7 +53,7 @@ class ExportStore:
         return msgspec.msgpack.decode(stored, type=SubmittedExport) if stored else None
 
     def save_loads(self, session_id: str, loads_id: str, loads: bytes) -> None:
-        """Store `encoded_loads` under the result of `compute_loads_id`, for as long as `session_id` needs them."""
+        """Store `loads` for as long as `session_id` needs them. `compute_loads_id` gives `loads_id`."""
         if not loads:
             self._store.delete_prefix(_LOADS_PREFIX + loads_id)
             return
