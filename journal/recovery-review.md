@@ -46,6 +46,7 @@ That leaves the intact nodes, after 45% of the disks are lost. Their standing su
 - **Roster versions.** The reader skips the records' signatures only where a decision or the founders' approvals name the roster's ID. The trust anchor was never authenticated by those signatures.
 - **Forwarded entries** pass the same check as repaired ones. A cheating holder can make a frozen one verify valid entries again, within its link's rate.
 - **Stored loads** are plaintext, like the export beside them. A store's reader can already decrypt the submissions, but the loads have more detail. No log, alert or metric has them.
+- **Announcement deltas** name their base by an ID that binds its bytes, are bounded before decompression, and fall back to the whole announcement.
 - Folded deferrals, the outcome's implied exclusions, and the gateways' priorities. The per-lane bounds with light liars were not derived again.
 
 ## Changed tests
