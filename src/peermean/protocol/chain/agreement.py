@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from peermean.crypto.hashing import compute_digest
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain.parts import PartLoader
+from peermean.protocol.chain.pool import MAX_WAIT_ROUND_TRIPS
 from peermean.protocol.chain.released_values import ReleasedValue, decode_any_slot_value
 from peermean.protocol.chain.rules import SlotRules
 from peermean.protocol.chain.values import Agenda, SlotValue
@@ -22,7 +23,7 @@ from peermean.protocol.core.frames import encode
 from peermean.protocol.core.quorum import QuorumCertificate, get_leader
 from peermean.protocol.core.slots import MANIFEST_ROLE, compute_rotation_seed
 from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
-from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, STALL_ROUND_TRIPS, VIEW_ROUND_TRIPS
+from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, VIEW_ROUND_TRIPS
 
 MAX_EXEMPTING_PROPOSALS = 2
 """Members can disagree on `Agenda.exempt_ids`. After this many failed proposals, a slot may omit them."""
@@ -166,7 +167,9 @@ class AgendaAgreement(Subject[SlotValue]):
         if is_due and self.has_work and self.rules.has_ready_manifest():
             self._timed_view = clock.view
             report = partial(self._report_late_coordinator, clock.view)
-            context.call_after_round_trips(MANIFEST_ROUND_TRIPS << clock.view, report)
+            context.call_after_round_trips(
+                self.rules.pool.scale_timeout(MANIFEST_ROUND_TRIPS << clock.view), report
+            )
 
     def _report_late_coordinator(self, view: int) -> None:
         if self.consensus.accepted_view < view:
@@ -212,7 +215,7 @@ class AgendaAgreement(Subject[SlotValue]):
         """Later snapshots miss this slot, so the next one's coordinator gets them during the vote."""
         roster = self.context.roster
         rotation_seed = compute_rotation_seed(roster, self.rules.slot_number + 1)
-        self.rules.pool.set_coordinator(get_leader(roster, rotation_seed, self.role, 0), STALL_ROUND_TRIPS)
+        self.rules.pool.set_coordinator(get_leader(roster, rotation_seed, self.role, 0), MAX_WAIT_ROUND_TRIPS)
 
     def _add_certificates(self, agenda: Agenda) -> None:
         for certificate in agenda.certificates:

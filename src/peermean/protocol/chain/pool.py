@@ -32,6 +32,8 @@ from peermean.protocol.snapshot.certificates import SnapshotCertificate, verify_
 from peermean.protocol.snapshot.reporter import FIRST_PROPOSER_COUNT, list_proposers
 
 FLOOD_ROUND_TRIPS = ANSWER_ROUND_TRIPS
+AGE_SHARE = 0.5
+MAX_WAIT_ROUND_TRIPS = 3 * STALL_ROUND_TRIPS
 _UNCONSUMED_STAGES = SessionStage.OPEN, SessionStage.CLOSING, SessionStage.FROZEN
 
 _Shards = Mapping[bytes, Container[int]]
@@ -117,6 +119,15 @@ class CertificatePool(Component):
         stall_seconds = STALL_ROUND_TRIPS * self.services.clock.round_trip_seconds
         return self._sessions.get_stage_seconds(session_id) >= stall_seconds
 
+    def scale_timeout(self, round_trip_count: float) -> float:
+        """Return at least `AGE_SHARE` of the time for which the oldest frozen session has waited.
+
+        Probes overtake jobs, so in a saturated cluster a step takes many round trips. That age shows it.
+        """
+        ages = map(self._sessions.get_stage_seconds, self._sessions.list_sessions(SessionStage.FROZEN))
+        age_round_trips = max(ages, default=0.0) / self.services.clock.round_trip_seconds
+        return max(round_trip_count, min(AGE_SHARE * age_round_trips, MAX_WAIT_ROUND_TRIPS))
+
     def expects_proposal(self, session_id: bytes) -> bool:
         """A holder learns from its shard that a frozen session progresses. The others can only assume it."""
         return session_id in self._certificates or not self._held_shard_indexes
@@ -160,7 +171,9 @@ class CertificatePool(Component):
                 if any(map(self._is_unconsumed, certificate.snapshots)):
                     self._deliver_certificate(certificate)
         services = self.services
-        self._next_flood_round_trips = services.clock.count_round_trips() + wait_round_trips
+        self._next_flood_round_trips = services.clock.count_round_trips() + self.scale_timeout(
+            wait_round_trips
+        )
         is_remote = coordinator != services.own_index and services.can_reach(coordinator)
         if is_remote and self._led_shard_indexes and self._sessions.list_sessions(*_UNCONSUMED_STAGES):
             services.failure_detector.watch_peer(coordinator)  # The probe opens the link for a delivery.
@@ -197,7 +210,7 @@ class CertificatePool(Component):
     def _keep_until_flood(self, certificate: SnapshotCertificate) -> None:
         self._keep_certificate(certificate)
         flood = partial(self._flood_if_unproposed, certificate)
-        self.services.clock.call_after_round_trips(FLOOD_ROUND_TRIPS, flood)
+        self.services.clock.call_after_round_trips(self.scale_timeout(FLOOD_ROUND_TRIPS), flood)
 
     def _flood_if_unproposed(self, certificate: SnapshotCertificate) -> None:
         clock = self.services.clock

@@ -98,15 +98,14 @@ class SnapshotComponent(Component):
         if session.session_id not in self._sessions:
             self._sessions[session.session_id] = session
             self._certified_shards[session.session_id] = set()
-            self._batcher.open_session(session.session_id)
             for roles in self.shards.values():
+                self._batcher.open_session(session.session_id)
                 roles.proposer.open_session(session.session_id)
 
     def finish_session(self, session_id: bytes) -> None:
         self._sessions.pop(session_id, None)
         self._certified_shards.pop(session_id, None)
         self._unwitnessed_ids.discard(session_id)
-        self._batcher.remove_session(session_id)
         self.lists.finish_session(session_id)
         for shard_index, roles in self.shards.items():
             self._stop_proposals(session_id, shard_index)
@@ -125,8 +124,8 @@ class SnapshotComponent(Component):
                 tables.add_session(session_id)
             proposer.merge_early_reports(new_ids)
             frozen_ids.update(new_ids)
-        if frozen_ids:
-            self._batcher.add_sessions(sorted(frozen_ids))
+        if reported_ids := sorted(filter(self._needs_report, frozen_ids)):
+            self._batcher.add_sessions(reported_ids)
 
     def handle_certificate(self, certificate: SnapshotCertificate) -> None:
         """Stop proposing for the sessions of a verified `certificate`, and repair their shares."""
@@ -156,6 +155,7 @@ class SnapshotComponent(Component):
 
     def handle_round(self) -> None:
         self._received_counts.clear()
+        self._batcher.release_due_sessions()
         for roles in self.shards.values():
             roles.reporter.handle_round()
             roles.proposer.handle_round()
@@ -189,6 +189,11 @@ class SnapshotComponent(Component):
         if roles := self.shards.get(shard_index):
             roles.reporter.remove_session(session_id)
             roles.proposer.remove_session(session_id)
+            if not self._needs_report(session_id):
+                self._batcher.remove_session(session_id)
+
+    def _needs_report(self, session_id: bytes) -> bool:
+        return any(roles.proposer.needs_certificate(session_id) for roles in self.shards.values())
 
     def _publish_certificate(self, certificate: SnapshotCertificate) -> None:
         self._on_certificate(certificate)

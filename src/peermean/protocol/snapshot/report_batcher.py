@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable
 
-from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS
+from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS, STALL_ROUND_TRIPS
 from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.liveness.clock import Clock
 
@@ -11,6 +11,8 @@ GAP_ROUND_TRIPS = 0.75
 MAX_HOLD_ROUND_TRIPS = 5
 MIN_BURST_SESSION_COUNT = 8
 """With fewer unreported sessions, separate reports cost less time than the wait."""
+LATE_ROUND_TRIPS = 1
+MAX_BLOCKING_ROUND_TRIPS = STALL_ROUND_TRIPS
 SESSIONS_PER_ROUND_TRIP = 10
 """A proposer or a signer gets one more round trip for this many sessions."""
 
@@ -21,22 +23,34 @@ def create_snapshot_backoff(clock: Clock, session_count: int) -> Backoff:
 
 
 class ReportBatcher:
-    """Calls `on_batch` with the added sessions. It does so at once if no other open session can follow."""
+    """Calls `on_batch` with the added sessions. It does so at once if no other open session can follow.
+
+    While an earlier batch is late, later sessions also wait for its certificates. So the batches grow with
+    the load, and the work per second does not.
+    """
 
     def __init__(self, clock: Clock, on_batch: Callable[[list[bytes]], None]) -> None:
         self._clock = clock
         self._on_batch = on_batch
         self._awaited_ids: set[bytes] = set()
         self._held_ids: list[bytes] = []
+        self._released_at: dict[bytes, float] = {}
+        """The clock's count of round trips, for each released session that lacks a certificate."""
         self._latest_at_seconds = 0.0
         """When the held sessions are due, however many follow."""
         self._timer_number = 0
+        self._is_due = False
 
     def open_session(self, session_id: bytes) -> None:
         self._awaited_ids.add(session_id)
 
     def remove_session(self, session_id: bytes) -> None:
+        """Call it once the session needs no report."""
         self._awaited_ids.discard(session_id)
+        self._released_at.pop(session_id, None)
+        if session_id in self._held_ids:
+            self._held_ids.remove(session_id)
+        self.release_due_sessions()
 
     def add_sessions(self, session_ids: Iterable[bytes]) -> None:
         now_seconds, round_trip_seconds = self._clock.get_seconds(), self._clock.round_trip_seconds
@@ -48,11 +62,22 @@ class ReportBatcher:
         delay_seconds = min(GAP_ROUND_TRIPS * round_trip_seconds, self._latest_at_seconds - now_seconds)
         may_be_burst = len(self._awaited_ids) + len(self._held_ids) >= MIN_BURST_SESSION_COUNT
         if may_be_burst and self._awaited_ids and delay_seconds > 0:
-            self._clock.call_later(delay_seconds, lambda: self._release_sessions(timer_number))
+            self._clock.call_later(delay_seconds, lambda: self._handle_timer(timer_number))
         else:
-            self._release_sessions(timer_number)
+            self._handle_timer(timer_number)
 
-    def _release_sessions(self, timer_number: int) -> None:
-        if timer_number == self._timer_number:
-            session_ids, self._held_ids = self._held_ids, []
+    def release_due_sessions(self) -> None:
+        """Call it in each round. A batch older than `MAX_BLOCKING_ROUND_TRIPS` holds back no other."""
+        if not (self._is_due and self._held_ids):
+            return
+        now = self._clock.count_round_trips()
+        ages = [now - released_at for released_at in self._released_at.values()]
+        if not any(LATE_ROUND_TRIPS < age < MAX_BLOCKING_ROUND_TRIPS for age in ages):
+            session_ids, self._held_ids, self._is_due = self._held_ids, [], False
+            self._released_at.update(dict.fromkeys(session_ids, now))
             self._on_batch(session_ids)
+
+    def _handle_timer(self, timer_number: int) -> None:
+        if timer_number == self._timer_number:
+            self._is_due = bool(self._held_ids)
+            self.release_due_sessions()
