@@ -9,6 +9,7 @@ from peermean.protocol.core.frames import encode
 from peermean.protocol.snapshot.reporter import list_proposers
 from peermean.testing.cheaters.slow import SlowAgreement
 from peermean.testing.checked_network import CheckedNetwork
+from peermean.testing.resources import CostModel, Resources
 from tests.protocol.engine.support import get_frame_name
 
 MEMBER_COUNT = 12
@@ -65,6 +66,32 @@ def test_stopped_coordinator_costs_a_few_round_trips(network, fail_after_seconds
     seconds, slots = close_until_decided(network, session_ids)
     assert seconds < 0.55
     assert len(slots) == 1
+
+
+def test_coordinators_that_stop_together_cost_one_detection():
+    network = CheckedNetwork(20, seed=7)
+    session_ids = admit_sessions(network)
+    clock = network.get_engine(0).chain.head.agreement.consensus.clock
+    for view in range(3):
+        network.simulation.pause(clock.get_leader(view))
+    seconds, (slot,) = close_until_decided(network, session_ids)
+    assert slot.agreement.consensus.clock.view == 3
+    assert seconds < 0.6
+
+
+def test_saturated_members_batch_spread_closes_and_keep_their_coordinators():
+    costs = CostModel(measured_factor=0, step_seconds=1e-4, frame_seconds=1e-4)
+    network = CheckedNetwork(MEMBER_COUNT, seed=7, resources=Resources(costs, members_per_machine=12))
+    session_ids, views, chain = admit_sessions(network, 20), [], network.get_engine(0).chain
+    network.simulation.run_until(lambda: len(chain.head.agreement.rules.admissions) == len(session_ids))
+    network.simulation.run_for(10)
+    chain.decision_listeners.append(lambda _, decision, __: views.append(decision.view))
+    for session_id in session_ids:
+        network.close_session(session_id)
+        network.simulation.run_for(0.25)
+    network.simulation.run_until(lambda: not chain.head.agreement.rules.admissions)
+    assert 2 * views.count(0) > len(views)
+    assert network.count_events("snapshot_proposer_timeouts") < len(session_ids) * MEMBER_COUNT
 
 
 def test_silent_coordinator_that_answers_probes_is_skipped_after_the_flood(network):

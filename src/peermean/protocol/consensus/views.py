@@ -34,6 +34,8 @@ PREPARATION_FACTOR = 3
 """Per second that this member took to become ready, the leader gets this many to wait for slower ones."""
 VOTING_TIMEOUT_SHARE = 0.35
 """Of the view's timeout. After its proposal, a leader only collects votes."""
+WATCHED_VIEW_COUNT = 4
+"""The neighbors of this many first leaders probe them from the start."""
 VIEW_WINDOW = 8
 """Messages for this many views beyond the current one are retained."""
 MAX_VIEW = 2**31
@@ -147,13 +149,19 @@ class ViewClock(Step):
             self._add_skip_notice(SkipNotice(self.role, view, context.own_index, signature))
 
     def list_awaited_peers(self) -> list[int]:
-        is_awaited = (self._is_ready or self.is_leader_watched) and self.leader in self.context.neighbors
-        return [self.leader] if self.is_running and is_awaited else []
+        """Include the next leaders, so that several which have stopped together cost one detection."""
+        if not (self.is_running and (self._is_ready or self.is_leader_watched)):
+            return []
+        leaders = map(self.get_leader, range(self.view, max(WATCHED_VIEW_COUNT, self.view + 1)))
+        return [leader for leader in leaders if leader in self.context.neighbors]
+
+    def _is_leader_suspected(self) -> bool:
+        return self.leader in self.list_awaited_peers() and self.context.is_suspected(self.leader)
 
     def handle_peer_change(self) -> None:
         if self.is_running and not self._is_ready:
             self._report_down_leader()
-        if not any(map(self.context.is_suspected, self.list_awaited_peers())):
+        if not self._is_leader_suspected():
             self._suspicion = None
         elif self._suspicion is None:
             self._suspicion = object()
@@ -184,7 +192,7 @@ class ViewClock(Step):
             self.request_skip(self.view)
 
     def _report_silent_leader(self, suspicion: object) -> None:
-        if suspicion is self._suspicion and self.list_awaited_peers():
+        if suspicion is self._suspicion and self.is_running:
             self.request_skip(self.view)
 
     def _mark_overdue(self) -> None:
@@ -200,6 +208,8 @@ class ViewClock(Step):
             self._announce_view()
         self._start_timer()
         self._report_down_leader()
+        if 0 < view < WATCHED_VIEW_COUNT and self._is_leader_suspected():
+            self.request_skip(view)  # It fell silent before it had any work.
         self.handle_peer_change()
         self.context.call_soon(self._skip_view_if_requested)
         self._on_view(view)
