@@ -10,7 +10,8 @@ from peermean.api.documents import SessionListQuery
 from peermean.cli.sessions import resolve_session_id, show_status
 from peermean.errors import ForbiddenError, NotFoundError, UnavailableError
 from peermean.files.options import ReadOptions
-from peermean.node.owner.sessions import InputRequest, SessionService
+from peermean.node.owner.inputs import InputRequest
+from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import RosterEngine
 from peermean.statistics.spec import decode_spec
 from peermean.testing.scenario import FreightSession

@@ -58,9 +58,9 @@ from peermean.node.http.requests import (
 )
 from peermean.node.monitoring.linked_members import list_linked_members
 from peermean.node.node import SOFTWARE_VERSION, Node
+from peermean.node.owner.inputs import InputRequest
 from peermean.node.owner.invitations import InvitationService
 from peermean.node.owner.proposals import ProposalService
-from peermean.node.owner.sessions import InputRequest
 from peermean.node.workers.exports import Document, Exporter, convert_result, encode_json
 from peermean.protocol.proposals.frames import Verdict
 

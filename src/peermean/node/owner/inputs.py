@@ -1,0 +1,343 @@
+"""The owner's submissions and withdrawals, across roster versions. A write returns once it is durable."""
+
+import asyncio
+import contextlib
+import dataclasses
+import time
+from collections.abc import AsyncIterator, Callable, Iterable
+from functools import partial
+from typing import NamedTuple
+
+import msgspec
+
+from peermean.api.documents import (
+    SUBMISSION_MEDIA_TYPE,
+    StateLoss,
+    SubmissionReceipt,
+)
+from peermean.errors import (
+    ConflictError,
+    InvalidInputError,
+    NotFoundError,
+    PeermeanError,
+    UnavailableError,
+)
+from peermean.files.costs.submissions import ParsedFile, build_preview
+from peermean.files.options import ReadOptions
+from peermean.files.previews import SubmissionPreview
+from peermean.node.lookups.endorsements import Endorsements
+from peermean.node.lookups.period_lookup import PeriodLookup
+from peermean.node.owner.consent import ConsentStore, FirstRanges
+from peermean.node.owner.session_queries import SessionQueries
+from peermean.node.owner.standing_notices import NoticeStore, describe_changes
+from peermean.node.runtime.engines import EngineGroup
+from peermean.node.runtime.state_loss import StateLossTracker
+from peermean.node.workers.uploads import UploadParser
+from peermean.protocol.engine.owner_api import OwnerApi
+from peermean.protocol.sessions.exposure import StandingRequest
+from peermean.protocol.status import LossCause
+from peermean.statistics.names import normalize_session_name
+from peermean.statistics.profit.fleet import Fleet
+from peermean.statistics.projection import find_unchanged_lanes, project_submission
+from peermean.statistics.repeats.differencing import summarize_submission
+from peermean.statistics.spec import SessionSpec
+from peermean.statistics.submission import Submission, remove_limits, validate_submission
+from peermean.storage.session_table import SessionFilter
+from peermean.storage.store import Store
+
+WITNESS_TIMEOUT_SECONDS = 20
+PERIOD_CHECK_TIMEOUT_SECONDS = 10
+PERIOD_POLL_SECONDS = 0.05
+
+
+class InputRequest(NamedTuple):
+    """A request to change a session's input. It has no effect after one with a later `arrival_time`."""
+
+    arrival_time: int
+    check_current: Callable[[], None]
+    """It runs right before the change, and raises if the request no longer applies."""
+
+
+class AutomaticInput(NamedTuple):
+    """An input from a standing rule. `parsed` was read under the terms `approved`."""
+
+    approved: SessionSpec
+    parsed: ParsedFile
+    max_repeats: int | None
+    notice: str = ""
+    on_stored: Callable[[Submission], None] = lambda _: None
+    """It gets the input on the session's lanes. Its writes commit atomically with that."""
+
+
+class InputService(SessionQueries):
+    def __init__(self, engines: EngineGroup, store: Store) -> None:
+        super().__init__(engines, store)
+        self.periods = PeriodLookup(engines, self._index, self.earlier_results)
+        self.uploads = UploadParser(store)
+        self.standing_notices = NoticeStore(store)
+        self._consent = ConsentStore(store, self._find_withdrawn_session)
+        self._state_loss = StateLossTracker(store)
+        self._endorsements = Endorsements(engines)
+        self._applied_arrival_times: dict[bytes, int] = {}
+        engines.loss_listeners.append(self._handle_loss)
+
+    async def submit_file(
+        self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool, request: InputRequest
+    ) -> SubmissionReceipt:
+        """Make `data` this member's input."""
+        async with self._record_check(session_id, data, options) as first:
+            parsed = await self.uploads.parse_upload(data, self.get_spec(session_id), options, *first)
+            return await self._submit_manual_input(session_id, parsed, allow_repeat, request)
+
+    async def submit_encoded(
+        self, session_id: str, data: bytes, allow_repeat: bool, request: InputRequest
+    ) -> SubmissionReceipt:
+        """Like `submit_file`, for the encoding of `Submission.to_bytes`."""
+        try:
+            submission = Submission.from_bytes(data)
+        except (ValueError, MemoryError) as error:
+            raise InvalidInputError(f"the body is not {SUBMISSION_MEDIA_TYPE}: {error}") from error
+        async with self._record_check(session_id, data, ReadOptions(saved_options="ignore")) as first:
+            spec = self.get_spec(session_id)
+            if submission.fleet is not None:
+                await asyncio.to_thread(Fleet.from_bytes, submission.fleet)
+            validate_submission(spec if first.ranges is None else remove_limits(spec), submission)
+            return await self._submit_manual_input(session_id, ParsedFile(submission), allow_repeat, request)
+
+    async def preview_file(
+        self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool
+    ) -> SubmissionPreview:
+        """Raise what `submit_file` would, and submit nothing."""
+        spec = self.get_spec(session_id)
+        async with self._record_check(session_id, data, options) as first:
+            parsed = await self.uploads.parse_upload(data, spec, options, *first)
+            await self._prepare_locks(session_id, parsed.submission, allow_repeat, None)
+            self._check_storage()
+            self._find_version(session_id).check_input_allowed(session_id, submission=parsed.submission)
+            owner = self._find_version(session_id).engine.owner
+            exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, is_dry_run=True)
+        preview = build_preview(spec, self._report_limits(session_id, parsed))
+        await self.wait_until_durable()
+        return msgspec.structs.replace(preview, exposure=exposure)
+
+    async def withdraw_input(self, session_id: str, request: InputRequest) -> None:
+        self._check_fetched(session_id)
+        await self._wait_for_period_check(session_id)
+        spec = self.get_spec(session_id)
+        is_open = self.get_session(session_id).status == "open"
+        owner = self._check_request_order(session_id, request)
+        is_resent = owner.is_withdrawn(session_id)
+        owner.withdraw_input(session_id)
+        self._applied_arrival_times[bytes.fromhex(session_id)] = request.arrival_time
+        if is_open or not is_resent:
+            self._consent.record_withdrawal(session_id, spec)
+            self.standing_notices.delete_notice(spec.topic, session_id)
+        await self._wait_until_confirmed(session_id)
+
+    def select_standing_terms(self, session_id: str, checks_period_format: bool) -> SessionSpec:
+        """Return the specification to read a standing file with, or raise why the session gets none."""
+        spec = self.get_spec(session_id)
+        if not self._find_version(session_id).engine.owner.accepts_standing_submissions:
+            raise UnavailableError("too few neighbors have confirmed that this node's store is current")
+        self._state_loss.check_standing_submission(spec.topic, session_id)
+        self._find_version(session_id).check_input_allowed(session_id, is_standing=True)
+        self._consent.check_not_withdrawn(spec)
+        approved = self._consent.select_approved_terms(session_id, self.get_spec)
+        if checks_period_format:
+            self._consent.check_period_format(spec, self.get_spec)
+        return approved
+
+    async def submit_automatic_input(self, session_id: str, automatic: AutomaticInput) -> None:
+        """Submit on the lanes that the session has kept. It ranks below every request of the owner.
+
+        It returns before the input is committed, so that the sessions of one pass share their entry. The
+        input is undone if that fails; see `has_automatic_call`.
+        """
+        spec, parsed = self.get_spec(session_id), automatic.parsed
+        summary = summarize_submission(automatic.approved, parsed.submission)
+        standing = StandingRequest(summary, automatic.max_repeats)
+        indexes = find_unchanged_lanes(automatic.approved, spec)
+        parsed = ParsedFile(project_submission(parsed.submission, indexes), parsed.report)
+        await self._prepare_locks(session_id, parsed.submission, False, standing)
+        request = InputRequest(0, partial(self._check_not_withdrawn, spec))
+        receipt = self._store_input(session_id, parsed, False, request, standing)
+        automatic.on_stored(parsed.submission)
+        changes = automatic.notice, describe_changes(receipt, int((indexes < 0).sum()))
+        unfinished_ids = {session.id for session in self.list_unfinished_sessions()}
+        notice = "; ".join(filter(None, changes))
+        self.standing_notices.save_notice(spec.topic, session_id, notice, unfinished_ids)
+        await self.wait_until_durable()
+
+    async def submit_pass_answer(
+        self, session_id: str, answer: Submission, standing: StandingRequest
+    ) -> None:
+        """Like `submit_automatic_input`, for a later pass of a profit session."""
+        if not self._find_version(session_id).engine.owner.accepts_standing_submissions:
+            raise UnavailableError("too few neighbors have confirmed that this node's store is current")
+        await self._prepare_locks(session_id, answer, False, standing)
+        self._store_input(session_id, ParsedFile(answer), False, InputRequest(0, lambda: None), standing)
+        await self.wait_until_durable()
+
+    async def request_endorsement(self, session_id: str) -> None:
+        await self._endorsements.request_endorsement(self._find_version(session_id), session_id)
+
+    def accepts_automatic_input(self, session_id: str) -> bool:
+        """See `SubmissionStore.accepts_automatic_input`."""
+        return self._find_version(session_id).engine.owner.accepts_automatic_input(session_id)
+
+    def is_withdrawn(self, session_id: str) -> bool:
+        return self._find_version(session_id).engine.owner.is_withdrawn(session_id)
+
+    def has_automatic_call(self, session_id: str) -> bool:
+        return self._find_version(session_id).engine.owner.has_automatic_call(session_id)
+
+    def get_manual_submission_time(self, session_id: str) -> float | None:
+        return self._find_version(session_id).engine.owner.get_manual_submission_time(session_id)
+
+    def list_pending_inputs(self) -> list[str]:
+        """Return the unfinished sessions whose `input_state` is `pending`."""
+        return [
+            item for version in self._engines.versions for item in version.engine.owner.list_pending_inputs()
+        ]
+
+    def record_catch_ups(self) -> None:
+        """Fix which sessions may precede a loss of state, in each roster version that is ready."""
+        for version in self._engines.versions:
+            if version.engine.owner.is_ready:
+                counts = version.engine.lifecycle.registry.announcement_counts
+                self._state_loss.record_catch_up(version.roster.version, counts)
+
+    def describe_state_loss(self, standing_topics: Iterable[str]) -> StateLoss | None:
+        owners = (version.engine.owner for version in self._engines.versions)
+        discarded_sessions = [session_id for owner in owners for session_id in owner.list_discarded_inputs()]
+        return self._state_loss.describe_loss(discarded_sessions, standing_topics)
+
+    @contextlib.asynccontextmanager
+    async def _record_check(
+        self, session_id: str, data: bytes, options: ReadOptions
+    ) -> AsyncIterator[FirstRanges]:
+        """Yield the result of `select_ranges`. Its record of `data` is durable before a rejection leaves."""
+        self._check_fetched(session_id)
+        selection_digest = self.uploads.compute_selection_digest(self.get_spec(session_id).topic, options)
+        ranges = self._consent.select_ranges(data, selection_digest, session_id, self.get_spec)
+        try:
+            yield ranges
+        except (InvalidInputError, ConflictError):
+            await self.wait_until_durable()
+            raise
+
+    async def _submit_manual_input(
+        self, session_id: str, parsed: ParsedFile, allow_repeat: bool, request: InputRequest
+    ) -> SubmissionReceipt:
+        await self._prepare_locks(session_id, parsed.submission, allow_repeat, standing=None)
+        receipt = self._store_input(session_id, parsed, allow_repeat, request, standing=None)
+        spec = self.get_spec(session_id)
+        self._consent.approve_terms(session_id, spec)
+        self.record_catch_ups()
+        self._state_loss.confirm_topic(spec.topic, self.list_unfinished_sessions)
+        self.standing_notices.delete_notice(spec.topic, session_id)
+        if parsed.options_to_save is not None:
+            self.uploads.save_options(spec.topic, parsed.options_to_save)
+        await self._wait_until_confirmed(session_id)
+        return receipt
+
+    def _store_input(
+        self,
+        session_id: str,
+        parsed: ParsedFile,
+        allow_repeat: bool,
+        request: InputRequest,
+        standing: StandingRequest | None,
+    ) -> SubmissionReceipt:
+        """Call it right after `_prepare_locks`. The input is automatic if it has `standing`, else manual."""
+        owner = self._check_request_order(session_id, request)
+        self._find_version(session_id).check_input_allowed(
+            session_id, standing is not None, parsed.submission
+        )
+        exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, standing=standing)
+        self._applied_arrival_times[bytes.fromhex(session_id)] = request.arrival_time
+        report = self._report_limits(session_id, parsed).report
+        return SubmissionReceipt(
+            session_id, int(parsed.submission.present.sum()), exposure, **msgspec.structs.asdict(report)
+        )
+
+    async def _prepare_locks(
+        self, session_id: str, submission: Submission, allow_repeat: bool, standing: StandingRequest | None
+    ) -> None:
+        """While old sessions are being fetched, a new one takes inputs one round trip after it arrives."""
+        await self.request_endorsement(session_id)
+        await self.periods.restore_locks(
+            self._find_version(session_id), session_id, standing is not None, allow_repeat
+        )
+        await self._wait_for_period_check(session_id)
+        owner = self._find_version(session_id).engine.owner
+        for _ in () if allow_repeat else owner.prepare_repeat_check(session_id, submission, standing):
+            await asyncio.sleep(0)
+
+    async def _wait_for_period_check(self, session_id: str) -> None:
+        deadline = time.monotonic() + PERIOD_CHECK_TIMEOUT_SECONDS
+        owner = self._find_version(session_id).engine.owner
+        while owner.is_period_unchecked(session_id) and time.monotonic() < deadline:
+            await asyncio.sleep(PERIOD_POLL_SECONDS)
+
+    async def _wait_until_confirmed(self, session_id: str) -> None:
+        """Wait until the latest request holds, whatever happens to this node and its disk."""
+        verdicts: asyncio.Queue[PeermeanError | None] = asyncio.Queue()
+        self._find_version(session_id).engine.owner.call_when_input_confirmed(session_id, verdicts.put_nowait)
+        await self.wait_until_durable()
+        try:
+            error = await asyncio.wait_for(verdicts.get(), WITNESS_TIMEOUT_SECONDS)
+        except TimeoutError:
+            raise UnavailableError(
+                f"the change is stored, but too few members confirmed it within "
+                f"{WITNESS_TIMEOUT_SECONDS} s, so an earlier input could still count; retry"
+            ) from None
+        await self.wait_until_durable()  # A withdrawal releases its locks only now.
+        if error is not None:
+            raise error
+
+    def _check_request_order(self, session_id: str, request: InputRequest) -> OwnerApi:
+        """Requests are ordered by arrival, because reading and parsing their bodies can end in any order."""
+        self._check_storage()
+        self._check_loaded()
+        owner = self._find_version(session_id).engine.owner
+        request.check_current()
+        if request.arrival_time < self._applied_arrival_times.get(bytes.fromhex(session_id), 0):
+            raise ConflictError(
+                f"a later request has already submitted or withdrawn the input of {session_id}"
+            )
+        return owner
+
+    def _report_limits(self, session_id: str, parsed: ParsedFile) -> ParsedFile:
+        owner = self._find_version(session_id).engine.owner
+        limits, lane_count = owner.preview_limits(session_id, parsed.submission)
+        report = msgspec.structs.replace(parsed.report, limits=limits, lane_count_without_band=lane_count)
+        return dataclasses.replace(parsed, report=report)
+
+    def _find_withdrawn_session(self, normalized_name: str) -> str | None:
+        for row in self.find_rows(SessionFilter(normalized_name=normalized_name)):
+            session_id = row.id.hex()
+            with contextlib.suppress(NotFoundError):
+                if self._find_version(session_id).engine.owner.is_withdrawn(session_id):
+                    return session_id
+        return None
+
+    def _check_not_withdrawn(self, spec: SessionSpec) -> None:
+        """Raise ConflictError if the owner has withdrawn from the period, or a lost disk may hide that."""
+        self._consent.check_not_withdrawn(spec)
+        name = normalize_session_name(spec.topic, spec.period)
+        for row in self.find_rows(SessionFilter(normalized_name=name)):
+            with contextlib.suppress(NotFoundError):
+                version = self._find_version(row.id.hex())
+                submissions = version.engine.lifecycle.submissions
+                record = version.engine.lifecycle.registry.read_required_record(row.id)
+                if self._state_loss.may_precede_loss(
+                    version.roster.version, record.organizer, record.sequence
+                ) and (submissions.is_discarded(record) or not submissions.has_owner_request(record)):
+                    raise ConflictError(
+                        f"it is paused because this node lost state, and the input to session {row.id.hex()} "
+                        "of this topic and period may have been withdrawn; submit yourself to be counted"
+                    )
+
+    def _handle_loss(self, cause: LossCause) -> None:
+        self._state_loss.handle_loss(cause, (roster.version for roster in self._engines.installed_rosters))
