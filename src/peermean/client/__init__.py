@@ -11,29 +11,22 @@ raised UnavailableError.
 import contextlib
 import functools
 import math
-import ssl
 import time
-from collections.abc import Callable, Mapping
-from contextvars import ContextVar
-from http import HTTPStatus
+from collections.abc import Mapping
 from os import PathLike
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Literal
 
-import httpx
 import msgspec
 
-from peermean.api.config import load_config
 from peermean.api.documents import (
     DEFAULT_PERIOD_COUNT,
-    ERROR_STATUSES,
     SUBMISSION_MEDIA_TYPE,
     AnnouncementQuery,
     ComparisonQuery,
     CostDefinition,
     CreatedSession,
     EarlierResults,
-    ErrorDocument,
     Health,
     NodeInfo,
     ParticipationReport,
@@ -49,11 +42,12 @@ from peermean.api.documents import (
 from peermean.api.monitoring import Alert, AlertList, LinkedMember, LinkedMemberList
 from peermean.api.passes import PassAnswer, PassQuestion, PriceReport
 from peermean.api.proposals import CreatedInvitation, ProposalInfo, ProposalList, ProposalRequest
+from peermean.client.connection import RETRY_INTERVAL_SECONDS, Connection
+from peermean.client.connection import WaitTimeoutError as WaitTimeoutError
+from peermean.client.connection import retry_requests as retry_requests
 from peermean.errors import (
     ConflictError,
-    ForbiddenError,
     InvalidInputError,
-    NotFoundError,
     PeermeanError,
     UnavailableError,
 )
@@ -73,20 +67,7 @@ if TYPE_CHECKING:
     from peermean.statistics.spec import SessionSpec
     from peermean.statistics.submission import Submission
 
-DEFAULT_TIMEOUT_SECONDS = 150.0
 _LONG_POLL_SECONDS = 10.0
-_RETRY_INTERVAL_SECONDS = 0.2
-_RESPONSE_TIMEOUT_SECONDS = 2.0
-"""How long after the deadline of a wait the response to its last request may arrive."""
-_request_deadline = ContextVar("request_deadline", default=math.inf)
-_ERROR_CLASSES: dict[int, type[PeermeanError]] = {
-    **{status: error_class for error_class, status in ERROR_STATUSES.items()},
-    HTTPStatus.UNAUTHORIZED: ForbiddenError,
-    HTTPStatus.BAD_GATEWAY: UnavailableError,
-    HTTPStatus.GATEWAY_TIMEOUT: UnavailableError,
-}
-
-T = TypeVar("T")
 FileSource = bytes | str | PathLike[str]
 """The content of a file, or its path."""
 
@@ -95,83 +76,23 @@ class SessionRefusedError(PeermeanError):
     """The members agreed to end the session without a result."""
 
 
-class WaitTimeoutError(PeermeanError, TimeoutError):
-    """The session did not reach the awaited state in time. It continues.
-
-    `session` is its last state, or None if the node did not answer or does not know it.
-    """
-
-    def __init__(
-        self, session_id: str, timeout_seconds: float, state: str, session: SessionInfo | None
-    ) -> None:
-        super().__init__(f"timed out after {timeout_seconds:g} s waiting for session {session_id}: {state}")
-        self.session = session
-
-
-class Client:
-    """A connection to one node. `timeout_seconds` applies to each request.
-
-    With `certificate_file`, the client trusts only the first certificate in that file, under any host name.
-    """
-
-    def __init__(
-        self,
-        api_url: str,
-        token: str,
-        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
-        certificate_file: str | PathLike[str] | None = None,
-        transport: httpx.BaseTransport | None = None,
-    ) -> None:
-        self.api_url = api_url
-        self._timeout_seconds = timeout_seconds
-        try:
-            self._http = httpx.Client(
-                base_url=api_url,
-                headers={"Authorization": f"Bearer {token}"},
-                timeout=timeout_seconds,
-                verify=_pin_certificate(Path(certificate_file))
-                if certificate_file
-                else _get_tls_context(httpx.URL(api_url).scheme),
-                transport=transport,
-                trust_env=False,  # A proxy from the environment would see the token and the costs.
-            )
-        except (httpx.InvalidURL, UnicodeEncodeError) as error:
-            raise InvalidInputError(f"invalid API URL {api_url!r} or token: {error}") from error
-
-    @classmethod
-    def from_config(cls, path: str | PathLike[str]) -> Self:
-        """Connect to the node with the configuration file at `path`. A light member needs no node."""
-        config = load_config(Path(path))
-        if config.light:
-            from peermean.kernel_cache import import_kernels
-
-            import_kernels("peermean.light.routes")
-            from peermean.light.routes import LightTransport
-
-            return cls(config.api_url, config.token, transport=LightTransport(config))
-        return cls(config.api_url, config.token, certificate_file=config.api_certificate_file)
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.close()
-
-    def close(self) -> None:
-        self._http.close()
+class Client(Connection):
+    """One method for each route of the HTTP API. `Connection` describes the arguments."""
 
     def create_session(self, spec: "SessionSpec | Mapping[str, Any]") -> str:
         """Announce a session and return its identifier. Only an organizer's node can."""
-        body = self._request_bytes("POST", "/v1/sessions", msgspec.json.encode(spec), "application/json")
-        return msgspec.json.decode(body, type=CreatedSession).id
+        return self._request_document(
+            CreatedSession, "POST", "/v1/sessions", msgspec.json.encode(spec), "application/json"
+        ).id
 
     def create_session_from_file(self, file: FileSource, query: AnnouncementQuery) -> str:
         """Like `create_session`, from a CSV or xlsx file of lanes, or from a JSON session document."""
         data = _read_source(file)
         if not data and not isinstance(file, bytes):  # With `copy_from`, an empty body keeps the lanes.
             raise InvalidInputError(f"the file {file} is empty")
-        body = self._request_bytes("POST", "/v1/sessions", data, query=msgspec.to_builtins(query))
-        return msgspec.json.decode(body, type=CreatedSession).id
+        return self._request_document(
+            CreatedSession, "POST", "/v1/sessions", data, query=msgspec.to_builtins(query)
+        ).id
 
     def copy_session(self, session_id: str, period: str) -> str:
         """Announce the session's lanes and parameters for `period`, without `closes_at`."""
@@ -186,16 +107,18 @@ class Client:
     ) -> SubmissionReceipt:
         """Submit or correct this member's CSV, TSV or xlsx file. It returns once the input holds."""
         query = msgspec.to_builtins(options) | {"allow_repeat": allow_repeat}
-        body = self._request_bytes("PUT", f"/v1/sessions/{session_id}/input", _read_source(file), query=query)
-        return msgspec.json.decode(body, type=SubmissionReceipt)
+        return self._request_document(
+            SubmissionReceipt, "PUT", f"/v1/sessions/{session_id}/input", _read_source(file), query=query
+        )
 
     def submit_input(
         self, session_id: str, submission: "Submission", allow_repeat: bool = False
     ) -> SubmissionReceipt:
         """Submit or correct this member's input as arrays in catalog order."""
         path, query = f"/v1/sessions/{session_id}/input", {"allow_repeat": allow_repeat}
-        body = self._request_bytes("PUT", path, submission.to_bytes(), SUBMISSION_MEDIA_TYPE, query)
-        return msgspec.json.decode(body, type=SubmissionReceipt)
+        return self._request_document(
+            SubmissionReceipt, "PUT", path, submission.to_bytes(), SUBMISSION_MEDIA_TYPE, query
+        )
 
     def submit_curves(
         self, session_id: str, curves: Mapping[str, "Curve"], allow_repeat: bool = False
@@ -225,27 +148,21 @@ class Client:
     ) -> SubmissionPreview:
         """Return what `submit_file` would submit, or raise what it would raise. Nothing is stored."""
         query = msgspec.to_builtins(options) | {"allow_repeat": allow_repeat}
-        body = self._request_bytes(
-            "POST", f"/v1/sessions/{session_id}/preview", _read_source(file), query=query
+        return self._request_document(
+            SubmissionPreview, "POST", f"/v1/sessions/{session_id}/preview", _read_source(file), query=query
         )
-        return msgspec.json.decode(body, type=SubmissionPreview)
 
     def withdraw_input(self, session_id: str) -> SessionInfo:
         """Take back this member's input before the close. A standing submission does not restore it."""
-        return msgspec.json.decode(
-            self._request_bytes("DELETE", f"/v1/sessions/{session_id}/input"), type=SessionInfo
-        )
+        return self._request_document(SessionInfo, "DELETE", f"/v1/sessions/{session_id}/input")
 
     def close_session(self, session_id: str) -> SessionInfo:
         """End the submission window. Only the node that announced the session can."""
-        return msgspec.json.decode(
-            self._request_bytes("POST", f"/v1/sessions/{session_id}/close"), type=SessionInfo
-        )
+        return self._request_document(SessionInfo, "POST", f"/v1/sessions/{session_id}/close")
 
     def cancel_session(self, session_id: str) -> SessionInfo:
         """Return once the members have refused the session. Raise ConflictError if it is too late."""
-        body = self._request_bytes("POST", f"/v1/sessions/{session_id}/cancel")
-        return msgspec.json.decode(body, type=SessionInfo)
+        return self._request_document(SessionInfo, "POST", f"/v1/sessions/{session_id}/cancel")
 
     def get_turnout(self, session_id: str) -> Turnout:
         """Return roughly how many members have submitted. Only the node that announced the session can."""
@@ -266,8 +183,7 @@ class Client:
             "period_offset": period_offset,
             "delay_hours": delay_hours,
         }
-        body = self._request_bytes("PUT", f"/v1/sessions/{session_id}/schedule", query=query)
-        return msgspec.json.decode(body, type=Schedule)
+        return self._request_document(Schedule, "PUT", f"/v1/sessions/{session_id}/schedule", query=query)
 
     def unschedule_topic(self, topic: str) -> None:
         self._request_bytes("DELETE", "/v1/schedules", query={"topic": topic})
@@ -277,7 +193,7 @@ class Client:
 
     def fetch_earlier_results(self) -> EarlierResults:
         """Fetch and verify the results from before this member joined. They then read like any others."""
-        return msgspec.json.decode(self._request_bytes("POST", "/v1/earlier-results"), type=EarlierResults)
+        return self._request_document(EarlierResults, "POST", "/v1/earlier-results")
 
     def get_roster(self, version: int) -> bytes:
         """Return the file of an installed or fetched roster version, for `peermean verify`."""
@@ -285,10 +201,9 @@ class Client:
 
     def propose_changes(self, request: ProposalRequest) -> ProposalInfo:
         """Propose a change of the roster, and approve it as this member."""
-        body = self._request_bytes(
-            "POST", "/v1/roster/proposals", msgspec.json.encode(request), "application/json"
+        return self._request_document(
+            ProposalInfo, "POST", "/v1/roster/proposals", msgspec.json.encode(request), "application/json"
         )
-        return msgspec.json.decode(body, type=ProposalInfo)
 
     def list_proposals(self) -> list[ProposalInfo]:
         return self._get_document("/v1/roster/proposals", ProposalList).proposals
@@ -298,12 +213,10 @@ class Client:
         return self._get_document(f"/v1/roster/proposals/{proposal_id}", ProposalInfo, wait=wait_seconds)
 
     def approve_proposal(self, proposal_id: str) -> ProposalInfo:
-        body = self._request_bytes("POST", f"/v1/roster/proposals/{proposal_id}/approve")
-        return msgspec.json.decode(body, type=ProposalInfo)
+        return self._request_document(ProposalInfo, "POST", f"/v1/roster/proposals/{proposal_id}/approve")
 
     def veto_proposal(self, proposal_id: str) -> ProposalInfo:
-        body = self._request_bytes("POST", f"/v1/roster/proposals/{proposal_id}/veto")
-        return msgspec.json.decode(body, type=ProposalInfo)
+        return self._request_document(ProposalInfo, "POST", f"/v1/roster/proposals/{proposal_id}/veto")
 
     def wait_for_proposal(self, proposal_id: str, timeout_seconds: float = 600.0) -> ProposalInfo:
         """Return the proposal's state once it is applied or withdrawn, or after `timeout_seconds`."""
@@ -317,12 +230,13 @@ class Client:
             except UnavailableError:  # A node restarts when it adopts its new key.
                 if not remaining_seconds:
                     raise
-                time.sleep(_RETRY_INTERVAL_SECONDS)
+                time.sleep(RETRY_INTERVAL_SECONDS)
 
     def create_invitation(self, name: str) -> CreatedInvitation:
         """Invite a carrier. This replaces an earlier invitation for `name`."""
-        body = self._request_bytes("POST", "/v1/roster/invitations", query={"name": name})
-        return msgspec.json.decode(body, type=CreatedInvitation)
+        return self._request_document(
+            CreatedInvitation, "POST", "/v1/roster/invitations", query={"name": name}
+        )
 
     def get_session(self, session_id: str, wait_seconds: float = 0.0) -> SessionInfo:
         """Return the session's state, as soon as it is final or after `wait_seconds`."""
@@ -492,63 +406,6 @@ class Client:
                 state = ": ".join(filter(None, (session.status, session.reason)))
                 raise WaitTimeoutError(session_id, timeout_seconds, state, session)
 
-    def _get_document(self, path: str, document_type: type[T], **query: object) -> T:
-        return msgspec.json.decode(self._request_bytes("GET", path, query=query), type=document_type)
-
-    def _request_bytes(
-        self,
-        method: str,
-        path: str,
-        body: bytes | None = None,
-        content_type: str = "application/octet-stream",
-        query: Mapping[str, Any] | None = None,
-    ) -> bytes:
-        headers = {} if body is None else {"Content-Type": content_type}
-        response = self._send_request(
-            self._http.build_request(method, path, content=body, params=query, headers=headers)
-        )
-        if response.is_success:
-            return response.content
-        try:
-            message = msgspec.json.decode(response.content, type=ErrorDocument).error
-        except msgspec.DecodeError:
-            message = f"{method} {response.url} returned status {response.status_code}"
-        raise _ERROR_CLASSES.get(response.status_code, PeermeanError)(message)
-
-    def _send_request(self, request: httpx.Request) -> httpx.Response:
-        remaining_seconds = max(0.0, _request_deadline.get() - time.monotonic()) + _RESPONSE_TIMEOUT_SECONDS
-        if remaining_seconds < self._timeout_seconds:
-            request.extensions["timeout"] = httpx.Timeout(remaining_seconds).as_dict()
-        try:
-            return self._http.send(request)
-        except httpx.TransportError as error:
-            raise UnavailableError(f"no answer from the node at {self.api_url}: {error}") from error
-
-
-def retry_requests(
-    send_requests: Callable[[], T],
-    session_id: str,
-    timeout_seconds: float,
-    start_seconds: float,
-    error_classes: tuple[type[PeermeanError], ...] = (NotFoundError, UnavailableError),
-) -> T:
-    """Call `send_requests` until it raises none of `error_classes`, as it does while a node restarts.
-
-    Raise WaitTimeoutError `timeout_seconds` after the monotonic time `start_seconds`. That deadline also
-    limits each request of a Client in `send_requests`.
-    """
-    token = _request_deadline.set(start_seconds + timeout_seconds)
-    try:
-        while True:
-            try:
-                return send_requests()
-            except error_classes as error:
-                time.sleep(_RETRY_INTERVAL_SECONDS)
-                if time.monotonic() - start_seconds >= timeout_seconds:
-                    raise WaitTimeoutError(session_id, timeout_seconds, str(error), None) from error
-    finally:
-        _request_deadline.reset(token)
-
 
 def check_not_refused(session: SessionInfo) -> None:
     """Raise SessionRefusedError if `session` was refused."""
@@ -566,22 +423,3 @@ def read_file(path: Path) -> bytes:
 
 def _read_source(file: FileSource) -> bytes:
     return file if isinstance(file, bytes) else read_file(Path(file))
-
-
-@functools.cache
-def _get_tls_context(scheme: str) -> ssl.SSLContext:
-    """Loading the trusted certificates takes longer than a request, so the context for `http` trusts none."""
-    return ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT) if scheme == "http" else ssl.create_default_context()
-
-
-def _pin_certificate(path: Path) -> ssl.SSLContext:
-    """The rest of a chain is not trusted, because its authority also signs the certificates of others."""
-    try:
-        leaf, end, _ = path.read_text().partition(ssl.PEM_FOOTER)
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        context.load_verify_locations(cadata=leaf + end)
-    except (OSError, ValueError, TypeError) as error:
-        raise InvalidInputError(f"cannot read the certificate {path}: {error}") from error
-    context.check_hostname = False
-    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
-    return context
