@@ -10,8 +10,8 @@ It was built beside the engine that dealt after the close, which has since been 
 **The admission fixes the histories, not the announcement.** An organizer could otherwise choose its bands, and the announcement would need a new format. The coordinator names the topic's newest histories, and voters check them as before.
 The old engine chose at the close, so [the admission waits](admission.md) while the topic has an unfinished session.
 
-**Certified snapshots are flooded.** Sending them only to the coordinator is cheaper, but then no voter can tell a silent coordinator from a shard without a quorum, and views would rotate with growing timeouts for as long as a session waits.
-With the flood, a view's timer runs only on a member that could propose itself. The composition phase and retries are gone.
+**Certified snapshots are flooded if no proposal follows.** Otherwise no voter could tell a silent coordinator from a shard without a quorum, and views would rotate with growing timeouts for as long as a session waits.
+A view's timer runs only on a member that could propose itself. The composition phase and retries are gone. At first every certificate was flooded at once, which [cost too much](speed-close.md#certificates-go-to-the-coordinator).
 
 **The record of counted members is the outcomes.** The plan was a replicated record with its hash in the checkpoint, which needs its own fetch, repair and migration.
 A voter already fetches each outcome and each decision with unfinished sessions, and `backfill` already completes one period's sessions. So it reads the counted members from those, and does not vote while it may lack one.
@@ -26,7 +26,7 @@ A withdrawal releases its lock only at its commit. [What the member sees](input-
 **A batch has one result vote, with a fallback.** A vote per session would cost 40 signatures and verifications per member in a burst. A single vote would let one session that waits for a share hold up its slot.
 So 24 round trips after a slot's first totals, each finished session also gets a vote of its own.
 
-**Each failed proposal halves the next agenda,** and consecutive views take disjoint parts. An item that the coordinators can confirm and the voters cannot, such as a history that they lack, then delays the others by a few views instead of blocking the chain.
+**Each failed proposal halves the next agenda,** except that late manifests get one retry together, and consecutive views take disjoint parts. An item that the coordinators can confirm and the voters cannot, such as a history that they lack, then delays the others by a few views instead of blocking the chain.
 
 **`grace_seconds` delays the freeze [while a request is pending](engine-review.md#the-grace-period), by 20 s at most.** No manual request lasts longer, and an absent member with an acknowledged input needs no grace. Too few inputs are refused at once, because a snapshot is final.
 

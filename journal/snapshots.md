@@ -89,4 +89,4 @@ The refusal lasts for the sessions of one roster version. A member whose key was
 - **A holder that lost its disk** recovers only the shares for which it gave no receipt, since verifiers keep no other offsets. It does not report, and is absent from the opening of those sessions.
 - **The order of proposers does not adapt.** While both of a shard's first two are away, each close costs a timeout of 2 round trips, at least 0.2 s.
 - **A false inventory** causes up to 41 useless requests per item before they end. Its size is bounded, but its sender is not avoided afterwards.
-- Nothing here was measured on node processes, or with full tables. The safety arguments had no second reader.
+- [Node processes and full tables](speed-close.md) have their own entry. The safety arguments had no second reader.

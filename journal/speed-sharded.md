@@ -34,7 +34,7 @@ The checks of a round had themselves taken most of a starved member's time. At 1
 **One report.** Closes arrive over 0.1 to 0.3 s, and each group had its own reports and offers. A holder now waits 0.75 round trips for the next close while 8 or more sessions are unreported, and 5 at most. Its timeouts grow by one round trip per 10 sessions.
 Proposer timeouts fell from between 3 and 11 per node and burst to at most 0.4. The latency fell for new topics, and **did not measurably change with a history**. The measured version waited with any other open session. That made a member on a slow uplink fetch an announcement twice in a test, for a reason that was not traced.
 
-**A coordinator has 24 round trips for its proposal,** instead of 80, so one that proposes nothing costs 2.4 s (computed). One that delays each step to just before its timeout still costs up to 8 s.
+**A coordinator has 24 round trips for its proposal,** instead of 80, so one that proposes nothing costs 2.4 s (computed). One that delays each step to just before its timeout still cost up to 8 s, [until the votes got a backup collector](speed-close.md#slow-coordinators).
 The two votes keep 28 round trips each: a false timeout halves the agenda, and votes have not been timed on 1,000 nodes.
 
 *Wrong guess:* one report would give one slot. Bursts still took 1 to 3.
@@ -56,6 +56,8 @@ At 100 nodes the close is bound by the processors: 0.6 s × 100 nodes / 32 cores
 
 ## Remaining bottlenecks, by expected gain
 
+[The close's entry](speed-close.md) has since dealt with items 1, 2 and 4, and with the coordinator of item 6.
+
 The milliseconds are per node and burst, from a profile of 24 nodes with 835 ms after the close. It is flat, and precedes the joint report.
 
 1. **Nothing has run on 1,000 nodes.** Start there. A holder then builds 333 references per session twice, in `snapshot/summands.py`: about 100 ms (computed).
@@ -72,4 +74,3 @@ The milliseconds are per node and burst, from a profile of 24 nodes with 835 ms 
 
 - One run had an acknowledgement of 22 s, after a call timed out and was repeated. Some runs had up to 196 answers with status 503, and the benchmark does not tell those of cheaters and paused nodes from the others.
 - Sustained load, 80 ms round trips and 20 Mbit/s uplinks on node processes.
-- `--fail coordinator` predicts the slot from the latest outcome, and ignores the slots of admissions, so it may stop another member.

@@ -1,0 +1,108 @@
+# From the close to the manifest
+
+## Problem
+
+On 640 node processes, a burst of 40 sessions needed 1.3 s from its first close to its manifest, and 2.5 s and three slots with new topics. The budget is 0.8 s.
+A cheating coordinator could add 6.6 s, and with 80 ms round trips the path had 24 hops.
+
+| 640 nodes on 20 machines of 8 cores, median node, s | Before (54c4eed9) | After (8d54c13d) |
+|---|---|---|
+| 40 sessions with history | 1.32 | 0.72 |
+| 40 new topics | 2.5, in 3 slots | 0.62, in 1 |
+| One session | 0.53 | 0.32 |
+
+Each cell is one run, and the second column includes the gains of the entry, the summation and the runtime. The changes under "Saturation" and "Several stopped coordinators" came later.
+
+Below, "simulated" means `python -m benchmarks.close`, in which hops take exactly half a round trip and computing takes no time. Its sessions have no inputs. CPU times are from a busy 32-core AMD EPYC.
+
+## Processor time
+
+One holder among 1,000 members, with 40 sessions of 337 sharings and 9 corrections each, in milliseconds:
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| Summaries of an offer | 26 | 2 | numpy selects each list's rows |
+| The manifest's bitmaps, on every member | 7 | 0.5 | One `unpackbits` and one gather per session |
+| Repair during the vote | 47 | 14, then 5 to 9 | Interned IDs and set operations; then each list is derived and decoded once per burst |
+| Summands after the decision | 38 | 8, then 1 to 2 | The same; then a list that lacked nothing during the vote is not checked again |
+
+A table's rows are encoded when they are registered, a signer writes one key per session instead of nine, and it signs a second proposer's equal snapshot without a second proof.
+
+*Wrong guess:* the sessions of a burst have equal tables, so that each table needs work only once. A deadline rush changes one or two rows in most. The mask lists are still mostly equal.
+
+## Certificates go to the coordinator
+
+A burst's six certificates have 93 KB, and their flood sent each over every edge: 360 KB per node at 640 nodes. Voters then got them again in the proposal.
+
+| Option | Verdict |
+|---|---|
+| Flood along a tree, with offers to the other neighbors | About 100 frames per node, and voters still verify the other proposer's certificates (computed) |
+| A proposal that names the flooded certificates | The two proposers' certificates differ, so voters would fetch them |
+| **To the coordinator and the shard's holders; a flood only after 3 round trips without a proposal** | Chosen. The late flood still tells a silent coordinator from a shard without a quorum |
+
+The proposal is compressed with zstd, which takes those 93 KB to 21 KB. On 640 nodes, deliveries and proposal together are 28 KB per node.
+
+Without the flood, voters would reserve their view only at the proposal, which costs 2 hops. So a slot now starts at the freeze, and its coordinator's neighbors probe it from then on.
+*That failed at first:* a member that loses its disk abstains from every slot that it has reserved, so a session without a shard quorum widened that window to days, and a test stalled. A holder now reserves only once its shard has a certificate. Members without a share index have no such signal, and reserve at the freeze.
+
+*Also failed:* the answer to one late member's query started a flood on all members.
+
+## Hops
+
+A close follows the organizer's shortest-path tree, two levels per hop, and the copies for the other neighbors are deferrable. The path is now: close 2, witnesses 2, snapshot 3, delivery 1, and consensus 12.
+Holders have standing links to each other, and a first proposer opens its link to the coordinator at the freeze.
+
+| Simulated, 80 ms round trips, p99 in seconds | Before | After |
+|---|---|---|
+| 1,000 members, one session | 1.06 (59 KB per member) | 0.86 (22 KB) |
+| Likewise, the coordinator stops at the close | 1.23 | 1.03 |
+| Likewise, a quarter stops at the close | 1.35 | 1.11 |
+| 160 members, 40 sessions | 0.94 (462 KB) | 0.82 (124 KB) |
+| Likewise, the coordinator stops after its proposal | 1.88, in 2 slots | 0.94 |
+| Likewise, a quarter stops then | 1.21 | 0.98 |
+| Likewise, the strategy `slow` coordinates | 7.50 | 2.00, in 2 slots |
+
+These were rejected on paper, and no safety rule has changed:
+
+| Idea | Saves | Why not |
+|---|---|---|
+| Witness a presumed lock together with the prepare vote | 2 hops | After a restart it must count as a lock without a certificate. Two such values can block a slot for good |
+| Treat every open session as frozen after a restart, and witness no freeze | 2 hops | A restart would remove a holder from sessions that stay open for weeks |
+| Decide in one phase with enough votes | 6 hops | It needs 938 of 1,000 votes, and 930 are live and honest |
+| Holders send their reports to the signers | 1 hop | 16 frames per holder instead of 2 |
+
+## Slow coordinators
+
+Shorter view timeouts would have traded this delay for false view changes. So the votes no longer depend on the coordinator, and only its neighbors time its proposal.
+
+- **A backup collector.** Each vote also goes to the next view's coordinator, which publishes a certificate one round trip after its own quorum. A false alarm costs one certificate, and no view.
+- **The neighbors' timeout.** A neighbor that has a manifest ready waits 3 round trips for a proposal that it can accept, and twice as long in each of the next three views. Three such neighbors skip the view.
+- The worst that a coordinator can now do is to wait for about 6 round trips, propose one session, and leave both votes to the backup. The strategy `slow` does that, and also forces the flood and sends invalid votes.
+
+**Several stopped coordinators.** With a quarter stopped, four dead coordinators in a row took 2.05 s on a simulated LAN, since each was probed only in its own view. The first four are now probed from the start. Three then take under 0.6 s.
+
+## Slots
+
+Two sessions that closed together took two slots, since a holder batches only from 8 sessions on. A coordinator now waits up to 1.5 round trips while another recently frozen session lacks a snapshot. A lone session does not wait.
+A holder also batches before its witness round instead of after it, so a burst has one such round.
+
+## Saturation
+
+Probes overtake jobs, so in a saturated cluster a step takes many measured round trips. 24 simulated members, 8 per core, with 0.1 ms per frame and job, and 40 closes over 10 s:
+
+| Version | Close to decision, median and maximum, s | Slots with a view change | Proposer timeouts per member |
+|---|---|---|---|
+| Before | 1.7, 2.8 | 0 of 11 | 12 |
+| Fixed timeouts of 3 round trips | **2.1, 3.8** | **5 of 7** | 11 |
+| They are at least half the age of the oldest frozen session, and a holder's late report holds back its next one | 1.1, 2.2 | 1 of 13 | 0.4 |
+| The same, with the first four coordinators probed | 1.0, 2.7 | 2 of 11 | Not recorded |
+
+The two changes of the third row were not measured apart. At 0.3 ms per frame, far beyond the capacity, the maximum is 14 s against 18 s before.
+
+## What remains
+
+- The closes of a burst take 0.25 to 0.35 s to reach all holders, against 0.05 s for one. They are 40 HTTP requests, and each costs every member a signature check, a write and a log line.
+- If both first proposers of a shard are away, a burst waits 6 round trips.
+- 20 invalid votes cost a collector about 130 pairings (computed), once per slot.
+- A coordinator that stalls an admission still costs 24 round trips.
+- On 20 Mbit/s uplinks a burst's proposal may take longer than 3 round trips, and the flood then follows. This was not measured.
