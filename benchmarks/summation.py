@@ -21,6 +21,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--lanes", type=int, default=2000)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--uplink-mbit", type=float, default=0, help="0 means unlimited")
+    parser.add_argument("--outbound-only", type=float, default=0, help="share of the members")
     parser.add_argument("--max-delay-ms", type=float, default=5, help="a hop takes 0.2 to 1 times this")
     parser.add_argument("--paused-share", type=float, default=0)
     parser.add_argument("--pause-after-ms", type=float, default=0, help="0 means before the freeze")
@@ -34,6 +35,7 @@ def create_resources(arguments: argparse.Namespace) -> Resources:
         members_per_machine=CORES_PER_MACHINE * max(arguments.members_per_core, 1),
         cores_per_machine=CORES_PER_MACHINE,
         uplink_bits_per_second=1e6 * arguments.uplink_mbit or None,
+        outbound_only_share=arguments.outbound_only,
     )
 
 

@@ -12,10 +12,10 @@ A packed share is V/4, but a lane-mask share is V, because it must open by posit
 
 | Hop | Value | Upload per holder with 8 or more sessions |
 |---|---|---|
-| 1 | Sum shares, to the 8 replicas of the shard | 2 V |
+| 1 | Sum shares, to 3 of the shard's 8 replicas, and their digests to the others | 0.75 V |
 | 2 | The Laplacian step between replicas. One more hop above 8 shards, and another above 64 | 0.6 V at 6 shards |
 | 3 | The masked total, to the holders of the lane-mask shard | 0.9 V |
-| 4 | Lane-mask shares, to that shard's replicas | 5.5 V |
+| 4 | Lane-mask shares or their digests, to that shard's replicas | 2.6 V |
 | 5 | Lane masks, to that shard's holders and to all replicas | 1.5 V |
 | 6 | Totals, to the other holders | 0.9 V |
 | 7 | Totals, to the members without shares | 1.9 V |
@@ -23,11 +23,13 @@ A packed share is V/4, but a lane-mask share is V, because it must open by posit
 The masks of the counts open during hops 1 to 3. Each further stage of an exact session adds two hops.
 
 - **One group per shard and session decodes.** Sessions rotate over the groups, so a burst uses all 64 uplinks. All members must give a session the same group, or two groups could wait for each other.
-- **Receivers subscribe at the manifest.** That costs no hop, because the value does not exist yet. It opens the links early, and the acknowledgements show who is absent. The same mechanism serves late and restarted members, so nothing is stored. Only hop 1 is pushed.
+- **Receivers subscribe at the manifest.** That costs no hop, because the value does not exist yet. The same mechanism serves late and restarted members, so nothing is stored. Only hop 1 is pushed.
+- **Members poll their sources at the freeze.** By the manifest, the links are open and the absent members are known.
+- **A replica takes 20 shares whole, or 17 unpacked ones, and 4 spare ones.** The digests of the others confirm the polynomial; see [the opening's speed](speed-summation.md#digests-in-place-of-shares).
 - **No timer runs against a group that replies and has no value.** Otherwise a session that awaits a repair would turn every member into a replica. A hedge starts once 3 of the group have answered.
 - **A peer must be much slower than most to have failed.** Fixed timeouts [collapsed under load](speed-sharded.md).
 - **A subscription makes nobody a replica.** Its receiver asks the earlier groups itself. So a cheater cannot cause the 80 V.
-- **Redundancy depends on V.** Up to 32 KB, a member asks two sources for each payload, and all holders for lane-mask shares. Above, it asks one source and 44 share indexes, and more after a failure.
+- **Redundancy depends on V.** Up to 32 KB, a member asks two sources for each payload, and all holders for whole shares. Above, it asks one source, and more after a failure.
 - **A member without shares uses one group for all sessions.** That costs hop 7, but needs 8 links instead of 64.
 
 ## Measurements
@@ -36,14 +38,15 @@ The masks of the counts open during hops 1 to 3. Each further stage of an exact 
 
 | Case | One session: ms | Busiest member: KB sent | 40 sessions: ms | Busiest member: KB sent |
 |---|---|---|---|---|
-| No faults | 29 | 660 | 32 | 5,039 |
-| 80 ms round trips | 392 | 661 | 433 | 5,040 |
-| 20 Mbit/s uplinks | 376 | 660 | 2,910 | 6,178 |
-| 5% absent | 30 | 659 | 51 | 6,191 |
-| A quarter absent | 825 | 914 | 632 | 10,357 |
-| A quarter pause after 10 ms | 809 | 662 | 1,624 | 18,230 |
+| No faults | 28 | 662 | 33 | 3,076 |
+| 80 ms round trips | 381 | 662 | 441 | 3,076 |
+| 20 Mbit/s uplinks | 379 | 662 | 2,068 | 3,690 |
+| 5% absent since the freeze | 30 | 660 | 35 | 4,412 |
+| A quarter absent since the freeze | 225 | 1,032 | 307 | 15,608 |
+| A quarter pause after 10 ms | 828 | 735 | 1,625 | 9,883 |
 
-Without faults, the mean member sends 44 KB in 39 frames for one session, and 1,126 KB in 224 frames for 40. That takes 2.7 and 41 ms of processor time, with the simulator's, on a busy host. It is not profiled.
+Without faults, the mean member sends 45 KB in 123 frames for one session, and 841 KB in 282 frames for 40. About 90 of those frames are the polls at the freeze.
+[Later changes](speed-summation.md) have their own entry. These were the first:
 
 | Change | Case | Before | After |
 |---|---|---|---|
@@ -63,12 +66,12 @@ Without faults, the mean member sends 44 KB in 39 frames for one session, and 1,
 | The code of `phases/mixing` | It needs an instance's context, 7 replicas and a complete Hamming graph. Its rules are kept |
 | Radices of at most 4 | One hop more at 6 shards, to save 0.25 V |
 | Signed digests | A member would need one source, but collecting signatures adds a hop, and each member verifies 6 per session |
-| Re-encoding lane-mask shares among the 64 holders, 20 rows at a time | 3.6 V instead of 5.5 V, for one more hop and 4,096 frames per stage. It is the next step for slow uplinks |
+| Re-encoding lane-mask shares among the 64 holders, 20 rows at a time | 3.6 V, for one more hop and 4,096 frames per stage. Digests take 2.6 V without either |
 
 ## Not built
 
-- Polling the sources during the vote. It would hide the timeouts for members that are absent already.
-- Fewer bytes in small rosters. Among 9 members each has about 7 indexes per shard and is a replica of most sessions, so it uploads about 100 V (computed).
+- Polls of the other shards' further groups. A member that replaces a failed replica needs a timeout if that session's group has failed in another shard too.
+- Spreading a failed group's sessions. The next live group takes them all, so with a quarter absent one member uploads 5 times the usual maximum.
 - Another shard of the block as a source. If all 8 groups of one shard fail, each of their subscribers decodes shares.
 - A retry if a share becomes unreadable after its repair. That holder stays silent until it restarts.
 - A quota over all peers. Each peer can fetch every published value again after 1.6 s, or after a longer time in a large batch, and after each link loss.
