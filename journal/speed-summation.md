@@ -32,9 +32,9 @@ Timeouts also allow for the many indexes of a small roster's member. Before, the
 | 9 | 27.0; 68 | 7.9; 19 | 7.1; 17 |
 | 24 | 33.1; 82 | 4.7; 7.4 | 3.2; 6.1 |
 | 100 | 4.4; 5.1 | 2.9; 3.1 | 2.7; 3.0 |
-| 1,000 | 2.9; 1.1 | 2.0; 0.87 | 2.1; 0.89 |
+| 1,000 | 2.9; 1.1 | 2.0; 0.87 | 2.0; 0.89 |
 
-With the whole engine, the 21 price sessions of 9 members take 7.5 s from their close. The processor time at 1,000 members is unchanged: evaluating and hashing costs what the fingerprints did.
+With the whole engine, the 21 price sessions of 9 members take 7.5 s from their close, and took 43 s in the same script. The processor time at 1,000 members is unchanged: evaluating and hashing costs what the fingerprints did.
 
 | Rejected on paper | Why |
 |---|---|
@@ -72,10 +72,11 @@ A race surfaced here. A member that is a replica in a second shard dropped the s
 | None | 3.6 s | 8.5 s | 3.7 s |
 | A source whose payload has timed out is avoided for other values | 2.7 s | 5.9 s | 3.2 s |
 | A source that lacks even the digest gets no allowance for uploads, and its request is canceled | 1.0 s | 5.3 s | 3.4 s |
+| The correction below, and a holder allows a payload at most 8 times the longest upload that it has seen | 2.3 s | 5.5 s | 1.4 s |
 
-*Failed:* the last rule alone took 20 Mbit/s uplinks from 2.0 to 2.5 s, because digests wait behind payloads there. Such a source now gets twice the time over which the accepted digests arrived, which gave 2.1 s. The table precedes that correction.
+*Failed:* the third rule alone took 20 Mbit/s uplinks from 2.0 to 2.5 s, because digests wait behind payloads there. Such a source now gets twice the time over which the accepted digests arrived, which gave 2.1 s.
 
-**The two right columns miss the goal of 3 s.** A group's timeout grows with the elapsed time, which is what keeps slow links and busy members from a collapse.
+**The middle column misses the goal of 3 s.** A group's timeout grows with the elapsed time, which is what keeps slow links and busy members from a collapse.
 
 ## Overload
 
@@ -102,6 +103,7 @@ What remains of it is 4 ms per session in some hundred numpy calls, and the arch
 ## Announcements
 
 An announcement of up to 256 KB travels as a zstd frame whose dictionary is the specification of the topic's newest result. A member without that base asks again, for whole announcements.
+On 24 nodes, a burst of 40 with 2 new topics then took 5.7 KB of chunks per node and session, instead of 36. Those include fetched outcomes, and omit deltas that fit one frame.
 
 On slow uplinks, a second source used to restart a reply that had paused for 8 round trips, or had run for 10 s. The pause may now also last twice the reply's upload time, and the 10 s double as the reply nears its end.
 A burst of 40 announcements is then fetched 1.01 times instead of 1.8. *Failed:* replies of 1 MB instead of 2 slowed a catch-up of 60 announcements beyond its 5 s.

@@ -40,7 +40,7 @@ The masks of the counts open during hops 1 to 3. Each further stage of an exact 
 |---|---|---|---|---|
 | No faults | 28 | 662 | 33 | 3,076 |
 | 80 ms round trips | 381 | 662 | 441 | 3,076 |
-| 20 Mbit/s uplinks | 379 | 662 | 2,068 | 3,690 |
+| 20 Mbit/s uplinks | 379 | 662 | 2,015 | 3,676 |
 | 5% absent since the freeze | 30 | 660 | 35 | 4,412 |
 | A quarter absent since the freeze | 225 | 1,032 | 307 | 15,608 |
 | A quarter pause after 10 ms | 828 | 735 | 1,625 | 9,883 |

@@ -79,3 +79,13 @@ def test_35_true_shares_and_16_false_ones_open_nothing():
     network.simulation.resume(absent_holders[0])
     network.check_totals()
     assert network.get_engine(holders[1]).summation.describe_delay(network.session_ids[0]) is None
+
+
+def test_replicas_that_withhold_their_payloads_fail_no_group():
+    """Fast payloads show that the uplinks need no allowance, so each withholder costs one short hedge."""
+    network = SummationNetwork(200, session_count=8, lane_count=2000)
+    network.install_cheaters(dict.fromkeys(cheaters.select_cheaters(network), cheaters.WithholdingReplica))
+    network.start_members()
+    network.check_totals(timeout_seconds=2)
+    assert network.sum_counter("summation_share_hedges") > 0
+    assert network.sum_counter("summation_failed_groups") == 0

@@ -108,7 +108,7 @@ class SummationComponent(Component):
         self._records.pop(session_id, None)
         self._summations.pop(session_id, None)
         if not self._summations:
-            self._exchange.peers.clear()
+            self._exchange.clear_records()
 
     def start_sessions(self, slot_number: int, sessions: Sequence[AdmittedSession | None]) -> None:
         """Sum the open `sessions` of a final manifest. One that is finished or not yet open is None.

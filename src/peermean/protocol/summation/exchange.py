@@ -38,6 +38,8 @@ SMALL_BATCH_BYTES = 2**15
 UPLOAD_VECTOR_COUNT = 8
 """The vectors per session that a holder uploads in its longest step."""
 ALLOWANCE_SHARE = 0.5
+UPLOAD_GROWTH_FACTOR = 8
+"""A later step's upload may take this many times as long as the longest so far."""
 POLL_INTERVAL_SHARE = 0.25
 MEDIAN_DELAY_FACTOR = 3
 """A reply is late after this many times the median peer's delay, but at most `STALL_ROUND_TRIPS`."""
@@ -86,6 +88,8 @@ class PeerRecord:
     heard_at_seconds: float = -math.inf
     awaited_since_seconds: float = math.inf
     """When the oldest update that it has not acknowledged was sent."""
+    upload_since_seconds: float = math.inf
+    """When its latest digest arrived, or a later request for a payload left."""
     reply_seconds: float = 0.0
     """The delay of its latest acknowledgement."""
     subscribed_at_seconds: float = -math.inf
@@ -113,6 +117,8 @@ class Exchange:
         self.services = services
         self.slot_number = -1
         self.peers: defaultdict[int, PeerRecord] = defaultdict(PeerRecord)
+        self.max_upload_seconds: float | None = None
+        """The longest time from a peer's digest to its payload, or None before the first payload."""
         self.verdict_revision = 0
         """It rises whenever `has_failed` or `is_payload_overdue` may have become true for a peer."""
         self._outboxes: defaultdict[int, _Outbox] = defaultdict(_Outbox)
@@ -126,6 +132,8 @@ class Exchange:
         self._queue_urgent_update(peer)
         outbox = self._outboxes[peer]
         outbox.subscriptions.append(subscription)
+        if subscription.needs_payload:
+            record.upload_since_seconds = self.services.clock.get_seconds()
         if record.heard_at_seconds < timer.started_at_seconds:
             is_known = record.heard_at_seconds > timer.started_at_seconds - PROBE_INTERVAL_SECONDS
             outbox.needs_reply |= subscription.needs_payload or not is_known
@@ -148,13 +156,26 @@ class Exchange:
     def record_update(self, peer: int, update: SummationUpdate) -> None:
         self.record_frame(peer, update.slot_number)
         if update.digests:
-            self.peers[peer].is_overdue = False
+            record = self.peers[peer]
+            record.is_overdue, record.upload_since_seconds = False, record.heard_at_seconds
         if update.needs_reply:
             self._queue_urgent_update(peer)
 
     def record_payloads(self, peer: int, frame: SummationPayloads) -> None:
         self.record_frame(peer, frame.slot_number)
-        self.peers[peer].is_payload_overdue = False
+        record = self.peers[peer]
+        record.is_payload_overdue = False
+        if peer != self.services.own_index:
+            upload_seconds = record.heard_at_seconds - record.upload_since_seconds
+            self.max_upload_seconds = max(self.max_upload_seconds or 0.0, upload_seconds)
+
+    def estimate_upload_seconds(self) -> float:
+        """Return how long a payload may follow its digest, given the earlier ones."""
+        return math.inf if self.max_upload_seconds is None else UPLOAD_GROWTH_FACTOR * self.max_upload_seconds
+
+    def clear_records(self) -> None:
+        self.peers.clear()
+        self.max_upload_seconds = None
 
     def record_lie(self, peer: int, counter_name: str, description: str) -> None:
         self.peers[peer].has_lied = True

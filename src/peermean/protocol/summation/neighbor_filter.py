@@ -7,7 +7,6 @@ decide that, so one member sends the payload, and another one does if that is la
 A group has failed if 6 equal copies cannot arrive, or if a hedge has passed since F + 1 of it answered.
 """
 
-import math
 from collections.abc import Callable
 from itertools import islice
 
@@ -181,7 +180,9 @@ class NeighborFilter(Receiver):
     def _is_payload_expected(self, peer: int) -> bool:
         if peer in self._payloads or not self._exchange.has_responded(peer, self._timer):
             return False
-        max_allowance_seconds = math.inf if peer in self._digests else SPREAD_FACTOR * self._spread_seconds
+        max_allowance_seconds = SPREAD_FACTOR * self._spread_seconds
+        if peer in self._digests:
+            max_allowance_seconds = self._exchange.estimate_upload_seconds()
         if self._timer.has_hedge_expired(self._payload_sources[peer], max_allowance_seconds):
             self._exchange.record_overdue_payload(peer)
             return False
