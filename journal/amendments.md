@@ -69,7 +69,7 @@ From then on it admits no session there whose period a later chain has. This is 
 | New chains, each with an open session | 53.1 | 1.26 |
 | New chains, retired | 5.9 | 1.26 |
 
-A retired chain adds about 5 ms of CPU to a start. A session took 0.082 s from close to result, and 0.078 to 0.082 s at 16 moments around a seal.
+A retired chain adds about 5 ms of CPU to a start, and [more](roster-growth.md#a-year-of-versions) with a large roster. A session took 0.082 s from close to result, and 0.078 to 0.082 s at 16 moments around a seal.
 
 `python -m tests.protocol.amendments.test_fault_runs 0 39` runs 16 members through three amendments, with crashes, a quarter absent or two cheating coordinators. No seed lost an input or counted a member twice. Two stalled, because their organizer had 4 absent neighbors, and pass since that is fixed. Seeds 0 to 14 were repeated after renewals were added.
 

@@ -82,7 +82,7 @@ A fresh installation compiled its kernels inside the first command, for 28 s. `j
 A roster with 1,000 full members, a wide-area network and an idle host were not measured.
 
 In the simulator, 150 of 9,000 light members submitted to 40 full members, of which 2 were paused. All were counted. An entry of 4 lanes took about 2,000 frames, 1.3 MB and 0.26 s of CPU on all members together.
-The close took 62 ms of CPU per node. The outcome had 117 KB, because it gives a reason for each member without an input.
+The close took 62 ms of CPU per node. [Larger runs](roster-growth.md) use node processes.
 
 ## Wrong guesses
 
@@ -101,4 +101,4 @@ The close took 62 ms of CPU per node. The outcome had 117 KB, because it gives a
 - A gateway that joined after a session's version does not know that session. With fewer than 3 that do, the member no longer sees it.
 - A member with fewer than 3 reachable gateways cannot submit.
 - Windows. The commands of a light member load no Unix module, but writing files and checking a key file assume POSIX, and `uvloop` is a dependency.
-- Cheating light members in `cluster up`, and a run in which 9,000 submit.
+- Cheating light members in `cluster up`. Only `benchmarks.burst` has them.

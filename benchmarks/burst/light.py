@@ -76,7 +76,8 @@ class LightMembers(ProcessPoolExecutor):
         status, reply = await self._run_request(member, Client.submit_file, session_id, body)
         if status == HTTPStatus.OK:
             return status, ""
-        return HTTPStatus.UNPROCESSABLE_ENTITY.value if member in self.strategies else status, reply
+        message = reply.replace(self._plan.get_any_name(member), "NAME")
+        return HTTPStatus.UNPROCESSABLE_ENTITY.value if member in self.strategies else status, message
 
     async def fetch_result(self, member: int, session_id: str) -> Any:
         """Return the `SessionResult` that the member has verified and derived, or the error's text."""
