@@ -28,3 +28,7 @@ At 150 nodes nearly everybody is a holder, with 75 sharings per session, and all
 ## Question 2: which waits remain once a holder's serial work is cut?
 
 The first run led to changes in the snapshot, the opening, the links and the entry's timeouts. Their effect on the waits between 256 holders with 320 sharings each shows on no smaller alliance, so the same run is repeated.
+
+## Question 3: do the timeouts hold when shards do not overlap?
+
+At 150 nodes a stopped quarter or a slow coordinator meets overlapping shards and floods of two hops. The same 640 nodes run each failure once, and spread closes and 80 ms round trips too.
