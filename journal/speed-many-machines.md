@@ -29,6 +29,30 @@ At 150 nodes nearly everybody is a holder, with 75 sharings per session, and all
 
 The first run led to changes in the snapshot, the opening, the links and the entry's timeouts. Their effect on the waits between 256 holders with 320 sharings each shows on no smaller alliance, so the same run is repeated.
 
+At 8d54c13d, one run. The machines were new ones, and their processors may differ.
+
+| | 40 new topics | 40 with history | One session |
+|---|---|---|---|
+| p99, s | 1.8 | 1.5 | 0.51 |
+| Median time of the manifest; of the totals, s | 0.6; 1.2 | 0.7; 1.1 | 0.3; 0.4 |
+| CPU per node and session, ms | 129 | 88 | 924 |
+| MB sent, likewise | 1.4 | 0.67 | 2.1 |
+| Acknowledgement when all submit at once: median; maximum, s | 5.2; 24 | 3.4; 9.6 | 2.4; 3.9 |
+
 ## Question 3: do the timeouts hold when shards do not overlap?
 
 At 150 nodes a stopped quarter or a slow coordinator meets overlapping shards and floods of two hops. The same 640 nodes run each failure once, and spread closes and 80 ms round trips too.
+
+| Burst at 8d54c13d | p99, s | Maximum | Goal |
+|---|---|---|---|
+| A slow coordinator | 1.75 | 5.2 | 3 |
+| The coordinator stops | 2.4 | 6.0 | 3 |
+| A quarter stops 0.6 s after the close | 4.2 | 4.2 | 4 |
+| 40 closes over 10 s | **5.0** | 7.3 | 2 |
+| 80 ms round trips, without handshakes; one session | 3.5; 1.7 | 11.8; 1.7 | 4; 2 |
+
+Every acknowledged input was counted. Running nodes answered up to 358 requests of a run with 503.
+
+## Question 4: do holders with 3,300 sharings per session keep the close short?
+
+One machine ran 40 full and 3,000 light members, whose shards overlap and whose floods have two hops. The goal names 1,000 full and 9,000 light members, and those need all 32 machines.
