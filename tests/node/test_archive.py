@@ -354,3 +354,24 @@ def test_busy_node_archives_only_a_large_backlog(monkeypatch, excess_count):
         asyncio.run(node_archiver.run(list, is_busy))
     expected_calls = [mock.call([], archiver.MAX_RETAINED_SESSION_COUNT)] * excess_count
     assert node_archiver.archive_sessions.call_args_list == expected_calls
+
+
+def test_kind_of_key_without_archived_values_needs_no_query_until_one_is_archived(tmp_path):
+    write_archived_values(tmp_path, {"k/1/outcome/a": b"outcome"})
+
+    async def run():
+        async with open_store(tmp_path) as store:
+            assert store.read("k/1/entry/a") is None
+            with mock.patch.object(ArchiveFile, "list_keys") as list_keys:
+                with mock.patch.object(ArchiveFile, "read_value") as read_value:
+                    store.delete_prefix("k/1/entry/b")
+                    assert (store.read("k/1/entry/c"), store.list_keys("k/1/entry/")) == (None, [])
+                assert list_keys.call_count == read_value.call_count == 0
+            assert store.read("k/1/outcome/a") == b"outcome"
+            store.write("k/1/entry/c", b"entry")
+            await archive_keys(store, ["k/1/entry/c"])
+            assert (store.read("k/1/entry/c"), store.list_keys("k/1/entry/")) == (b"entry", ["k/1/entry/c"])
+            store.delete_prefix("k/1/entry/c")
+            assert store.read("k/1/entry/c") is None
+
+    asyncio.run(run())

@@ -251,9 +251,10 @@ class Transport:
             idle_seconds = now_seconds - link.last_activity_seconds
             if link.is_closing and idle_seconds > self._limits.handshake_timeout_seconds:
                 link.abort("close handshake timeout")
-        if peer.is_settled:
+        is_admitted = self._peers.get(peer.member.name) is peer
+        if peer.is_settled or not is_admitted:
             self._environment.active_peers.discard(peer)
-        if peer.is_unused and self._peers.get(peer.member.name) is peer:
+        if peer.is_unused and is_admitted:
             del self._peers[peer.member.name]
 
     def _count_excess_links(self) -> int:

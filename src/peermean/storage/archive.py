@@ -11,6 +11,7 @@ Each commit has a generation number, which the log store records when it drops t
 with a lower number is an old copy, and counts as damaged.
 """
 
+import re
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from functools import lru_cache, partial
@@ -22,6 +23,9 @@ from peermean.storage.archive_repair import PRIMARY_NAME, ArchiveFiles
 from peermean.storage.compression import Codec
 from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.store_format import ARCHIVE_FILE_NAMES, LAST_CHARACTER, StorageError
+
+_GROUP_PATTERN = re.compile("(?:[^/]*/){3}")
+"""The keys of one kind share their first three segments. Most kinds are never archived."""
 
 T = TypeVar("T")
 
@@ -39,6 +43,7 @@ class Archive:
         """From the start of a commit until one succeeds, the two files may legitimately differ."""
         # One request reads a session's record several times.
         self._read_cached_value = lru_cache(maxsize=4)(self._read_value)
+        self._is_cached_prefix_unused = lru_cache(maxsize=256)(self._is_prefix_unused)
 
     @property
     def generation(self) -> int:
@@ -46,9 +51,15 @@ class Archive:
 
     def read_value(self, key: str) -> bytes | None:
         """Raise StorageError if the key exists, or may exist, and no file returns its value."""
+        group = _GROUP_PATTERN.match(key)
+        if group and self._is_cached_prefix_unused(group[0], self.generation):
+            return None
         return self._read_cached_value(key, self.generation)
 
     def list_keys(self, prefix: str) -> set[str]:
+        group = _GROUP_PATTERN.match(prefix)
+        if self._is_cached_prefix_unused(group[0] if group else prefix, self.generation):
+            return set()
         query = partial(ArchiveFile.list_keys, first_key=prefix, stop_key=prefix + LAST_CHARACTER)
         with self.files.reader_lock:
             return set().union(*(keys for _, keys in self._query_readers(query)))
@@ -77,6 +88,14 @@ class Archive:
         self._is_committing, generation, codec = True, self.generation + 1, Codec()
         self.files.update_files(lambda file: file.commit_changes(changes, generation, codec))
         self.files.generation, self._is_committing = generation, False
+
+    def _is_prefix_unused(self, prefix: str, _generation: int) -> bool:
+        """Return True only if both files are undamaged and answer that no key starts with `prefix`."""
+        stop_key = prefix + LAST_CHARACTER
+        with self.files.reader_lock, suppress(StorageError):
+            answers = [file.list_keys(prefix, stop_key, limit=1) for file in self.files.readers.values()]
+            return answers == [[]] * len(ARCHIVE_FILE_NAMES) and not self.files.damaged_names
+        return False
 
     def _read_value(self, key: str, _generation: int) -> bytes | None:
         has_key = False

@@ -100,7 +100,7 @@ class ValueLocation(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def copy_size(self) -> int:
-        return self.size + -self.size % PAGE_SIZE
+        return round_to_pages(self.size)
 
     @property
     def extent(self) -> Extent:
