@@ -57,7 +57,7 @@ def test_member_whose_round_trip_rises_is_counted(monkeypatch, start_seconds, ro
     simulation.run_for(40)
     exclusions = []
     for number in range(6):
-        session = FreightSession(simulation, number)
+        session = FreightSession(simulation, number, market_seed=number)
         simulation.run_for(2 + 0.4 * number)
         session.close()
         exclusions += wait_for_exclusions(session)
