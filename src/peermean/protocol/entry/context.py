@@ -1,5 +1,6 @@
 """What the roles of one member share: the open sessions with their circuits, and the encrypted channel."""
 
+import math
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
@@ -55,6 +56,8 @@ class EntryContext:
         """Those with a verified fraud proof. They get no further receipts."""
         self.silent_holders: dict[int, float] = {}
         """For each holder that owes a receipt, the clock's round trip count at the first unanswered share."""
+        self.entry_active_at_seconds = -math.inf
+        """When this member last had a call for an input, or an issued mask."""
         self.upload_time_share = 1.0
         """The time of this member's latest sharing, relative to the slowest supported uplink. At most 1."""
         self._evidence_sent_at_seconds = 0.0

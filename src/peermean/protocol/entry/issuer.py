@@ -60,6 +60,8 @@ class Issuer:
                 self._delete_mask(key)
 
     def handle_round(self) -> None:
+        if self._masks:
+            self._context.entry_active_at_seconds = self._context.services.clock.get_seconds()
         for key, mask in list(self._masks.items()):
             mask.challenge_count = 0
             if self._context.services.clock.get_seconds() - mask.used_at_seconds > OUTAGE_SECONDS:

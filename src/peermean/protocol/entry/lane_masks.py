@@ -6,7 +6,6 @@ first share index, and with the time that the first lane mask took. Lane masks h
 does not affect them.
 """
 
-import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
@@ -17,6 +16,7 @@ from peermean.crypto.sharing.parameters import ROW_COUNT
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.core.timeouts import (
     DOWN_ROUND_TRIPS,
+    IDLE_ROUND_SECONDS,
     INPUT_CALL_SECONDS,
     STALL_ROUND_TRIPS,
     VIEW_ROUND_TRIPS,
@@ -35,7 +35,8 @@ from peermean.protocol.entry.store import SharingStore
 TURN_ROUND_TRIPS = STALL_ROUND_TRIPS
 """Between the starts of two further dealers."""
 QUERIED_HOLDER_COUNT = 2
-SLOW_INPUT_SECONDS = INPUT_CALL_SECONDS / 10
+MAX_YIELD_SECONDS = 3 * INPUT_CALL_SECONDS
+"""In all, until this holder has every lane mask. It allows for a call and its retries."""
 
 
 @dataclass
@@ -71,7 +72,9 @@ class LaneMasks:
             for index in assignment.list_held_shard_indexes(services.own_index)
         }
         self._debouncer = Debouncer(services.clock, DOWN_ROUND_TRIPS)
-        self._slow_until_seconds = -math.inf
+        self._yielded_seconds = 0.0
+        self._previous_round_trips = 0.0
+        """The clock's count in the previous round."""
         self._answered_queries: set[tuple[int, int]] = set()
         """The peer and the shard of each query of this round."""
 
@@ -112,6 +115,7 @@ class LaneMasks:
     def handle_round(self) -> None:
         self._answered_queries.clear()
         self._debouncer.handle_round()
+        self._postpone_turns()
         for shard_index, state in self._shards.items():
             if state.dealing and state.incomplete_sessions.keys().isdisjoint(
                 state.dealing.header.scope.session_ids
@@ -231,21 +235,31 @@ class LaneMasks:
         ]
 
     def _yields_to_entries(self) -> bool:
-        """Return whether an entry needs the uplink, which a long own input has recently shown to be slow.
+        """Return whether an entry needs the uplink, and the missing lane masks would occupy it for long.
 
-        Further lane masks would make its calls time out, and then each retry. Only the close needs them.
+        They would make its calls time out, and then each retry. Only the close needs them.
         """
-        now_seconds, has_entry = self._services.clock.get_seconds(), False
-        for (_, role), distribution in self._distributions.items():
-            has_entry |= role in (Role.INPUT, Role.MASK)
-            if (
-                role is Role.INPUT
-                and SLOW_INPUT_SECONDS < now_seconds - distribution.started_at_seconds < INPUT_CALL_SECONDS
-                and self._estimate_upload_round_trips(distribution.header.scope.session_ids)
-                > TURN_ROUND_TRIPS
-            ):
-                self._slow_until_seconds = now_seconds + INPUT_CALL_SECONDS
-        return has_entry and now_seconds < self._slow_until_seconds
+        idle_seconds = self._services.clock.get_seconds() - self._context.entry_active_at_seconds
+        if idle_seconds > IDLE_ROUND_SECONDS or self._yielded_seconds > MAX_YIELD_SECONDS:
+            return False
+        session_ids = {key for state in self._shards.values() for key in state.incomplete_sessions}
+        return (
+            self._context.upload_time_share * self._estimate_upload_round_trips(session_ids)
+            > TURN_ROUND_TRIPS
+        )
+
+    def _postpone_turns(self) -> None:
+        """While this holder yields, the earlier dealers probably do too."""
+        clock = self._services.clock
+        elapsed = clock.count_round_trips() - self._previous_round_trips
+        self._previous_round_trips += elapsed
+        if not any(state.incomplete_sessions for state in self._shards.values()):
+            self._yielded_seconds = 0.0
+        elif self._yields_to_entries():
+            self._yielded_seconds += elapsed * clock.round_trip_seconds
+            for state in self._shards.values():
+                for session_id in state.incomplete_sessions:
+                    state.incomplete_sessions[session_id] += elapsed
 
     def _is_uploading(self) -> bool:
         """Return whether a long dealing may still fill the uplink. Its evidence would wait behind another."""

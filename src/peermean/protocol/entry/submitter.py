@@ -25,7 +25,7 @@ from peermean.protocol.core.timeouts import (
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.entry.calls import Call, CallQueue
-from peermean.protocol.entry.context import CONCURRENT_SHARING_COUNT, MAX_BATCH_LENGTH, EntryContext
+from peermean.protocol.entry.context import CONCURRENT_SHARING_COUNT, EntryContext
 from peermean.protocol.entry.debouncer import Debouncer
 from peermean.protocol.entry.distribution import Distributions
 from peermean.protocol.entry.frames import Cause
@@ -40,6 +40,8 @@ from peermean.protocol.register.attempts import Attempt, Stage, WriteResult
 from peermean.protocol.register.versions import Rank
 from peermean.protocol.register.writer import InputState, Writer, WriterEffects
 
+MAX_BATCH_LENGTH = 2**17
+"""The elements of an own entry with several sessions. Three such sharings take 8 s on the slowest uplink."""
 _CAUSE_RESULTS = {Cause.INVALID: WriteResult.UNAVAILABLE, Cause.OVER_BUDGET: WriteResult.OVER_BUDGET}
 
 
@@ -89,6 +91,7 @@ class Submitter:
         """Return a function that ends `call` without a result. `on_result` is never called synchronously."""
         self._calls.add_call(call)
         if call.session_id in self._context.sessions:
+            self._context.entry_active_at_seconds = self._services.clock.get_seconds()
             self._detect_burst(call)
             self._schedule_attempts()
         else:
@@ -106,6 +109,8 @@ class Submitter:
 
     def handle_round(self) -> None:
         self._debouncer.handle_round()
+        if self._debouncer.is_holding or any(item.dealing for item in self._operations.values()):
+            self._context.entry_active_at_seconds = self._services.clock.get_seconds()
         if self._services.own_index in self._context.fraudulent_dealers:
             self._fail_uncertified_inputs()
         for operation in list(self._operations.values()):
@@ -214,8 +219,7 @@ class Submitter:
     def _reserve_dealing(self, call: Call) -> bool:
         """Return whether the batch of `call` may deal now. At the limit, a stalled dealing ends for it."""
         operations = [item for item in self._operations.values() if item.dealing]
-        is_dealing = any(item.backoff.elapsed_round_trips <= STALL_ROUND_TRIPS for item in operations)
-        if is_dealing and not call.partition_number:
+        if any(map(self._may_be_uploading, operations)) and not call.partition_number:
             return False
         if len(operations) < MAX_MASKS_PER_OWNER:
             return True
@@ -228,6 +232,12 @@ class Submitter:
             preempted.preempts_at_round_trips = now + VIEW_ROUND_TRIPS * 2**preempted.preemption_count
         self._split_operation(stalled)
         return True
+
+    def _may_be_uploading(self, operation: _Operation) -> bool:
+        """On a slow uplink, a second dealing would make the calls of both time out."""
+        length = sum(operation.dealing.scope.aligned_lengths) if operation.dealing else 0
+        upload_round_trips = CONCURRENT_SHARING_COUNT * self._context.estimate_upload_round_trips(length)
+        return operation.backoff.elapsed_round_trips <= STALL_ROUND_TRIPS + upload_round_trips
 
     def _is_stalled(self, operation: _Operation) -> bool:
         """Return whether the attempt may be waiting for one of its sessions. Silence affects all alike."""
