@@ -26,6 +26,7 @@ MAX_BATCH_LENGTH = 2**18
 """The elements of a header with several sessions. A dealer then holds 13 MB of offsets."""
 MAX_CACHED_LENGTH = 2 * MAX_BATCH_LENGTH
 MAX_CACHED_BATCH_COUNT = 128
+MIN_SLOW_TIME_SHARE = 0.5
 CONCURRENT_SHARING_COUNT = 5
 """Timeouts allow for a dealer that uploads this many sharings at once."""
 
@@ -33,6 +34,11 @@ CONCURRENT_SHARING_COUNT = 5
 def estimate_upload_seconds(byte_count: float) -> float:
     """Return the time for `byte_count` bytes on the slowest supported uplink."""
     return byte_count / timeouts.MIN_UPLINK_BYTES_PER_SECOND
+
+
+def is_long_upload(scope: Scope) -> bool:
+    byte_count = SHARE_COUNT * ELEMENT_SIZE * sum(scope.aligned_lengths) / ROW_COUNT
+    return estimate_upload_seconds(byte_count) > timeouts.IDLE_ROUND_SECONDS
 
 
 class RefusalError(Exception):
@@ -56,8 +62,10 @@ class EntryContext:
         """Those with a verified fraud proof. They get no further receipts."""
         self.silent_holders: dict[int, float] = {}
         """For each holder that owes a receipt, the clock's round trip count at the first unanswered share."""
-        self.entry_active_at_seconds = -math.inf
-        """When this member last had a call for an input, or an issued mask."""
+        self.long_entry_at_seconds = -math.inf
+        """When this member last was the owner or the issuer of a burst or a long sharing."""
+        self.has_slow_uplink = False
+        """Whether its latest long sharing took about as long as on the slowest supported uplink."""
         self.upload_time_share = 1.0
         """The time of this member's latest sharing, relative to the slowest supported uplink. At most 1."""
         self._evidence_sent_at_seconds = 0.0
@@ -174,6 +182,15 @@ class EntryContext:
         """Return the time for a packed sharing of `length` elements on the slowest supported uplink."""
         seconds = estimate_upload_seconds(SHARE_COUNT * ELEMENT_SIZE * length / ROW_COUNT)
         return seconds / self.services.clock.round_trip_seconds
+
+    def record_long_entry(self) -> None:
+        self.long_entry_at_seconds = self.services.clock.get_seconds()
+
+    def record_upload_time(self, scope: Scope, time_share: float) -> None:
+        """`time_share` is a sharing's time to its read quorum, relative to the slowest supported uplink."""
+        self.upload_time_share = min(time_share, 1.0)
+        if is_long_upload(scope):
+            self.has_slow_uplink = time_share > MIN_SLOW_TIME_SHARE
 
     def record_evidence_bytes(self, byte_count: int) -> None:
         start_seconds = max(self._evidence_sent_at_seconds, self.services.clock.get_seconds())

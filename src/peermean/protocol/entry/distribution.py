@@ -125,7 +125,7 @@ class Distribution:
         clock = self._context.services.clock
         self.quorum_seconds = clock.get_seconds() - self.started_at_seconds
         upload_seconds = estimate_upload_seconds(SHARE_COUNT * self._offset_bytes)
-        self._context.upload_time_share = min(self.quorum_seconds / upload_seconds, 1.0)
+        self._context.record_upload_time(self.header.scope, self.quorum_seconds / upload_seconds)
         if self._awaited_holders:
             max_seconds = MAX_LOAD_SECONDS + CONCURRENT_SHARING_COUNT * upload_seconds
             wait_seconds = min(max(self.quorum_seconds, MIN_RECEIPT_WAIT_SECONDS), max_seconds)

@@ -235,11 +235,11 @@ class LaneMasks:
         ]
 
     def _yields_to_entries(self) -> bool:
-        """Return whether an entry needs the uplink, and the missing lane masks would occupy it for long.
+        """Return whether a long entry needs the uplink, and the missing lane masks would occupy it for long.
 
         They would make its calls time out, and then each retry. Only the close needs them.
         """
-        idle_seconds = self._services.clock.get_seconds() - self._context.entry_active_at_seconds
+        idle_seconds = self._services.clock.get_seconds() - self._context.long_entry_at_seconds
         if idle_seconds > IDLE_ROUND_SECONDS or self._yielded_seconds > MAX_YIELD_SECONDS:
             return False
         session_ids = {key for state in self._shards.values() for key in state.incomplete_sessions}

@@ -25,7 +25,12 @@ from peermean.protocol.core.timeouts import (
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.entry.calls import Call, CallQueue
-from peermean.protocol.entry.context import CONCURRENT_SHARING_COUNT, EntryContext
+from peermean.protocol.entry.context import (
+    CONCURRENT_SHARING_COUNT,
+    MAX_BATCH_LENGTH,
+    EntryContext,
+    is_long_upload,
+)
 from peermean.protocol.entry.debouncer import Debouncer
 from peermean.protocol.entry.distribution import Distributions
 from peermean.protocol.entry.frames import Cause
@@ -40,8 +45,6 @@ from peermean.protocol.register.attempts import Attempt, Stage, WriteResult
 from peermean.protocol.register.versions import Rank
 from peermean.protocol.register.writer import InputState, Writer, WriterEffects
 
-MAX_BATCH_LENGTH = 2**17
-"""The elements of an own entry with several sessions. Three such sharings take 8 s on the slowest uplink."""
 _CAUSE_RESULTS = {Cause.INVALID: WriteResult.UNAVAILABLE, Cause.OVER_BUDGET: WriteResult.OVER_BUDGET}
 
 
@@ -91,7 +94,6 @@ class Submitter:
         """Return a function that ends `call` without a result. `on_result` is never called synchronously."""
         self._calls.add_call(call)
         if call.session_id in self._context.sessions:
-            self._context.entry_active_at_seconds = self._services.clock.get_seconds()
             self._detect_burst(call)
             self._schedule_attempts()
         else:
@@ -109,8 +111,9 @@ class Submitter:
 
     def handle_round(self) -> None:
         self._debouncer.handle_round()
-        if self._debouncer.is_holding or any(item.dealing for item in self._operations.values()):
-            self._context.entry_active_at_seconds = self._services.clock.get_seconds()
+        scopes = (item.dealing.scope for item in self._operations.values() if item.dealing)
+        if self._debouncer.is_holding or any(map(is_long_upload, scopes)):
+            self._context.record_long_entry()
         if self._services.own_index in self._context.fraudulent_dealers:
             self._fail_uncertified_inputs()
         for operation in list(self._operations.values()):
@@ -262,7 +265,9 @@ class Submitter:
         self._remove_operation(operation)
 
     def _begin_attempt(self, calls: list[Call]) -> None:
-        session_ids = self._context.select_batch([call.session_id for call in calls], MAX_BATCH_LENGTH)
+        # Three full batches, as an issuer may have, would take most of a call on the slowest uplink.
+        max_length = MAX_BATCH_LENGTH // 2 if self._context.has_slow_uplink else MAX_BATCH_LENGTH
+        session_ids = self._context.select_batch([call.session_id for call in calls], max_length)
         calls, issuer = calls[: len(session_ids)], None
         if calls[0].build_witness and (issuer := self._issuers.select_issuer(session_ids)) is None:
             return
