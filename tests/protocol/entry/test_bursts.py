@@ -125,3 +125,21 @@ def test_ended_dealings_are_freed_without_a_collection(network):
         assert {item for item in gc.get_objects() if isinstance(item, Dealer)} <= earlier_dealers
     finally:
         gc.enable()
+
+
+def test_lane_masks_yield_to_a_long_entry_only_until_the_close():
+    network = EntryNetwork(9, lane_count=4000)
+
+    def simulate_long_entries():
+        for member in range(9):
+            network.get_component(member).context.record_long_entry()
+        network.simulation.call_later(0.1, simulate_long_entries)
+
+    simulate_long_entries()
+    session_id = network.open_session()
+    network.simulation.run_for(10)
+    assert network.sum_counter("entry_dealt_lane_masks") == 0
+    for member in range(9):
+        for holder in network.get_component(member).registers.holders.values():
+            holder.freeze_sessions([session_id])
+    network.simulation.run_until(lambda: network.has_lane_masks(session_id), timeout_seconds=2)

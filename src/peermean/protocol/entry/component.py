@@ -48,7 +48,7 @@ class EntryComponent(Component):
         self.shares = self.holder.shares
         self.offset_server = OffsetServer(context)
         self.verifier = self.verifier_class(context, self.offset_server)
-        self.lane_masks = self.lane_masks_class(context, self.distributions)
+        self.lane_masks = self.lane_masks_class(context, self.distributions, self.registers.is_frozen)
         self._missed_slot_number = -1
         """The last slot that was decided before this process saw one being proposed."""
         self._has_observed_slot = False

@@ -57,13 +57,16 @@ class _ShardState:
 class LaneMasks:
     dealing_class = LaneDealing
 
-    def __init__(self, context: EntryContext, distributions: Distributions) -> None:
+    def __init__(
+        self, context: EntryContext, distributions: Distributions, is_frozen: Callable[[bytes], bool]
+    ) -> None:
         services, assignment = context.services, context.roster.shard_assignment
         self.listeners: list[Callable[[bytes, int], None]] = []
         """Called with the session ID and the shard index once `find_selection` succeeds for them."""
         self._context = context
         self._services = services
         self._distributions = distributions
+        self._is_frozen = is_frozen
         self._store = SharingStore(services.host, "lane-masks", LaneMask, bool)
         self._masks: defaultdict[tuple[bytes, int], dict[int, LaneMask]] = defaultdict(dict)
         """By session and shard, and then by dealer."""
@@ -237,12 +240,14 @@ class LaneMasks:
     def _yields_to_entries(self) -> bool:
         """Return whether a long entry needs the uplink, and the missing lane masks would occupy it for long.
 
-        They would make its calls time out, and then each retry. Only the close needs them.
+        They would make its calls time out, and then each retry. Only the close needs them, and ends the wait.
         """
         idle_seconds = self._services.clock.get_seconds() - self._context.long_entry_at_seconds
         if idle_seconds > IDLE_ROUND_SECONDS or self._yielded_seconds > MAX_YIELD_SECONDS:
             return False
         session_ids = {key for state in self._shards.values() for key in state.incomplete_sessions}
+        if any(map(self._is_frozen, session_ids)):
+            return False
         return (
             self._context.upload_time_share * self._estimate_upload_round_trips(session_ids)
             > TURN_ROUND_TRIPS

@@ -89,6 +89,10 @@ class Registers:
             for holder in self.holders.values():
                 holder.confirm_disk()
 
+    def is_frozen(self, session_id: bytes) -> bool:
+        states = (holder.get_registers(session_id).state for holder in self.holders.values())
+        return TableState.FROZEN in states
+
     def prepare_version(self, signed: SignedVersion) -> Reply:
         """Run the first phase. The reply may leave once the writes are durable."""
         writes, reply = self.holders[self._get_shard_index(signed.member)].handle_prepare(signed)
