@@ -44,6 +44,8 @@ class Rejection(NamedTuple):
     member: int
     status: int
     message: str
+    is_at_close: bool
+    """Whether the answer came after the session's close, which a request of the rush may miss."""
     sent_at: float
     received_at: float
 
@@ -148,6 +150,8 @@ class Submissions:
                 counts[f"{item.status} cheater"] += 1
             elif item.member in find_paused_nodes(pauses, item.sent_at, item.received_at):
                 counts[f"{item.status} paused"] += 1
+            elif item.is_at_close:
+                counts[f"{item.status} at the close"] += 1
             else:
                 counts[f"{item.status} running: {_SESSION_ID_PATTERN.sub('ID', item.message)}"] += 1
         return counts
@@ -157,5 +161,7 @@ class Submissions:
         sent_at = time.time()
         status, message = await self._requests.submit_file(member, session.session_id, body)
         if status != 200:
-            self.rejections.append(Rejection(member, status, message, sent_at, time.time()))
+            received_at = time.time()
+            is_at_close = 0 < session.closed_at < received_at
+            self.rejections.append(Rejection(member, status, message, is_at_close, sent_at, received_at))
         return status

@@ -115,6 +115,17 @@ def test_long_sharings_give_no_offsets_to_paused_holders_that_no_dealer_knows():
     assert not any(offset.parts for offset in offsets)
 
 
+def test_issuer_deals_in_time_although_too_many_holders_leave_its_probes_unanswered():
+    network = EntryNetwork(20, lane_count=2000)
+    session_ids, issuer = open_sessions(network, 8), list_issuers(network)[0]
+    network.simulation.run_for(3)
+    for member in set(range(20)) - {OWNER, issuer}:
+        drop_type(network, member, frames.KeyOffer)
+    offers = record_type(network, issuer, frames.MaskOffer)
+    submit_inputs(network, session_ids, 0.0)
+    network.simulation.run_until(lambda: offers, timeout_seconds=0.6)
+
+
 def test_ended_dealings_are_freed_without_a_collection(network):
     gc.collect()
     gc.disable()
@@ -128,7 +139,7 @@ def test_ended_dealings_are_freed_without_a_collection(network):
 
 
 def test_lane_masks_yield_to_a_long_entry_only_until_the_close():
-    network = EntryNetwork(9, lane_count=4000)
+    network = EntryNetwork(9, lane_count=20_000)
 
     def simulate_long_entries():
         for member in range(9):
@@ -143,3 +154,20 @@ def test_lane_masks_yield_to_a_long_entry_only_until_the_close():
         for holder in network.get_component(member).registers.holders.values():
             holder.freeze_sessions([session_id])
     network.simulation.run_until(lambda: network.has_lane_masks(session_id), timeout_seconds=2)
+
+
+@pytest.mark.parametrize(("delay_seconds", "is_refused"), [(0.1, False), (0.6, True)])
+def test_share_that_overtakes_the_admission_is_held_briefly(delay_seconds, is_refused):
+    network = EntryNetwork(20)
+    holders = network.assignment.get_home_shard(OWNER).holders
+    late = next(member for member in reversed(holders) if member not in (OWNER, list_issuers(network)[0]))
+    session_id = network.open_session([member for member in range(20) if member != late])
+    network.simulation.run_for(3)
+    rejections, receipts = (record_type(network, late, kind) for kind in (frames.Rejection, frames.Receipt))
+    request = network.submit_input(OWNER, session_id)
+    network.simulation.run_for(delay_seconds)
+    network.run_on_member(late, lambda entry: entry.open_session(network.sessions[session_id]))
+    network.check_committed(request)
+    network.simulation.run_for(0.6)
+    assert any(peer == OWNER and frame.frame_name == "Share" for peer, frame in rejections) == is_refused
+    assert any(frame.sharing_id.role is Role.INPUT for _, frame in receipts) != is_refused

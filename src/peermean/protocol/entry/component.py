@@ -12,6 +12,7 @@ from peermean.protocol.entry import frames
 from peermean.protocol.entry.calls import Call
 from peermean.protocol.entry.context import EntryContext
 from peermean.protocol.entry.distribution import Distributions
+from peermean.protocol.entry.early_shares import EarlyShares
 from peermean.protocol.entry.guard import RequestGuard
 from peermean.protocol.entry.holder import ShareHolder
 from peermean.protocol.entry.issuer import Issuer
@@ -53,11 +54,14 @@ class EntryComponent(Component):
         """The last slot that was decided before this process saw one being proposed."""
         self._has_observed_slot = False
         guard_handler = partial(self.guard.wrap_handler, get_subject=attrgetter("header.digest"))
+        handle_share = guard_handler(self.guard.limit_rate(self.holder.handle_share))
+        self._early_shares = EarlyShares(context, self.registers, handle_share)
+        self.registers.join_listeners.append(self._early_shares.release_ready_shares)
         self.channel.add_handlers(
             {
                 frames.MaskOffer: self.submitter.handle_offer,
                 frames.Signature: self._handle_signature,
-                frames.Share: guard_handler(self.guard.limit_rate(self.holder.handle_share)),
+                frames.Share: self._early_shares.receive_share,
                 frames.Certify: guard_handler(self.guard.limit_rate(self.verifier.handle_certify)),
                 frames.OffsetReply: guard_handler(self.holder.handle_offset_reply),
             }
@@ -103,6 +107,7 @@ class EntryComponent(Component):
             self.registers.open_session(session)
             self.lane_masks.open_session(session.session_id)
             self._read_register_if_lost(session)
+            self._early_shares.release_ready_shares()
 
     def handle_decision(self, slot_number: int, is_observed: bool) -> None:
         """Call it when the head advances. `is_observed` tells whether this process saw the slot's proposal.

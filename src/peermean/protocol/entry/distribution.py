@@ -50,7 +50,8 @@ class Distribution:
         """By share index."""
         self.is_complete = False
         self.quorum_seconds = 0.0
-        """The time from the first share until a read quorum had given receipts."""
+        """The time from the first share until a read quorum had given receipts. It includes short stalls of
+        this member, which show the load."""
         self.shard = context.get_shard(header.scope, dealer.context.role)
         self._context = context
         self._dealer = dealer
@@ -67,6 +68,7 @@ class Distribution:
         self._share_loss_counts: dict[int, int] = {}
         self._verifiers: dict[int, _VerifierState] = {}
         self.started_at_seconds = context.services.clock.get_seconds()
+        self._started_at_monotonic_seconds = context.services.host.get_monotonic_seconds()
 
     def send_frames(self, verifiers: Iterable[int] = ()) -> None:
         """Send what is due, and a `Certify` to `verifiers`. They request whatever they still lack."""
@@ -123,12 +125,14 @@ class Distribution:
 
     def _handle_quorum(self) -> None:
         clock = self._context.services.clock
-        self.quorum_seconds = clock.get_seconds() - self.started_at_seconds
+        seconds = clock.get_seconds() - self.started_at_seconds
+        with_stalls = self._context.services.host.get_monotonic_seconds() - self._started_at_monotonic_seconds
+        self.quorum_seconds = max(seconds, min(with_stalls, MAX_LOAD_SECONDS))
         upload_seconds = estimate_upload_seconds(SHARE_COUNT * self._offset_bytes)
-        self._context.record_upload_time(self.header.scope, self.quorum_seconds / upload_seconds)
+        self._context.record_upload_time(self.header.scope, seconds / upload_seconds)
         if self._awaited_holders:
             max_seconds = MAX_LOAD_SECONDS + CONCURRENT_SHARING_COUNT * upload_seconds
-            wait_seconds = min(max(self.quorum_seconds, MIN_RECEIPT_WAIT_SECONDS), max_seconds)
+            wait_seconds = min(max(seconds, MIN_RECEIPT_WAIT_SECONDS), max_seconds)
             clock.call_later(wait_seconds, self._extend_receipt_wait)
 
     def _extend_receipt_wait(self) -> None:

@@ -50,7 +50,8 @@ class HolderProbes:
             callback()
             return
         self._waiters.append(waiter := _Waiter(shards, callback))
-        self._services.clock.call_after_round_trips(REQUEST_ROUND_TRIPS, partial(self._end_wait, waiter))
+        clock = self._services.clock
+        clock.call_later(REQUEST_ROUND_TRIPS * clock.round_trip_seconds, partial(self._end_wait, waiter))
 
     def record_answer(self, holder: int) -> None:
         if holder in self.unanswered_holders:

@@ -46,6 +46,8 @@ class Registers:
         }
         self.entry_listeners: list[Callable[[int, Entry], None]] = []
         """Called with the shard index after each valid `Register`, also in a frozen session."""
+        self.join_listeners: list[Callable[[], None]] = []
+        """Called once this holder may answer in a further session."""
         self._context = context
         self._services = services
         self._witnessed: dict[bytes, bool] = {}
@@ -88,6 +90,9 @@ class Registers:
                 self._join_session(session)
             for holder in self.holders.values():
                 holder.confirm_disk()
+
+    def awaits_witnesses(self, session_id: bytes) -> bool:
+        return not self._witnessed.get(session_id, True)
 
     def is_frozen(self, session_id: bytes) -> bool:
         states = (holder.get_registers(session_id).state for holder in self.holders.values())
@@ -164,6 +169,8 @@ class Registers:
     def _mark_witnessed(self, session_id: bytes) -> None:
         if session_id in self._witnessed:
             self._witnessed[session_id] = True
+            for listener in self.join_listeners:
+                listener()
 
     def _store_reply(self, signed: SignedVersion, writes: Writes, reply: Reply) -> Reply:
         """Apply `writes`, and return `reply` without acceptances that the witnesses do not cover yet."""
