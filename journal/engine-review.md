@@ -42,7 +42,7 @@ A false report delays the result by the grace period, and by 20 s at most.
 | All dealers always wait for entries, with the shrinking batches | 0 | 16 s. Not kept: a cheating neighbor's mask requests could stall the close, and fast links would deal lane masks after it (not measured) |
 | None, with 21 topics whose lane masks are complete | 0 | 14 s |
 
-With 40 sessions, calls still fail twice (`tests/open_bugs/test_slow_uplink_burst.py`).
+With 40 sessions, calls still failed twice, until [lane masks waited from the start](speed-entry.md#slow-uplinks).
 
 ## Weakened tests
 

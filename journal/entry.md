@@ -18,7 +18,7 @@ CPU is thread time on a shared host. **It has no TLS, sockets, disk or wakeups,*
 | Withdrawal from one session | 4 | 256 | 28 | 41 |
 | Lane masks of 4 shards, once: one session; 40 | 5; 9 | 4,011; 8,022 | 12,843; 367,103 | 2,283; 16,673 |
 
-Hops include waits. The holders' background records for their witnesses add up to 512 frames and 77 KB per write, and are in the CPU column. Writes within one second share them. The table precedes the [bursts](#bursts), which add up to 0.2 s to 40 sessions.
+Hops include waits. The holders' background records for their witnesses add up to 512 frames and 77 KB per write, and are in the CPU column. Writes within one second share them. The table precedes the [bursts](#bursts), which add up to 0.2 s to 40 sessions, and the [work on many nodes](speed-entry.md).
 
 - **A lone session misses both goals** of 190 ms and 1.1 MB, with 213 ms and 1.14 MB before the close. The profile is flat: the holders' share checks take 18%, and signatures 17%.
 - **Each of 40 takes 19 ms and 0.40 MB,** against goals of 60 ms and 0.6 MB for the whole session.
@@ -42,13 +42,13 @@ Hops include waits. The holders' background records for their witnesses add up t
 | Joining a session | Witnessed at the admission, by any group of witnesses | No entry waits for it. With a quarter absent, 11% of the holders lack five live neighbors (computed) |
 | Missing shares | Each signer offers their IDs, and the holder requests them | Six unasked copies would fill the link of a paused holder |
 
-**One stored value per session,** although the [holders' log](holder-log.md) advises one per entry. An outcome can then delete its shares without rewriting those of 39 other sessions, and a sum reads only its own.
-The value is the share itself, from which a fraud proof recomputes the offset. For a holder's 333 sharings of 40 sessions on the real store, in one run:
+**One stored value per sharing,** as the [holders' log](holder-log.md) advises. Each session's part is encrypted under a local key of that session, so an outcome erases its shares without rewriting those of 39 other sessions.
+The value has the share itself, from which a fraud proof recomputes the offset. One value per session came first, because its reads are shorter. Running sums have since made reads rare. For a holder's 333 sharings of 40 sessions on the real store, in one run with two copies:
 
 | Values | CPU of the writes, ms | File, MB | Reading one session; each of 40 in turn, ms |
 |---|---|---|---|
-| **Per session** | 880 | 148 | 7.7; 310 |
-| Per entry | 196 | 96 | 25; 1,000, or 25 if all are read together |
+| Per session | 880 | 148 | 7.7; 310 |
+| **Per sharing** | 196 | 96 | 25; 1,000, or 25 if all are read together |
 
 ## Reading the own register
 
@@ -105,6 +105,7 @@ A dealer also uploads its long dealings one at a time. In the simulator, one run
 | Unpaired evidence at a verifier | 48 MB, or 145 bytes per element of the longest session. The owner with the most loses its oldest |
 | Requests, including valid duplicates and withdrawals | 256 per peer and second. Further ones get a `Rejection`, and an honest sender repeats them |
 | Invalid requests, such as a bad share | Each gets a `Rejection` with its reason, as does a bad proof. After 32, the peer's requests are ignored for up to 10 s |
+| Shares that wait for their admission | One per dealer and role, 8 MB in all, for 4 round trips |
 | Frames that wait for a key | 16 per peer, for 30 s |
 | Served offsets; other fetches | About 1 MB per share index and clock round; [1 MB per peer and round](snapshots.md#repair) |
 | Oversized and relayed frames | See [tunnels](tunnels.md) |
@@ -125,7 +126,7 @@ Unrequested `OffsetReply` frames and key offers are limited only by the transpor
   | Those of further dealers, groups and issuers | 53 s, 4,120 MB | 6.9 s, 35 MB | Not measured |
   | Also the wait for receipts, and the own evidence | 25 s, 704 MB | 3.4 s, 16 MB | 9.1 s, 440 MB |
 
-  The price is paid on fast links (computed): an issuer that fails after its offer delays a lone entry by up to about 4 s, and 40 sessions by about 20 s.
+  On fast links, an issuer that failed after its offer then blocked 40 sessions for over a minute. Its timeout now [follows the owner's own sharing](speed-entry.md#issuers).
 
 The tests failed for each of 13 checks and waits that were removed in turn.
 
@@ -133,6 +134,5 @@ The tests failed for each of 13 checks and waits that were removed in turn.
 
 - Key generations above 0, stable member IDs and removed share indexes, which all need amendments in the chain.
 - Holders do not forward a pending entry.
-- Standing links to the shards, without which a first entry pays for its handshakes.
-- Lane masks do not yield to other transfers. On slow uplinks they stall the chunks of 40 announcements, which are then fetched 1.8 times.
+- Lane masks yield only to entries. On slow uplinks they stall the chunks of 40 announcements, which are then fetched 1.8 times.
 - A limit on the total length of the open sessions, which belongs to their admission.

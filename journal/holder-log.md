@@ -41,7 +41,7 @@ Group commit hardly acts at 50 submissions a second: a holder gets 25 requests a
 
 - Store one value per entry, not one per session, in the commit of its promise. Each value above 512 bytes takes two whole pages or more.
 - Keep a running sum per session in memory, and correct it by the snapshot. Otherwise the close waits up to 0.3 s for reads.
-- Keep both copies. One copy halves the file of a large batch, but its CPU gain is within the noise.
+- One copy halves the file of a large batch, but its CPU gain is within the noise. Shares have one since [they filled the disks](speed-entry.md#what-each-change-gains) of 640 nodes.
 - Not tried: one `fdatasync` per commit inside the store. The two calls are a quarter of its CPU, and every other writer would gain too.
 
 A wrong lead: the kernel's `write_bytes` showed 85 MB for one session, 25 times the segment log's. The store passes 9.6 MB to `pwrite`, and over all runs that counter exceeded what the device had written.

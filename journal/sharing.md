@@ -99,5 +99,5 @@ Otherwise the opening waits for their return. That costs time, never correctness
 
 Stacking the shares before the sum took 2.2 ms instead of 0.85 at 35,148 elements.
 
-The holder is 3 to 11 times above its roofline. Its profile is flat: after the exchange, some 270 small Python calls. One kernel for the stream, the offset and the fingerprints of all sessions is the next step.
+The holder is 3 to 11 times above its roofline. Its profile is flat: after the exchange, some 270 small Python calls. [Kernels for all sessions](speed-entry.md#what-each-change-gains) have since halved its time for a batch.
 In a batch the dealer's largest cost is hashing each 2.7 KB offset separately, 6 ms, because BLAKE3 does not vectorize at that length. The binding fingerprints are 640 bytes per session and holder, a quarter of a batch's bytes.
