@@ -16,7 +16,7 @@ from peermean.protocol.core.quorum import send_vote
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.register.session_registers import SessionRegisters
 from peermean.protocol.register.versions import NO_VERSION
-from peermean.protocol.sessions.catch_up import CatchUp
+from peermean.protocol.sessions.outcome_exchange import OutcomeExchange
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.testing.cheaters.trials import get_roster
 from peermean.testing.engine_adapter import describe_frame, get_slot_leader
@@ -159,7 +159,7 @@ def test_result_that_changes_with_a_restart_is_detected():
 
 
 def test_missing_catch_up_is_detected(monkeypatch):
-    monkeypatch.setattr(CatchUp, "add_source", lambda *_, **__: None)
+    monkeypatch.setattr(OutcomeExchange, "add_source", lambda *_, **__: None)
     monkeypatch.setattr("peermean.testing.fault_run.PROGRESS_TIMEOUT_SECONDS", 10.0)
     assert any("progress" in list_failed_checks(seed) for seed in range(0, 40, 2))
 

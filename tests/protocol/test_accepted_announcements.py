@@ -141,8 +141,8 @@ def test_organizer_past_its_limit_keeps_no_member_from_becoming_ready(is_valid, 
         reply = create_announcement_reply(simulation, sequence, create_spec(sequence) if is_valid else b"")
         inject_frames(simulation, 0, member, reply)
     for neighbor in (0, 2, 3):
-        catch_up = simulation.nodes[neighbor].engine.lifecycle.catch_up
-        monkeypatch.setattr(catch_up, "_encode_inventory", lambda: encode(Inventory({0: 3}, (), (), (), ())))
+        inventory = simulation.nodes[neighbor].engine.lifecycle.inventory
+        monkeypatch.setattr(inventory, "_encode_inventory", lambda: encode(Inventory({0: 3}, (), (), (), ())))
     simulation.run_for(1)
     simulation.restart(member)
     simulation.run_for(20)

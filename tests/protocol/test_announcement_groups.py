@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from peermean.protocol.sessions import catch_up
+from peermean.protocol.sessions import inventory_publisher
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
@@ -15,8 +15,8 @@ INTERVAL_SECONDS = 1000.0
 def test_close_ends_the_delay_of_its_announcement(monkeypatch, seed):
     simulation = Simulation(MEMBER_COUNT, seed=seed)
     spec = FreightSession(simulation).spec
-    monkeypatch.setattr(catch_up, "GROUPED_INVENTORY_INTERVAL_SECONDS", INTERVAL_SECONDS)
-    for number in range(3 * catch_up.INVENTORY_BURST_COUNT):
+    monkeypatch.setattr(inventory_publisher, "GROUPED_INVENTORY_INTERVAL_SECONDS", INTERVAL_SECONDS)
+    for number in range(3 * inventory_publisher.INVENTORY_BURST_COUNT):
         session_id = simulation.announce(replace(spec, period=f"series-{number}"))
         simulation.run_for(0.1)
 

@@ -51,8 +51,9 @@ from peermean.node.automation.export_decisions import (
 from peermean.node.automation.export_files import ExportFile, ExportWatcher
 from peermean.node.automation.export_periods import check_export_period
 from peermean.node.automation.export_store import ExportStore, compute_loads_id
+from peermean.node.owner.inputs import AutomaticInput
 from peermean.node.owner.private_text import mark_private
-from peermean.node.owner.sessions import AutomaticInput, SessionService
+from peermean.node.owner.sessions import SessionService
 from peermean.statistics.periods import parse_period
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.submission import Submission, create_empty_submission

@@ -16,7 +16,6 @@ from peermean.node.owner.inputs import (
     WITNESS_TIMEOUT_SECONDS,
     InputService,
 )
-from peermean.node.owner.inputs import AutomaticInput as AutomaticInput
 from peermean.node.runtime.engines import EngineGroup, RosterEngine
 from peermean.node.workers.solver_worker import SolverWorker
 from peermean.protocol.sessions.replication import REPLICA_COUNT

@@ -175,7 +175,7 @@ class ChainLink(Component):
             self._has_retired = True
             host.write(_RETIRED_KEY, b"")
             host.delete_prefix(SECRET_PREFIX)
-            self._lifecycle.catch_up.publish_inventory()
+            self._lifecycle.inventory.publish_inventory()
 
     def _list_own_records(self) -> list[SessionRecord]:
         return [record for record in self._registry.unfinished.values() if record.is_owner_announcement]

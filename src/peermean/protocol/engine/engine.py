@@ -38,7 +38,7 @@ class Engine(Runtime):
         self.add_components(self.proposals)
         self.add_request_handlers(
             {
-                frames.OutcomeRequest: lifecycle.catch_up.handle_outcome_request,
+                frames.OutcomeRequest: lifecycle.outcome_exchange.handle_request,
                 frames.HistoryRequest: lifecycle.histories.handle_request,
                 frames.HistoryRecordRequest: lifecycle.histories.handle_request,
                 frames.Inventory: lifecycle.catch_up.handle_inventory,
@@ -81,7 +81,7 @@ class Engine(Runtime):
 
     @property
     def is_active(self) -> bool:
-        return self.chain.is_active or self.lifecycle.catch_up.is_fetching or super().is_active
+        return self.chain.is_active or self.lifecycle.is_fetching or super().is_active
 
     @property
     def is_retired(self) -> bool:
@@ -116,8 +116,7 @@ class Engine(Runtime):
 
     def handle_link_loss(self, peer: int) -> None:
         super().handle_link_loss(peer)
-        self.router.handle_link_loss(peer)
-        self.lifecycle.catch_up.handle_link_loss(peer)
+        self.lifecycle.handle_link_loss(peer)
 
     def _route_instance_frame(
         self, sender: int, frame: frames.InstanceFrame | frames.Relayed, size: int
@@ -126,7 +125,7 @@ class Engine(Runtime):
 
     def _synchronize_neighbor(self, neighbor: int) -> None:
         super()._synchronize_neighbor(neighbor)
-        self.lifecycle.catch_up.send_inventory(neighbor)
+        self.lifecycle.inventory.send_inventory(neighbor)
         self.lifecycle.replication.repeat_queries(neighbor)
 
     def _handle_peer_change(self, peer: int) -> None:
@@ -148,9 +147,7 @@ class Engine(Runtime):
             )
 
     def _handle_round(self) -> None:
-        if (self.is_retired or self._is_dormant()) and not (
-            self.lifecycle.catch_up.is_fetching or super().is_active
-        ):
+        if (self.is_retired or self._is_dormant()) and not (self.lifecycle.is_fetching or super().is_active):
             self._request_counts.clear()
             self.lifecycle.uploader.handle_round()
             self._clock.set_active(False)

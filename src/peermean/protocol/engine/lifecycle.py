@@ -21,10 +21,11 @@ from peermean.protocol.core.frames import (
 from peermean.protocol.core.host import DeferrableFrame
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, find_slot_number
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, MAX_LAG_SECONDS, PROPAGATION_SECONDS
+from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
 from peermean.protocol.delivery.broadcast_tree import split_recipients
 from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.delivery.uploader import Uploader
+from peermean.protocol.engine.history_scheduler import HistoryScheduler
 from peermean.protocol.engine.repair import StoreRepair
 from peermean.protocol.instance.results import SessionProgress
 from peermean.protocol.instance.router import FrameRouter
@@ -36,24 +37,22 @@ from peermean.protocol.sessions.backfill import MIN_SKIPPED_COUNT, Backfill
 from peermean.protocol.sessions.catch_up import CatchUp
 from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
+from peermean.protocol.sessions.inventory_publisher import InventoryPublisher
 from peermean.protocol.sessions.migration import migrate_store
 from peermean.protocol.sessions.outcome import (
     Outcome,
-    StatisticsListener,
     VerifiedOutcome,
     describe_outcome,
     is_frozen_outcome,
     verify_outcome,
 )
+from peermean.protocol.sessions.outcome_exchange import OutcomeExchange
 from peermean.protocol.sessions.outcome_poll import OutcomePoll
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.replication import Replication
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.statistics.spec import SessionSpec
-
-HISTORY_PRIORITY = 2**63
-"""After the jobs of every slot."""
 
 
 class SessionLifecycle:
@@ -65,7 +64,6 @@ class SessionLifecycle:
         self._maintenance_due_at_seconds = host.get_monotonic_seconds()
         self._maintenance_count = 0
         self.status_listeners: list[Callable[[str], None]] = []
-        self.statistics_listener: StatisticsListener | None = None
         registry = self.registry = Registry(roster, host)
         self.submissions = SubmissionStore(host, roster)
         migrate_store(roster, services.identity, host, registry, self.submissions)
@@ -96,27 +94,35 @@ class SessionLifecycle:
             self.router,
             self._finish_part,
         )
+        self.outcome_exchange = OutcomeExchange(
+            services, registry, self.outcomes, uploader, downloader, self.chain
+        )
+        self.inventory = InventoryPublisher(services, registry, self.chain, self._deadlines)
         self.catch_up = CatchUp(
             services,
             registry,
-            self.outcomes,
             uploader,
             downloader,
             self.add_announcement,
             self.chain,
-            self._deadlines,
+            self.inventory,
             self._handle_deadlines,
         )
-        self.replication = Replication(services, registry, self.catch_up.send_inventory)
+        self.history_scheduler = HistoryScheduler(services, registry, self.histories, self.outcomes)
+        self.replication = Replication(services, registry, self.inventory.send_inventory)
         self.backfill = Backfill(
             services, registry, self.histories, downloader, self.chain, self.chain.queue_update
         )
         self.outcome_poll = OutcomePoll(services, registry, self._cancel_half_opened_session)
 
+    @property
+    def is_fetching(self) -> bool:
+        return self.catch_up.is_fetching or self.outcome_exchange.is_fetching
+
     def start(self) -> None:
         self.repair.start()
         self.histories.migrate_indexes(lambda session_id: self.registry.get_record(session_id) is not None)
-        self._resume_deferred_histories()
+        self.history_scheduler.resume_histories()
         self.chain.start()
 
     def is_caught_up(self) -> bool:
@@ -146,14 +152,14 @@ class SessionLifecycle:
         self.unreported_ids.add(record.session_id)
         self._deadlines.add_session(record)
         self.confirm_outdated_sessions([record])
-        self.catch_up.publish_inventory()
+        self.inventory.publish_inventory()
         self.chain.queue_update()
         self._notify_listeners(record)
         return record
 
     def handle_close(self, peer: int, close: Close) -> None:
         """A close that precedes its announcement is dropped. The next inventory asks for it again."""
-        self.catch_up.interrupt_grouping()
+        self.inventory.interrupt_grouping()
         record = self.registry.unfinished.get(close.session_id)
         if record is None or (close.is_cancellation and bool(close.denial) != record.is_half_opened):
             return
@@ -173,12 +179,14 @@ class SessionLifecycle:
     def handle_finished(self, peer: int, frame: Finished) -> None:
         for result_id in (frame.result_id, *frame.further_ids):
             if result_id in self.registry.unfinished:
-                self.catch_up.add_source(peer, result_id, is_running=bool(self.chain.find_slot(result_id)))
+                self.outcome_exchange.add_source(
+                    peer, result_id, is_running=bool(self.chain.find_slot(result_id))
+                )
             elif len(result_id) == CONSENSUS_ID_SIZE and self.chain.needs_decision(result_id):
-                self.catch_up.add_source(peer, result_id, is_running=self.chain.has_head_proposal)
+                self.outcome_exchange.add_source(peer, result_id, is_running=self.chain.has_head_proposal)
 
     def handle_outcome_reply(self, peer: int, frame: OutcomeReply) -> None:
-        if not self.catch_up.accept_reply(peer, frame.result_id):
+        if not self.outcome_exchange.accept_reply(peer, frame.result_id):
             return
         if self.chain.needs_decision(frame.result_id):
             slot_numbers = self.chain.list_slot_numbers()
@@ -190,8 +198,8 @@ class SessionLifecycle:
             if self.chain.list_slot_numbers() == slot_numbers:
                 return  # An inventory per replayed decision would make the neighbors throttle this member.
             self._update_backfill()
-            self.catch_up.cancel_obsolete_fetches()
-            self.catch_up.publish_inventory()  # The neighbors may have further decisions.
+            self.outcome_exchange.cancel_obsolete_fetches()
+            self.inventory.publish_inventory()  # The neighbors may have further decisions.
         elif record := self.registry.unfinished.get(frame.result_id):
             verified = self._verify_reply(frame)
             if not is_frozen_outcome(frame.outcome) or self.outcome_poll.accept_earlier_outcome(peer, record):
@@ -200,12 +208,12 @@ class SessionLifecycle:
                     record.session_id, partial(self._finish_session, record, verified, None)
                 )
             else:
-                self.catch_up.request_next_source(record.session_id)
+                self.outcome_exchange.request_next_source(record.session_id)
         elif frame.result_id in self.outcomes.list_lost_ids():
             verified = self._verify_reply(frame)
             if verified.refusal == self.registry.read_required_record(frame.result_id).refusal:
                 self._run_session_job(frame.result_id, partial(self._restore_outcome, verified))
-                self.catch_up.fetch_damaged_outcomes()
+                self.outcome_exchange.fetch_damaged_outcomes()
 
     def _restore_outcome(self, verified: VerifiedOutcome) -> None:
         is_unsettled = verified.session_id in self.outcomes.missing_ids
@@ -242,8 +250,17 @@ class SessionLifecycle:
         self.backfill.handle_reply(peer, reply)
         self._update_backfill()
 
+    def handle_link_loss(self, peer: int) -> None:
+        self.router.handle_link_loss(peer)
+        self.uploader.handle_link_loss(peer)
+        self.downloader.handle_link_loss(peer)
+
     def handle_round(self) -> None:
+        self.uploader.handle_round()
+        self.downloader.handle_round()
+        self.outcome_exchange.cancel_obsolete_fetches()
         self.catch_up.handle_round()
+        self.inventory.handle_round()
         self.router.handle_round()
         if (now_seconds := self._services.host.get_monotonic_seconds()) >= self._maintenance_due_at_seconds:
             self._maintenance_due_at_seconds = now_seconds + IDLE_ROUND_SECONDS / 2
@@ -259,11 +276,11 @@ class SessionLifecycle:
             partial(self.confirm_outdated_sessions, self.registry.unfinished.values()),
             lambda: self.backfill.handle_round(chain.list_missing_sessions(), chain.is_active),
             self._update_backfill,
-            self.catch_up.fetch_damaged_outcomes,
+            self.outcome_exchange.fetch_damaged_outcomes,
             partial(self.histories.request_lost_histories, count),
             self.histories.retry_fetches,
             self.outcome_poll.handle_round,
-            self._resume_deferred_histories,  # An outcome may have been damaged at the start.
+            self.history_scheduler.resume_histories,  # An outcome may have been damaged at the start.
         )
         for index, step in enumerate(steps):
             scope = "maintenance", (self._services.roster.roster_id, index)
@@ -318,7 +335,7 @@ class SessionLifecycle:
             session_id for session_id, _ in earlier_readings.items() ^ self._clock_readings.items()
         )
         if any(record.signed_close is None for record in filter(None, map(unfinished.get, changed_ids))):
-            self.catch_up.publish_inventory()
+            self.inventory.publish_inventory()
         self.chain.queue_update()
 
     def _offer_decision(self, peer: int, consensus_id: bytes) -> None:
@@ -337,14 +354,9 @@ class SessionLifecycle:
             record.signed_close, record.is_closed = close, True
         self.registry.save_record(record)
         self._forward_close(close, record.organizer, sender)
-        self.catch_up.interrupt_grouping()
+        self.inventory.interrupt_grouping()
         self.chain.queue_update()
         self._notify_listeners(record)
-
-    def _send_to_neighbors(self, frame: bytes, skipped_neighbor: int | None) -> None:
-        for neighbor in self._services.neighbors:
-            if neighbor != skipped_neighbor:
-                self._services.host.send_frame(neighbor, frame)
 
     def _forward_close(self, close: Close, organizer: int, sender: int | None) -> None:
         services, frame = self._services, encode(close)
@@ -402,40 +414,7 @@ class SessionLifecycle:
     ) -> None:
         is_counted = verified.is_counted(self._services.own_index)
         self.submissions.locks.settle_lock(record, is_counted, verified.refusal == HALF_OPENED_REASON)
-        self._defer_history(record, verified, part)
-
-    def _defer_history(
-        self, record: SessionRecord, verified: VerifiedOutcome, part: SessionPart | None
-    ) -> None:
-        """The history counts as the topic's at once, but computing it must not delay a batch's results."""
-        roster, host = self._services.roster, self._services.host
-        if rank := verified.find_history_rank(roster):
-            summarize = partial(verified.compute_summary, roster, part, self.statistics_listener)
-            self.histories.defer_history(record.topic, rank, summarize)
-            deadline_seconds = host.get_monotonic_seconds() + MAX_LAG_SECONDS
-            host.call_later(
-                PROPAGATION_SECONDS, partial(self._queue_history, record.session_id, deadline_seconds)
-            )
-
-    def _queue_history(self, session_id: bytes, deadline_seconds: float) -> None:
-        """Wait for later slots too: a priority orders only this member's jobs, and cores may be shared."""
-        host = self._services.host
-        has_closed_session = not all(record.is_open for record in self.registry.unfinished.values())
-        if has_closed_session and host.get_monotonic_seconds() < deadline_seconds:
-            host.call_later(PROPAGATION_SECONDS, partial(self._queue_history, session_id, deadline_seconds))
-        else:
-            write_history = partial(self.histories.write_deferred_history, session_id)
-            job = partial(self._run_session_job, session_id, write_history)
-            self._services.job_queue.add_job(HISTORY_PRIORITY, job)
-
-    def _resume_deferred_histories(self) -> None:
-        for session_id in self.histories.list_interrupted_ids():
-            self._run_session_job(session_id, partial(self._resume_deferred_history, session_id))
-
-    def _resume_deferred_history(self, session_id: bytes) -> None:
-        record = self.registry.read_required_record(session_id)
-        if outcome := self.outcomes.read_outcome(session_id):
-            self._defer_history(record, verify_outcome(self._services.roster, outcome), None)
+        self.history_scheduler.defer_history(record, verified, part)
 
     def _store_finish_time(self, record: SessionRecord) -> None:
         record.finished_at = self._services.host.get_unix_seconds()  # Now it includes the outcome's commit.
@@ -449,7 +428,8 @@ class SessionLifecycle:
         self._unannounced_ids.append(record.session_id)
         self.unreported_ids.discard(record.session_id)
         services.counters["refused_sessions" if record.refusal else "completed_sessions"] += 1
-        self.catch_up.handle_session_finished(record.session_id, record.organizer)
+        self.outcome_exchange.cancel_fetch(record.session_id)
+        self.catch_up.fetch_announcements(record.organizer)
         if record.is_backfilled and not self.chain.is_active:
             self.backfill.continue_batches()
         self._notify_listeners(record)
@@ -458,4 +438,6 @@ class SessionLifecycle:
         session_ids, self._unannounced_ids = self._unannounced_ids, []
         for start in range(0, len(session_ids), MAX_FINISHED_COUNT):
             first_id, *further_ids = session_ids[start : start + MAX_FINISHED_COUNT]
-            self._send_to_neighbors(DeferrableFrame(encode(Finished(first_id, tuple(further_ids)))), None)
+            frame = DeferrableFrame(encode(Finished(first_id, tuple(further_ids))))
+            for neighbor in self._services.neighbors:
+                self._services.host.send_frame(neighbor, frame)

@@ -73,7 +73,7 @@ class OwnerQueries:
         self._lifecycle.status_listeners.append(listener)
 
     def set_statistics_listener(self, listener: StatisticsListener | None) -> None:
-        self._lifecycle.statistics_listener = listener
+        self._lifecycle.history_scheduler.statistics_listener = listener
 
     def add_loss_listener(self, listener: Callable[[LossCause], None]) -> None:
         """Call `listener` if the disk fails its check. Its writes commit atomically with that verdict."""

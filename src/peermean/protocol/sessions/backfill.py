@@ -29,7 +29,7 @@ from peermean.protocol.core.frames import AnnouncementRequest, ForkRequest, Peri
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.services import Services
-from peermean.protocol.sessions.catch_up import ChainView
+from peermean.protocol.sessions.chain_view import ChainView
 from peermean.protocol.sessions.history import HistoryStore, compute_topic_digest
 from peermean.protocol.sessions.registry import (
     MAX_UNFINISHED_SESSIONS,
