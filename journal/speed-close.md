@@ -99,10 +99,20 @@ Probes overtake jobs, so in a saturated cluster a step takes many measured round
 
 The two changes of the third row were not measured apart. At 0.3 ms per frame, far beyond the capacity, the maximum is 14 s against 18 s before.
 
+On 640 nodes, before these two changes, the same closes had a p99 of 5.0 s to the result, and 135 of their 160 certificates were flooded. That run has not been repeated.
+
+A cluster that keeps up would spend all its spare time on slots. So from the third batch of a series on, a holder reports at most every 0.5 s. The same simulation, without and with that:
+
+| Per frame and job, ms | Slots | Frames per member | Median and maximum, s |
+|---|---|---|---|
+| 0.04 | 40; 24 | 6,626; 4,402 | 0.20, 0.21; 0.23, 0.51 |
+| 0.07 | 25; 22 | 4,975; 4,147 | 0.51, 1.36; 0.63, 0.92 |
+| 0.1 | 11; 15 | 3,627; 3,463 | 1.04, 2.74; 1.07, 1.96 |
+
 ## What remains
 
 - The closes of a burst take 0.25 to 0.35 s to reach all holders, against 0.05 s for one. They are 40 HTTP requests, and each costs every member a signature check, a write and a log line.
-- If both first proposers of a shard are away, a burst waits 6 round trips.
+- If both first proposers of a shard answer probes but withhold their offers, a burst waits 6 round trips. Two silent ones are replaced sooner.
 - 20 invalid votes cost a collector about 130 pairings (computed), once per slot.
 - A coordinator that stalls an admission still costs 24 round trips.
 - On 20 Mbit/s uplinks a burst's proposal may take longer than 3 round trips, and the flood then follows. This was not measured.

@@ -94,6 +94,26 @@ def test_saturated_members_batch_spread_closes_and_keep_their_coordinators():
     assert network.count_events("snapshot_proposer_timeouts") < len(session_ids) * MEMBER_COUNT
 
 
+def test_steady_closes_take_about_two_slots_a_second(network):
+    session_ids, slot_number = admit_sessions(network, 20), network.get_engine(0).chain.head.number
+    for session_id in session_ids[:12]:
+        network.close_session(session_id)
+        network.simulation.run_for(0.15)
+    network.simulation.run_for(0.6)
+    head = network.get_engine(0).chain.head
+    assert len(head.agreement.rules.admissions) == 8
+    assert head.number - slot_number <= 7
+
+
+def test_burst_does_not_wait_for_the_timeout_of_two_stopped_proposers(network):
+    session_ids = admit_sessions(network, 40)
+    excluded = {0, get_coordinator(network)}
+    pairs = (list_proposers(network.roster, index)[:2] for index in range(4))
+    for proposer in next(filter(excluded.isdisjoint, pairs)):
+        network.simulation.pause(proposer)
+    assert close_until_decided(network, session_ids)[0] < 0.55
+
+
 def test_silent_coordinator_that_answers_probes_is_skipped_after_the_flood(network):
     session_ids, counts = admit_sessions(network, 2), count_frames(network)
     network.get_engine(get_coordinator(network)).chain.head.agreement.build_value = lambda: None

@@ -1,5 +1,7 @@
 """Joins the sessions of a burst of closes into one witness round and one report, and so into one slot."""
 
+import math
+from collections import deque
 from collections.abc import Callable, Iterable
 
 from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS, STALL_ROUND_TRIPS
@@ -11,6 +13,8 @@ GAP_ROUND_TRIPS = 0.75
 MAX_HOLD_ROUND_TRIPS = 5
 MIN_BURST_SESSION_COUNT = 8
 """With fewer unreported sessions, separate reports cost less time than the wait."""
+SERIES_INTERVAL_SECONDS = 0.5
+"""Between the batches of a long series of closes, from the third on. Each batch costs every member a slot."""
 LATE_ROUND_TRIPS = 1
 MAX_BLOCKING_ROUND_TRIPS = STALL_ROUND_TRIPS
 SESSIONS_PER_ROUND_TRIP = 10
@@ -38,6 +42,7 @@ class ReportBatcher:
         """The clock's count of round trips, for each released session that lacks a certificate."""
         self._latest_at_seconds = 0.0
         """When the held sessions are due, however many follow."""
+        self._release_times = deque([-math.inf] * 2, maxlen=2)
         self._timer_number = 0
         self._is_due = False
 
@@ -60,6 +65,9 @@ class ReportBatcher:
         self._awaited_ids.difference_update(self._held_ids)
         timer_number = self._timer_number = self._timer_number + 1
         delay_seconds = min(GAP_ROUND_TRIPS * round_trip_seconds, self._latest_at_seconds - now_seconds)
+        earlier_seconds, last_seconds = self._release_times
+        if now_seconds - earlier_seconds < 3 * SERIES_INTERVAL_SECONDS:
+            delay_seconds = max(delay_seconds, last_seconds + SERIES_INTERVAL_SECONDS - now_seconds)
         may_be_burst = len(self._awaited_ids) + len(self._held_ids) >= MIN_BURST_SESSION_COUNT
         if may_be_burst and self._awaited_ids and delay_seconds > 0:
             self._clock.call_later(delay_seconds, lambda: self._handle_timer(timer_number))
@@ -75,6 +83,7 @@ class ReportBatcher:
         if not any(LATE_ROUND_TRIPS < age < MAX_BLOCKING_ROUND_TRIPS for age in ages):
             session_ids, self._held_ids, self._is_due = self._held_ids, [], False
             self._released_at.update(dict.fromkeys(session_ids, now))
+            self._release_times.append(self._clock.get_seconds())
             self._on_batch(session_ids)
 
     def _handle_timer(self, timer_number: int) -> None:

@@ -11,7 +11,7 @@ from peermean.protocol.register.holder import Holder
 from peermean.protocol.register.reports import MAX_SESSIONS_PER_REPORT
 from peermean.protocol.services import Services
 from peermean.protocol.snapshot.frames import SnapshotReport
-from peermean.protocol.snapshot.report_batcher import create_snapshot_backoff
+from peermean.protocol.snapshot.report_batcher import SESSIONS_PER_ROUND_TRIP, create_snapshot_backoff
 
 FIRST_PROPOSER_COUNT = 2
 """They work in parallel, so one that is dead, slow or cheating costs no time."""
@@ -68,10 +68,22 @@ class Reporter:
 
     def handle_round(self) -> None:
         for batch in self._batches:
-            if batch.backoff.consume_expiry():
+            if batch.backoff.consume_expiry() or self._are_first_proposers_silent(batch):
                 self._services.counters["snapshot_proposer_timeouts"] += 1
                 batch.proposer_count = min(2 * batch.proposer_count, len(self._proposers))
                 self._send_report(batch)
+
+    def _are_first_proposers_silent(self, batch: _ReportBatch) -> bool:
+        """A large batch has a long timeout, which is meant for proposers that are only busy."""
+        services = self._services
+        if batch.proposer_count > FIRST_PROPOSER_COUNT or len(batch.session_ids) < SESSIONS_PER_ROUND_TRIP:
+            return False
+        states = [
+            services.failure_detector.watch_peer(peer)
+            for peer in self._proposers[:FIRST_PROPOSER_COUNT]
+            if peer != services.own_index and services.can_reach(peer)
+        ]
+        return sum(state.is_suspected for state in states) == FIRST_PROPOSER_COUNT
 
     def _send_report(self, batch: _ReportBatch) -> None:
         if tagged := self._holder.build_report(batch.session_ids):
