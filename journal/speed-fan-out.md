@@ -72,9 +72,17 @@ A reply can still be lost unnoticed if an earlier write has crossed the request.
 ### Quiet rounds
 
 An idle round took 0.7 ms, because all its code is cold, and probes took as much again. Trimming could not reach a quarter of the cost.
-A member that has no unfinished session, proposal or check, and has received only probes and inventories for 10 s, runs a round every 5 s. It probes and sends inventories a quarter as often. Any other frame ends that at once.
+A member that has no unfinished session, proposal or check, and has received only probes and inventories for 17 s, runs a round every 5 s. It probes and sends inventories a quarter as often. Any other frame ends that at once.
 
-It then needs up to 23 s instead of 5 to report a paused neighbor. With an open session it stays at one round a second, since a close may come at any time.
+*First version:* it waited only 10 s. A restarted member then became quiet before its next inventory, and its neighbors took it for lagging for a minute.
+
+Without a profiler, 100 nodes took 69 ms a minute, and 74 with 5 of them paused. With 40 open sessions, 20 nodes took 188 ms with a profiler.
+A quiet member needs up to 23 s instead of 5 to report a paused neighbor. With an open session it stays at one round a second, since a close may come at any time.
+
+### Absent keys
+
+Once a node has an archive, each deletion and each read of an absent key queried both of its files. That was 5 ms per node in the close of a lone session on 640 nodes, and 4 queries every 2 s while idle.
+The archive now remembers, per generation, the kinds of keys of which both files have none.
 
 ## What failed
 

@@ -15,7 +15,7 @@ from peermean.protocol.components.component import Component, FrameHandler, Fram
 from peermean.protocol.core import frames
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
-from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, QUIET_ROUND_SECONDS
+from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, INVENTORY_INTERVAL_SECONDS
 from peermean.protocol.delivery.fragments import Fragment, Reassembler
 from peermean.protocol.delivery.relay import Relay
 from peermean.protocol.delivery.tunnel import Tunnel, Tunneled
@@ -32,8 +32,9 @@ from peermean.protocol.services import Services
 MAX_REQUESTS_PER_ROUND = 512
 """Per peer, of the frames that cause a long reply or much work."""
 OWN_FRAME_PRIORITY = -1
-UNEVENTFUL_ROUND_COUNT = round(2 * QUIET_ROUND_SECONDS / IDLE_ROUND_SECONDS)
-"""After this many idle rounds with only heartbeats, a member that has finished all work becomes quiet."""
+UNEVENTFUL_ROUND_COUNT = round(INVENTORY_INTERVAL_SECONDS / IDLE_ROUND_SECONDS) + 3
+"""After this many idle rounds with only heartbeats, a member that has finished all work becomes quiet.
+By then an inventory has reported its last change, even if the first of these rounds were short."""
 _HEARTBEAT_TYPES = frozenset((frames.Probe, frames.ProbeReply, frames.Inventory))
 
 

@@ -7,7 +7,7 @@ MIN_ROUND_TRIP_SECONDS = 0.1
 """Also the length of a round of the clock while sessions run."""
 IDLE_ROUND_SECONDS = 1.0
 QUIET_ROUND_SECONDS = 5 * IDLE_ROUND_SECONDS
-"""For a member without unfinished work that has received only heartbeats for two such rounds."""
+"""For a member without unfinished work that has received only heartbeats for an inventory interval."""
 QUIET_INTERVAL_FACTOR = 4
 """A quiet member sends its probes and inventories this many times less often."""
 
