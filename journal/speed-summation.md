@@ -54,7 +54,8 @@ A member now polls its standing sources at the freeze. A timeout marks a peer un
 | 10% absent, with measured processor time at 4 members per core | 402 ms | 179 ms |
 | A quarter pause 10 ms after the manifest | 1,624 ms | 1,625 ms |
 
-The polls cost a holder 220 frames and 5 ms without sockets. A live source of digests then no longer acknowledges a subscription, which saves about 80 frames. A lone session pays the polls for all 8 groups.
+The polls cost a holder 220 frames and 5 ms without sockets. A peer is polled only after 5 s of silence, and a lone session pays for all 8 groups.
+In a small batch, only the sole source of a payload acknowledges a subscription.
 
 | Rejected on paper | Why |
 |---|---|
@@ -78,6 +79,27 @@ A race surfaced here. A member that is a replica in a second shard dropped the s
 
 **The middle column misses the goal of 3 s.** A group's timeout grows with the elapsed time, which is what keeps slow links and busy members from a collapse.
 
+## On 640 nodes
+
+With the digests and the polls, and the other components' changes of the same period, one run each. The median manifest came 0.7 s after the close, and the p99 of the result at 1.5 s. So this path took 0.8 s instead of 4.7.
+With a quarter stopped 0.6 s after the close, it took 3.1 s, and **the total of 4.16 s missed the goal of 4**. No change since then addresses that.
+
+Closes spread over 10 s took 13 slots and 1,646 update frames per node, against 258 in a burst. About a third of those were polls (estimated), which then followed 1 s of silence. The rest came from giving each of a slot's 3 sessions another group.
+A group now takes at least 4 sessions. The 640 nodes have not run that. In the simulator:
+
+| | A group per session | At least 4 per group |
+|---|---|---|
+| Update frames per member: 640 members, 3 sessions | 83 | 33 |
+| 8 sessions at 20 Mbit/s | 0.37 s | **0.97 s** |
+| 40 sessions; a quarter pause after 10 ms: p99, maximum | 1.6 s, 2.2 s | 1.9 s, 1.9 s |
+
+*Wrong guess:* fewer acknowledgements would save frames. They had travelled with the peers' own subscriptions, so the count did not change.
+
+## The whole engine at 20 Mbit/s
+
+32 simulated members, a quarter of them outbound-only, and 31 sessions: the manifest comes at 1.6 s, the median result at 4.5 s and the last at **6.3 s**. The last members fetch whole outcomes while their totals are still arriving.
+`python -m benchmarks.slow_uplinks --members 32`, which runs a single session first, gave 10.8 s. That difference is not traced. No large alliance has run with the whole engine.
+
 ## Overload
 
 - **At most 3 slots sum at once.** Further manifests wait, and then share one slot and its fixed cost. A slot counts for 10 s, so a session without a quorum blocks no other. Only a test has exercised this.
@@ -97,7 +119,7 @@ CPU per node and burst. "Before" is the profile of 640 nodes, so each gain is th
 | One `Finished` frame names the sessions of a commit | 320 frames | 8 |
 | A round skips the receivers without news | 31 ms | Not measured alone |
 
-A history also waits up to 5 s while another session is closed, because a job's priority does not protect other nodes on the same cores.
+A history also waits up to 15 s while another session is closed, because a job's priority does not protect other nodes on the same cores.
 What remains of it is 4 ms per session in some hundred numpy calls, and the archiver's 3 ms are mostly column compression. Neither has a large item left.
 
 ## Announcements

@@ -22,7 +22,7 @@ A packed share is V/4, but a lane-mask share is V, because it must open by posit
 
 The masks of the counts open during hops 1 to 3. Each further stage of an exact session adds two hops.
 
-- **One group per shard and session decodes.** Sessions rotate over the groups, so a burst uses all 64 uplinks. All members must give a session the same group, or two groups could wait for each other.
+- **One group per shard and session decodes.** Each group takes at least 4 sessions of a slot, so a small slot needs few frames, and a burst uses all 64 uplinks. All members must give a session the same group, or two groups could wait for each other.
 - **Receivers subscribe at the manifest.** That costs no hop, because the value does not exist yet. The same mechanism serves late and restarted members, so nothing is stored. Only hop 1 is pushed.
 - **Members poll their sources at the freeze.** By the manifest, the links are open and the absent members are known.
 - **A replica takes 20 shares whole, or 17 unpacked ones, and 4 spare ones.** The digests of the others confirm the polynomial; see [the opening's speed](speed-summation.md#digests-in-place-of-shares).
@@ -43,7 +43,7 @@ The masks of the counts open during hops 1 to 3. Each further stage of an exact 
 | 20 Mbit/s uplinks | 379 | 662 | 2,015 | 3,676 |
 | 5% absent since the freeze | 30 | 660 | 35 | 4,412 |
 | A quarter absent since the freeze | 225 | 1,032 | 307 | 15,608 |
-| A quarter pause after 10 ms | 828 | 735 | 1,625 | 9,883 |
+| A quarter pause after 10 ms | 828 | 735 | 1,926 | 8,544 |
 
 Without faults, the mean member sends 45 KB in 123 frames for one session, and 841 KB in 282 frames for 40. About 90 of those frames are the polls at the freeze.
 [Later changes](speed-summation.md) have their own entry. These were the first:

@@ -4,7 +4,8 @@ import pytest
 
 from peermean.errors import UnavailableError
 from peermean.protocol.core.frames import HistoryReply
-from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, PROPAGATION_SECONDS
+from peermean.protocol.core.timeouts import PROPAGATION_SECONDS
+from peermean.protocol.engine.history_scheduler import MAX_HISTORY_DELAY_SECONDS
 from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import DAMAGED_VALUE
@@ -80,5 +81,5 @@ def test_history_waits_for_a_bounded_time_while_another_session_is_closed(simula
     simulation.run_for(2 * PROPAGATION_SECONDS)
     assert find_history_key(simulation, session, member=0)
     assert not find_history_key(simulation, session)
-    simulation.run_for(MAX_LAG_SECONDS)
+    simulation.run_for(MAX_HISTORY_DELAY_SECONDS)
     assert find_history_key(simulation, session)

@@ -141,7 +141,7 @@ def test_long_job_queues_make_no_further_member_decode():
 
 
 def test_groups_that_are_absent_at_the_freeze_cost_no_timeout():
-    network = SummationNetwork(200, session_count=8, lane_count=2000)
+    network = SummationNetwork(200, session_count=16, lane_count=2000)
     for shard_index, group_index in ((0, 0), (1, 3)):
         for member in network.assignment.shards[shard_index].groups[group_index][:3]:
             network.simulation.pause(member)

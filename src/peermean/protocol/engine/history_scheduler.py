@@ -17,6 +17,8 @@ from peermean.protocol.sessions.registry import Registry, SessionRecord
 
 HISTORY_PRIORITY = 2**63
 """After the jobs of every slot."""
+MAX_HISTORY_DELAY_SECONDS = 3 * MAX_LAG_SECONDS
+"""While other sessions are closed. It outlasts a burst whose closes are spread over 10 s."""
 
 
 class HistoryScheduler:
@@ -36,7 +38,7 @@ class HistoryScheduler:
         if rank := verified.find_history_rank(roster):
             summarize = partial(verified.compute_summary, roster, part, self.statistics_listener)
             self._histories.defer_history(record.topic, rank, summarize)
-            deadline_seconds = host.get_monotonic_seconds() + MAX_LAG_SECONDS
+            deadline_seconds = host.get_monotonic_seconds() + MAX_HISTORY_DELAY_SECONDS
             host.call_later(
                 PROPAGATION_SECONDS, partial(self._queue_history, record.session_id, deadline_seconds)
             )

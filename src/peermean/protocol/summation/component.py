@@ -17,7 +17,7 @@ from peermean.decoding import ProtocolViolationError
 from peermean.membership.shards import LANE_MASK_SHARD_INDEX
 from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.components.session import AdmittedSession
-from peermean.protocol.core.timeouts import INVENTORY_INTERVAL_SECONDS, MAX_LAG_SECONDS, PROPAGATION_SECONDS
+from peermean.protocol.core.timeouts import INVENTORY_INTERVAL_SECONDS, MAX_LAG_SECONDS
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.services import Services
@@ -42,6 +42,8 @@ MAX_STAGE_LEAD = 8
 """A subscription that is further ahead of this member's stage is dropped. Its sender repeats it."""
 POLL_PRIORITY = 2**62
 """After the reports of the freeze."""
+MIN_SESSIONS_PER_GROUP = 4
+"""The sessions of one group share their frames, but also its members' uplinks."""
 INDEXES_PER_UPLOAD = 4
 """The uploads of a holder grow with its share indexes, from this many on."""
 
@@ -113,7 +115,7 @@ class SummationComponent(Component):
     def start_sessions(self, slot_number: int, sessions: Sequence[AdmittedSession | None]) -> None:
         """Sum the open `sessions` of a final manifest. One that is finished or not yet open is None.
 
-        Every member must give a session the same index, because that selects its replica group.
+        Every member must give the same count and indexes, because they select each session's replica group.
         """
         clock = self.services.clock
         length = sum(session.layout.length for session in sessions if session)
@@ -123,11 +125,12 @@ class SummationComponent(Component):
         timer = BatchTimer(clock, slot_number, upload_factor * ELEMENT_SIZE * length)
         self._exchange.update_late_peers(timer)
         self._exchange.slot_number = max(self._exchange.slot_number, slot_number)
+        sessions_per_group = max(math.ceil(len(sessions) / GROUPS_PER_SHARD), MIN_SESSIONS_PER_GROUP)
         for index, session in enumerate(sessions):
             if session is None or session.session_id in self._summations:
                 continue
             session_id, record = session.session_id, self._records[session.session_id]
-            group_index = (slot_number + index) % GROUPS_PER_SHARD
+            group_index = (slot_number + index // sessions_per_group) % GROUPS_PER_SHARD
             summation = self._summations[session_id] = SessionSum(
                 SessionContext(session_id, self._exchange, self.topology, timer, group_index),
                 session.layout,
@@ -201,7 +204,7 @@ class SummationComponent(Component):
 
     def _poll_standing_peers(self) -> None:
         self._is_poll_queued = False
-        self._exchange.poll_peers(self._standing_peers, PROPAGATION_SECONDS)
+        self._exchange.poll_peers(self._standing_peers, MAX_LAG_SECONDS)
 
     def _get_source_positions(self, session: AdmittedSession) -> NDArray[np.intp]:
         """Return each aligned element's position in the layout's vector."""

@@ -22,6 +22,7 @@ from peermean.protocol.core.timeouts import (
 from peermean.protocol.liveness.clock import Clock
 from peermean.protocol.services import Services
 from peermean.protocol.summation.frames import (
+    SHARE_KINDS,
     Payload,
     Subscription,
     SummationPayloads,
@@ -35,6 +36,7 @@ MAX_FRAME_BYTES = 2**20
 """A frame ends with the payload that exceeds this size."""
 SMALL_BATCH_BYTES = 2**15
 """Up to this size of all vectors of a manifest, redundant uploads take less time than a timeout."""
+LARGE_BATCH_BYTES = 2**17
 UPLOAD_VECTOR_COUNT = 8
 """The vectors per session that a holder uploads in its longest step."""
 ALLOWANCE_SHARE = 0.5
@@ -55,6 +57,7 @@ class BatchTimer:
         self.clock = clock
         self.slot_number = slot_number
         self.is_small = vector_bytes <= SMALL_BATCH_BYTES
+        self.is_large = vector_bytes >= LARGE_BATCH_BYTES
         self.started_at_seconds = clock.get_seconds()
         self.idle_seconds = 0.0
         """The length of the rounds in which this member, if it is a holder, has received no payload."""
@@ -126,7 +129,7 @@ class Exchange:
         """Those whose update has a request or an acknowledgement."""
 
     def send_subscription(self, peer: int, subscription: Subscription, timer: BatchTimer) -> None:
-        """A live source of digests need not acknowledge it. A poll follows if that source stays silent."""
+        """Only a large batch is worth an acknowledgement of each. Otherwise a poll follows a silence."""
         record = self.peers[peer]
         record.subscribed_at_seconds = timer.started_at_seconds
         self._queue_urgent_update(peer)
@@ -135,8 +138,8 @@ class Exchange:
         if subscription.needs_payload:
             record.upload_since_seconds = self.services.clock.get_seconds()
         if record.heard_at_seconds < timer.started_at_seconds:
-            is_known = record.heard_at_seconds > timer.started_at_seconds - PROBE_INTERVAL_SECONDS
-            outbox.needs_reply |= subscription.needs_payload or not is_known
+            is_sole_source = subscription.needs_payload and subscription.key.kind not in SHARE_KINDS
+            outbox.needs_reply |= timer.is_large or is_sole_source
 
     def send_digest(self, peer: int, digest: ValueDigest) -> None:
         outbox = self._get_outbox(peer)

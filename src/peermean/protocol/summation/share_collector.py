@@ -108,6 +108,10 @@ class ShareCollector(Receiver):
             self._is_pushed = False  # The frames may have preceded this member's start.
             self.repeat_subscriptions()
 
+    def list_awaited_peers(self) -> Iterable[int]:
+        """A holder's failure matters only if it is a source that another could replace."""
+        return self._list_awaited_sources() if len(self._sources) < len(self._holders) else ()
+
     def subscribe_to_all(self) -> None:
         if len(self._sources) < len(self._holders):
             self._exchange.services.counters["summation_share_hedges"] += 1
