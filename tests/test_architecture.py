@@ -1,7 +1,6 @@
 """The imports of the source follow the tables of docs/contributing.md. Each check is also shown to fail."""
 
 import ast
-import importlib
 import re
 import sys
 import tomllib
@@ -16,11 +15,9 @@ import pytest
 REPOSITORY = Path(__file__).parent.parent
 SOURCE = REPOSITORY / "src"
 PACKAGES = sorted(".".join(path.parent.relative_to(SOURCE).parts) for path in SOURCE.glob("**/__init__.py"))
-PHASES = [package for package in PACKAGES if package.startswith("peermean.protocol.phases.")]
 TABLE_HEADINGS = {
     "peermean": "Packages",
     "peermean.protocol": "Protocol layers",
-    "peermean.protocol.phases": "Phases",
 }
 PURE_STANDARD_MODULES = {
     *(
@@ -83,12 +80,10 @@ def build_import_graph(imports, package):
 
 
 def read_layers(package):
-    """Map each name in the table of `package` to its row. Phases are listed in the opposite order."""
+    """Map each name in the table of `package` to its row."""
     document = (REPOSITORY / "docs/contributing.md").read_text()
     section = document.split(f"## {TABLE_HEADINGS[package]}\n")[1].split("\n## ")[0]
     cells = re.findall(r"^\| (`.*?) \|", section, re.M)
-    if package.endswith("phases"):
-        cells.reverse()
     return {name: row for row, cell in enumerate(cells) for name in re.findall(r"\w+", cell)}
 
 
@@ -129,12 +124,6 @@ def find_client_dependencies(imports):
     return dependencies
 
 
-def find_missing_phase_parts(phase):
-    missing = [] if importlib.util.find_spec(f"{phase}.phase") else ["phase"]
-    messages = importlib.util.find_spec(f"{phase}.messages") and importlib.import_module(f"{phase}.messages")
-    return missing if getattr(messages, "MESSAGE_TYPES", None) else [*missing, "MESSAGE_TYPES"]
-
-
 @pytest.mark.parametrize("package", TABLE_HEADINGS)
 def test_imports_follow_the_table(imports, package):
     assert find_upward_imports(imports, package) == []
@@ -145,8 +134,7 @@ def test_imports_follow_the_table(imports, package):
     [
         ("peermean", "crypto", "protocol"),
         ("peermean.protocol", "core", "liveness"),
-        ("peermean.protocol", "phases", "engine"),
-        ("peermean.protocol.phases", "prices", "certification"),
+        ("peermean.protocol", "instance", "engine"),
     ],
 )
 @pytest.mark.parametrize(
@@ -176,7 +164,7 @@ def test_protocol_and_frozen_import_no_socket_clock_or_disk(imports):
     "name",
     ["socket", "time", "os.path", "asyncio", "secrets", "peermean.network.transport", "peermean.storage"],
 )
-@pytest.mark.parametrize("module", ["peermean.protocol.phases.prices.phase", "peermean.frozen.results"])
+@pytest.mark.parametrize("module", ["peermean.protocol.instance.price_agreement", "peermean.frozen.results"])
 def test_impure_import_is_found(module, name):
     assert find_impure_imports(parse_imports(module, f"import {name}")) == [(module, name)]
 
@@ -208,15 +196,6 @@ def test_storage_does_not_import_the_protocol(imports):
 def test_indirect_import_of_the_node_is_found(imports):
     planted = parse_imports("peermean.api.config", "from peermean import node")
     assert "node" in find_client_dependencies(imports + planted)
-
-
-@pytest.mark.parametrize("phase", PHASES)
-def test_phase_has_an_entry_point_and_messages(phase):
-    assert find_missing_phase_parts(phase) == []
-
-
-def test_package_without_phase_parts_is_found():
-    assert find_missing_phase_parts("peermean.protocol.core") == ["phase", "MESSAGE_TYPES"]
 
 
 def test_every_imported_library_is_a_declared_dependency(imports):

@@ -28,8 +28,8 @@ from peermean.protocol.consensus.messages import Phase
 from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.quorum import QuorumCertificate, encode_bitmap
 from peermean.protocol.core.slots import MANIFEST_ROLE, compute_consensus_id
+from peermean.protocol.instance.certificate import ResultCertificate, compute_result_statement
 from peermean.protocol.instance.results import SessionOpening, SessionProgress
-from peermean.protocol.phases.certification.messages import ResultCertificate, compute_result_statement
 from peermean.protocol.sessions.announcement import sign_announcement, sign_close
 from peermean.protocol.sessions.history import HistoryRecord, HistoryStore
 from peermean.protocol.sessions.migration import LOCKS_MIGRATED_KEY

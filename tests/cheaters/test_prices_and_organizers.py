@@ -10,8 +10,8 @@ from peermean.crypto.hashing import compute_digest
 from peermean.protocol.core.frames import Direct, encode
 from peermean.protocol.core.slots import MANIFEST_ROLE, compute_consensus_id
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.phases.certification.messages import ResultAnnouncement
-from peermean.protocol.phases.prices.phase import PRICES_ROLE, WITHHELD_PRICES, PriceAgreement
+from peermean.protocol.instance.certificate import ResultAnnouncement
+from peermean.protocol.instance.price_agreement import PRICES_ROLE, WITHHELD_PRICES, PriceAgreement
 from peermean.statistics.layout import Layout
 from peermean.testing.cheater_trial import Trial
 from peermean.testing.cheaters import ATTACK_COUNTER, trials

@@ -28,8 +28,8 @@ from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS
 from peermean.protocol.delivery import gossip
 from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_HOPS, MAX_RELAYED_BYTES, Relay
+from peermean.protocol.instance.certificate import ResultAnnouncement, ResultCertificate
 from peermean.protocol.liveness.failure_detector import PeerState
-from peermean.protocol.phases.certification.messages import ResultAnnouncement, ResultCertificate
 from peermean.testing.simulator import create_members
 
 MEMBER_COUNT = 200

@@ -11,7 +11,7 @@ from peermean.cli.results import VerificationError, verify_result
 from peermean.membership.roster import save_roster
 from peermean.protocol.core.frames import Finished, OutcomeReply, encode
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.phases.certification.messages import compute_result_statement
+from peermean.protocol.instance.certificate import compute_result_statement
 from peermean.protocol.sessions.announcement import sign_announcement
 from peermean.protocol.sessions.outcome import decode_outcome, render_result, verify_outcome
 from peermean.testing.cheaters.corrupt_frames import corrupt_value

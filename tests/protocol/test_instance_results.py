@@ -7,7 +7,7 @@ from peermean.protocol.chain.chain import NumberedDecision
 from peermean.protocol.chain.values import Agenda
 from peermean.protocol.consensus.messages import Phase
 from peermean.protocol.core.frames import Finished, OutcomeReply, encode
-from peermean.protocol.phases.certification.messages import (
+from peermean.protocol.instance.certificate import (
     ResultAnnouncement,
     ResultCertificate,
     compute_result_statement,

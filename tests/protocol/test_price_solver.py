@@ -16,7 +16,7 @@ from peermean.node.workers.uploads import run_worker
 from peermean.protocol.consensus.messages import Proposal
 from peermean.protocol.core.frames import Gossip
 from peermean.protocol.instance.endpoint import decode_message
-from peermean.protocol.phases.prices.phase import FIRST_WITHHOLDING_VIEW, PRICES_ROLE, WITHHELD_PRICES
+from peermean.protocol.instance.price_agreement import FIRST_WITHHOLDING_VIEW, PRICES_ROLE, WITHHELD_PRICES
 from peermean.statistics.pricing import solver
 from peermean.statistics.spec import decode_spec
 from peermean.testing.freight import generate_market

@@ -13,8 +13,8 @@ from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain.refusals import HALF_OPENED_REASON
 from peermean.protocol.core.frames import Close, Finished, MissingOutcome, OutcomeQuery, OutcomeReply, encode
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.instance.certificate import ResultCertificate, compute_result_statement
 from peermean.protocol.instance.context import get_scratch_prefix
-from peermean.protocol.phases.certification.messages import ResultCertificate, compute_result_statement
 from peermean.protocol.sessions.announcement import compute_denial_statement, sign_announcement, sign_close
 from peermean.statistics.spec import encode_spec
 from peermean.testing.scenario import FreightSession

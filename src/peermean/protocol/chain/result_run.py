@@ -7,13 +7,13 @@ from msgspec.structs import replace
 from peermean.crypto.hashing import compute_digest
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_consensus_id
+from peermean.protocol.instance.certificate import ResultCertificate
+from peermean.protocol.instance.certification import Certification
 from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.instance.endpoint import Endpoint
+from peermean.protocol.instance.price_agreement import PRICES_ROLE, PriceAgreement
 from peermean.protocol.instance.results import SessionProgress
 from peermean.protocol.instance.session_part import SessionPart
-from peermean.protocol.phases.certification.messages import ResultCertificate
-from peermean.protocol.phases.certification.phase import Certification
-from peermean.protocol.phases.prices.phase import PRICES_ROLE, PriceAgreement
 from peermean.protocol.services import Services
 from peermean.statistics.layout import Layout
 

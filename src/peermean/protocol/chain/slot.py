@@ -24,11 +24,11 @@ from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.quorum import decode_bitmap, encode_bitmap, get_leader
 from peermean.protocol.core.slots import compute_consensus_id
 from peermean.protocol.core.timeouts import JOINT_RESULT_ROUND_TRIPS
+from peermean.protocol.instance.certification import RESULT_ROLE
 from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.instance.results import SessionOpening, SessionProgress
 from peermean.protocol.instance.router import FrameRouter
-from peermean.protocol.phases.certification.phase import RESULT_ROLE
 from peermean.protocol.services import Services
 from peermean.protocol.status import Observation
 from peermean.statistics.plan import PassTotals

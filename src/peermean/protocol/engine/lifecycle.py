@@ -27,10 +27,10 @@ from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.delivery.uploader import Uploader
 from peermean.protocol.engine.history_scheduler import HistoryScheduler
 from peermean.protocol.engine.repair import StoreRepair
+from peermean.protocol.instance.certificate import ResultCertificate
 from peermean.protocol.instance.results import SessionProgress
 from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.session_part import SessionPart
-from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.announcement import Announcement, sign_close, verify_close
 from peermean.protocol.sessions.backfill import MIN_SKIPPED_COUNT, Backfill

@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 
 from peermean.decoding import decode_peer_data
+from peermean.protocol.consensus import messages as consensus_messages
 from peermean.protocol.core.frames import (
     Direct,
     Gossip,
@@ -20,15 +21,10 @@ from peermean.protocol.core.frames import (
 )
 from peermean.protocol.core.step import Message, Step
 from peermean.protocol.delivery.compression import CompressedMessage
+from peermean.protocol.instance.certificate import ResultAnnouncement
 from peermean.protocol.instance.context import InstanceContext
-from peermean.protocol.phases.certification import messages as certification_messages
-from peermean.protocol.phases.prices import messages as prices_messages
 
-MESSAGE_TYPES: tuple[type[Message], ...] = (
-    *prices_messages.MESSAGE_TYPES,
-    *certification_messages.MESSAGE_TYPES,
-)
-"""A slot sends the same messages of consensus as the price agreement."""
+MESSAGE_TYPES: tuple[type[Message], ...] = (*consensus_messages.MESSAGE_TYPES, ResultAnnouncement)
 MAX_RESENDS_PER_PEER = 16
 
 _MESSAGE_FRAMES = (Direct, Relayed)

@@ -22,9 +22,9 @@ from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.quorum import decode_bitmap, encode_bitmap
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.instance.certificate import ResultCertificate
 from peermean.protocol.instance.results import NO_INPUT_REASON, SessionOpening, SessionProgress
 from peermean.protocol.instance.session_part import SessionPart
-from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.sessions.announcement import Announcement, verify_announcement
 from peermean.protocol.sessions.history import (
     HistoryRank,

@@ -7,8 +7,8 @@ from peermean.frozen.histories import add_version2_prices, is_version2_history
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import Host
+from peermean.protocol.instance.certificate import ResultCertificate
 from peermean.protocol.instance.results import SessionProgress
-from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.sessions.history import HistoryRecord, HistoryStore
 from peermean.protocol.sessions.outcome import Outcome, VerifiedOutcome
 from peermean.protocol.sessions.registry import Registry, SessionRecord

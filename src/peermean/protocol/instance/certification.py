@@ -15,7 +15,7 @@ from peermean.protocol.core.quorum import QuorumCertificate, get_leader, send_vo
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS
 from peermean.protocol.delivery.collector import VoteCollector
-from peermean.protocol.phases.certification.messages import (
+from peermean.protocol.instance.certificate import (
     ResultAnnouncement,
     ResultCertificate,
     compute_result_statement,

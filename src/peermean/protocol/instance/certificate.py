@@ -26,6 +26,3 @@ class ResultAnnouncement(Message, tag=101, frozen=True):
 
 def compute_result_statement(roster: Roster, consensus_id: bytes, digests: tuple[bytes, ...]) -> bytes:
     return compute_digest("instance result", roster.roster_id, consensus_id, digests)
-
-
-MESSAGE_TYPES: tuple[type[Message], ...] = (ResultAnnouncement,)

@@ -1,1 +1,0 @@
-"""Agreement on a solver's price vector."""
