@@ -8,8 +8,8 @@ from peermean.api.documents import SessionListQuery
 from peermean.errors import NotFoundError, UnavailableError
 from peermean.membership.identity import Identity
 from peermean.node.owner.sessions import SessionService
-from peermean.node.runtime.engine_selection import load_engine_class
 from peermean.node.runtime.engines import EngineGroup
+from peermean.protocol.engine.engine import Engine
 from peermean.storage.database import Database
 from peermean.storage.store import Store
 
@@ -18,7 +18,7 @@ SESSION_ID = "00" * 32
 
 async def check_answers_around_startup(directory):
     store = Store(Database(directory), on_corruption=pytest.fail)
-    engines = EngineGroup(Identity.generate("member"), None, store, load_engine_class())
+    engines = EngineGroup(Identity.generate("member"), None, store, Engine)
     sessions = SessionService(engines, store)
     with pytest.raises(UnavailableError, match="starting"):
         await sessions.get_session_page(SessionListQuery())

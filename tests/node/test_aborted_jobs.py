@@ -10,10 +10,10 @@ import pytest
 from peermean.errors import ConflictError, UnavailableError
 from peermean.node.automation.runner import Automation
 from peermean.node.runtime import guarded_tasks
-from peermean.node.runtime.engine_selection import load_engine_class
 from peermean.node.runtime.engines import EngineGroup
 from peermean.node.runtime.guarded_tasks import run_guarded, run_with_retries
 from peermean.protocol.core.job_guard import MAX_ABORT_COUNT, AbortHistory
+from peermean.protocol.engine.engine import Engine
 from peermean.storage.database import Database
 from peermean.storage.store_format import StorageError
 from peermean.testing.simulator import create_members
@@ -25,7 +25,7 @@ async def open_engines(directory):
     async with open_store(directory) as store:
         store.write("key", b"committed")
         await create_durable_future(store)
-        engines = EngineGroup(create_members(9, 8, 0)[0][0], None, store, load_engine_class())
+        engines = EngineGroup(create_members(9, 8, 0)[0][0], None, store, Engine)
         engines.transport.send_frames = mock.Mock()
         yield store, engines
         await engines.close()

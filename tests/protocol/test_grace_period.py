@@ -89,7 +89,7 @@ def test_false_reports_delay_a_session_by_its_grace_period_at_most(grace_seconds
     simulation = Simulation(MEMBER_COUNT, seed=1)
     session = FreightSession(simulation, grace_seconds=grace_seconds)
     cheater = simulation.nodes[MEMBER].engine.chain.pending_requests
-    report = PendingRequestReport(frozenset([bytes.fromhex(session.id)]))
+    report = PendingRequestReport((bytes.fromhex(session.id),))
     cheater.handle_round = lambda: cheater.services.multicast_frame(EVERYONE, report)
     simulation.run_for(2)
     counted, seconds = run_session(session, EVERYONE)

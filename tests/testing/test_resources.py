@@ -4,7 +4,7 @@ from functools import partial
 
 import pytest
 
-from peermean.node.runtime.engine_selection import load_engine_class
+from peermean.protocol.engine.engine import Engine
 from peermean.testing.resources import CostModel, Machine, Resources, Uplink
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
@@ -77,7 +77,7 @@ def test_session_takes_longer_on_slow_uplinks():
 def test_outbound_only_members_are_counted_without_a_link_between_them():
     senders, lost_peers = set(), set()
 
-    class RecordingEngine(load_engine_class()):
+    class RecordingEngine(Engine):
         def receive_frames(self, peer, encoded_frames):
             senders.add(peer)
             super().receive_frames(peer, encoded_frames)

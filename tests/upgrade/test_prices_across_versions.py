@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster, load_roster
-from peermean.node.runtime.engine_selection import load_engine_class
 from peermean.node.runtime.engines import EngineGroup
+from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.session_part import create_plan
 from peermean.protocol.sessions.outcome import compute_result, verify_outcome
 from peermean.statistics.spec import decode_encoded_spec
@@ -21,7 +21,7 @@ from tests.upgrade.generate_version2_outcomes import ARCHIVE_PATH
 async def read_proposed_history(directory, rosters, outcome):
     identity = Identity.generate(rosters[0].members[0].name)
     async with open_store(directory) as store:
-        engines = EngineGroup(identity, None, store, load_engine_class())
+        engines = EngineGroup(identity, None, store, Engine)
         engines._find_identity = lambda _: identity  # The fixture has no secret keys.
         await engines.install_rosters(rosters)
         first, last = (engines.versions[index].engine.lifecycle for index in (0, -1))

@@ -12,7 +12,6 @@ FINAL_STATUSES = ("done", "refused")
 PHASES = (
     "submission",
     "queued",
-    "contribution",
     "agreement",
     "mixing",
     "prices",
@@ -56,7 +55,7 @@ class SessionStatus(msgspec.Struct, frozen=True):
     input_state: Annotated[InputStatus, msgspec.Meta(description=_INPUT_STATE_HELP)] | msgspec.UnsetType = (
         msgspec.UNSET
     )
-    """Only an engine that shares an input at its submission sets it."""
+    """It is unset in a result that was fetched from before the member joined."""
     early_submitter: str | None = None
     """The member whose input fixed the history while an earlier session of the topic had no result."""
 

@@ -16,7 +16,6 @@ from functools import lru_cache, partial
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Policy, Roster, create_local_roster
 from peermean.network.limits import TransportLimits
-from peermean.node.runtime.engine_selection import load_engine_class
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.sessions.outcome import compute_result
 from peermean.statistics.results import SessionResult
@@ -76,7 +75,7 @@ class Simulation:
         resources: Resources = UNLIMITED_RESOURCES,
         engine_class: type[Engine] | None = None,
     ) -> None:
-        self.engine_class = engine_class or load_engine_class()
+        self.engine_class = engine_class or Engine
         self.resources = resources
         self.random = random.Random(seed)
         self.now_seconds = 0.0

@@ -1,4 +1,4 @@
-"""The engine class of honest nodes, on node processes and in the simulator."""
+"""The engine class of honest nodes."""
 
 import os
 import pkgutil
@@ -6,7 +6,7 @@ import pkgutil
 from peermean.protocol.engine.engine import Engine
 
 ENGINE_VARIABLE = "PEERMEAN_TEST_ENGINE"
-"""Names another class, so that tests and benchmarks can compare designs."""
+"""Names a subclass of `Engine`, with which a benchmark traces or alters local nodes."""
 DEFAULT_ENGINE = "peermean.protocol.engine.engine:Engine"
 
 

@@ -127,7 +127,7 @@ class PeerRequests:
 async def download_outcome(
     send_request: Callable[[Request], Awaitable[bytes | None]], session_id: str
 ) -> bytes:
-    """An outcome can exceed a frame, and in one piece it would delay the sender's dealings."""
+    """An outcome can exceed a frame, and in one piece it would delay the sender's other frames."""
     parts = []
     for offset in range(0, MAX_REPLY_BYTES, RESULT_PART_BYTES):
         parts.append(await send_request(ResultRequest(session_id, offset)) or b"")

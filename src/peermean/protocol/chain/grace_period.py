@@ -19,7 +19,7 @@ from peermean.protocol.sessions.registry import Registry
 
 
 class PendingRequestReport(BaseFrame, tag=161, frozen=True):
-    session_ids: frozenset[bytes]
+    session_ids: tuple[bytes, ...]
     """It replaces the sender's earlier report."""
 
 
@@ -61,7 +61,7 @@ class PendingRequestReports(Component):
         if is_due or session_ids != self._sent_ids:
             self._sent_ids, self._sent_at_seconds = session_ids, now_seconds
             holders = self._assignment.get_home_shard(self.services.own_index).share_indexes
-            self.services.multicast_frame(holders, PendingRequestReport(session_ids))
+            self.services.multicast_frame(holders, PendingRequestReport(tuple(sorted(session_ids))))
 
     def handle_round(self) -> None:
         self.send_report()
@@ -79,7 +79,7 @@ class PendingRequestReports(Component):
                 f"a report of pending requests has {len(report.session_ids)} sessions"
             )
         _, earlier_ids = self._reports.pop(member, (0.0, frozenset()))
-        if session_ids := report.session_ids.intersection(self._registry.unfinished):
+        if session_ids := frozenset(report.session_ids).intersection(self._registry.unfinished):
             self._reports[member] = self.services.host.get_monotonic_seconds(), session_ids
         if not earlier_ids <= session_ids:
             self._on_change()

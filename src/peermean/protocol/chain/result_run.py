@@ -6,16 +6,15 @@ from msgspec.structs import replace
 
 from peermean.crypto.hashing import compute_digest
 from peermean.protocol.consensus.decision import Decision
-from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_consensus_id
+from peermean.protocol.core.slots import compute_consensus_id
 from peermean.protocol.instance.certificate import ResultCertificate
 from peermean.protocol.instance.certification import Certification
 from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.instance.endpoint import Endpoint
-from peermean.protocol.instance.price_agreement import PRICES_ROLE, PriceAgreement
+from peermean.protocol.instance.price_agreement import PriceAgreement
 from peermean.protocol.instance.results import SessionProgress
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.services import Services
-from peermean.statistics.layout import Layout
 
 ResultCallback = Callable[[SessionProgress, SessionPart | None, ResultCertificate], None]
 """Stores a session's outcome. A refused session has no part."""
@@ -59,16 +58,6 @@ class ResultRun(Endpoint):
                 self._on_result(progress, part, certificate)
 
 
-class SessionPriceAgreement(PriceAgreement):
-    """Votes name the slot and the role. With one role, a session's decision would hold for the others."""
-
-    def __init__(
-        self, context: InstanceContext, layout: Layout, on_decision: Callable[[Decision], None]
-    ) -> None:
-        self.role = f"{PRICES_ROLE} {context.instance_id[CONSENSUS_ID_SIZE:].hex()}"
-        super().__init__(context, layout, on_decision)
-
-
 class PricedResultRun(ResultRun):
     """The run of one session with linked prices. No other run may have that session."""
 
@@ -81,7 +70,7 @@ class PricedResultRun(ResultRun):
         part: SessionPart,
     ) -> None:
         super().__init__(services, slot_number, first_collector, on_result, [part.progress.session_id])
-        self.price_agreement = SessionPriceAgreement(self.context, part.layout, self._handle_prices)
+        self.price_agreement = PriceAgreement(self.context, part.layout, self._handle_prices)
         self._part = part
         self._add_steps(*self.price_agreement.consensus.steps)
 

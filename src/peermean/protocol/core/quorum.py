@@ -16,7 +16,7 @@ from peermean.protocol.core.step import Context, Message, ProtocolViolationError
 
 MemberMask = NDArray[np.bool_]
 
-RECEIPT_THRESHOLD = 2 * FAULT_BOUND + 1
+HONEST_MAJORITY_COUNT = 2 * FAULT_BOUND + 1
 """Among this many neighbors of one member, the honest ones are a majority."""
 LISTED_NAME_COUNT = 5
 

@@ -1,4 +1,4 @@
-"""The contract between a session and the state machines of its steps."""
+"""The contract between a slot or a result run and the state machines of its steps."""
 
 from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any, Protocol
@@ -39,7 +39,7 @@ class Context(Protocol):
     consensus_id: bytes
     """Names the slot. `instance_id` adds a result run's sessions, and is the same for the slot itself."""
     rotation_seed: bytes
-    """Public randomness that the organizer cannot choose. It selects coordinators and committees."""
+    """Public randomness that no member can choose. It selects coordinators and collectors."""
 
     def send(self, peer: int, message: Message) -> None:
         """Deliver `message` to any member, this one included, and resend it after a link loss."""
@@ -88,7 +88,7 @@ class Context(Protocol):
         """Like `call_later`, in units of `get_round_trip_seconds`, whose changes it follows."""
 
     def call_soon(self, callback: Callback) -> None:
-        """Call `callback` as a separate job, after the messages already queued for this session."""
+        """Call `callback` as a separate job, after the messages already queued for this slot."""
 
     def call_when_solved(self, solve: Callable[[], bytes], callback: Callable[[bytes], None]) -> None:
         """See `Host.call_when_solved`."""
@@ -120,7 +120,7 @@ class Context(Protocol):
 
 
 class Step:
-    """Base class of the state machines that make up a session."""
+    """Base class of the state machines that make up a slot or a result run."""
 
     def __init__(self, context: Context) -> None:
         self.context = context

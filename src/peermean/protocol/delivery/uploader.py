@@ -27,7 +27,7 @@ from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
 from peermean.protocol.liveness.clock import Clock
 
 MIN_CHUNK_BYTES = 2**14
-"""The size of a chunk while a slot may be dealing. A reply of at most this size is sent whole."""
+"""The size of a chunk while a slot is being decided. A reply of at most this size is sent whole."""
 INITIAL_CHUNK_BYTES, MAX_CHUNK_BYTES = 2**16, 2**20
 MAX_DELAY_RATIO = 1.25
 """Chunks double while their acknowledgements take at most this multiple of the channel's shortest."""
@@ -85,12 +85,12 @@ class _Channel:
 
 class Uploader:
     def __init__(
-        self, host: Host, clock: Clock, neighbors: tuple[int, ...], is_dealing: Callable[[], bool]
+        self, host: Host, clock: Clock, neighbors: tuple[int, ...], is_slot_active: Callable[[], bool]
     ) -> None:
         self._host = host
         self._clock = clock
         self._neighbors = neighbors
-        self._is_dealing = is_dealing
+        self._is_slot_active = is_slot_active
         self._channels: dict[ChannelKey, _Channel] = {}
         self._refill_times: defaultdict[int, float] = defaultdict(float)
         """Per peer, the monotonic time at which its quota is whole again."""
@@ -189,7 +189,9 @@ class Uploader:
     def _send_chunk(self, peer: int, upload: _Upload) -> None:
         offset = upload.sent_size
         channel = self._channels[get_channel_key(peer, upload.request)]
-        chunk = upload.data[offset : offset + (MIN_CHUNK_BYTES if self._is_dealing() else channel.chunk_size)]
+        chunk = upload.data[
+            offset : offset + (MIN_CHUNK_BYTES if self._is_slot_active() else channel.chunk_size)
+        ]
         upload.chunk_size = len(chunk)
         upload.sent_size, upload.sent_at_seconds = offset + len(chunk), self._clock.get_seconds()
         self._host.send_frame(peer, encode(ReplyChunk(upload.request, len(upload.data), offset, chunk)))

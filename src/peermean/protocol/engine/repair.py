@@ -6,7 +6,7 @@ them. A timeout discards nothing.
 
 | Lost key      | Consequence                                                                         |
 |---------------|-------------------------------------------------------------------------------------|
-| `scratch/`    | It may be a vote or a dealing, so the member abstains in the slots it has joined    |
+| `scratch/`    | It may be a vote, so the member abstains in the slots it has joined                 |
 | `outcome/`    | It is fetched from the neighbors and verified                                       |
 | `submission/` | The session has no input, and says why. Its locks stay                              |
 | `liars`       | Only release 0.2.0 reads it                                                         |

@@ -1,4 +1,4 @@
-"""The certificate of an instance's results. It is part of the outcome format."""
+"""The certificate of a result run. It is part of the outcome format."""
 
 from peermean.crypto.hashing import compute_digest
 from peermean.membership.roster import Roster

@@ -3,7 +3,7 @@
 The manifest determines the results, so honest members sign the same digests and collectors need no agreement.
 A member votes to two collectors at once, and to one more after each timeout.
 
-A slot certifies its refusals and its instance's results separately, under one consensus ID. A peer can replay
+A slot certifies its refusals and its opened sums separately, under one consensus ID. A peer can replay
 either certificate to the other step, so only the one with this member's digests ends the step.
 """
 

@@ -1,4 +1,4 @@
-"""The `Context` that a slot or an instance gives to its steps, on top of the services of its engine."""
+"""The `Context` that a slot or a result run gives to its steps, on top of the services of its engine."""
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable

@@ -16,6 +16,7 @@ from peermean.crypto.field import FieldVector
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.consensus.replica import Consensus
 from peermean.protocol.consensus.subject import Subject
+from peermean.protocol.core.slots import CONSENSUS_ID_SIZE
 from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
 from peermean.statistics.layout import Layout
 from peermean.statistics.spec import BooleanArray
@@ -27,9 +28,9 @@ FIRST_WITHHOLDING_VIEW = 8
 
 
 class PriceAgreement(Subject[bytes]):
-    role = PRICES_ROLE
-
     def __init__(self, context: Context, layout: Layout, on_decision: Callable[[Decision], None]) -> None:
+        # Votes name the slot and the role. With one role, a session's decision would hold for the others.
+        self.role = f"{PRICES_ROLE} {context.instance_id[CONSENSUS_ID_SIZE:].hex()}"
         self.consensus = Consensus(context, self, lambda decision, _: on_decision(decision))
         self._layout = layout
         self._totals: tuple[FieldVector, BooleanArray]

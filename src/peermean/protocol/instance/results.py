@@ -23,7 +23,7 @@ class SessionOpening(msgspec.Struct, array_like=True, frozen=True):
     opened_groups: bytes
     prices: bytes
     session_index: int
-    """Its index in the instance."""
+    """It is 0 from format 5 on. Earlier formats opened the sessions of a batch as one vector."""
 
     @property
     def input_count(self) -> int:

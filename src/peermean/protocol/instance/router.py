@@ -1,4 +1,4 @@
-"""Routes frames to the running slots and instances within a quota per peer, and requests dropped ones."""
+"""Routes frames to the running slots and result runs within a quota per peer, and requests dropped ones."""
 
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable

@@ -4,7 +4,7 @@ Each group of witnesses has its own `RollbackDetector` and counter. A vote leave
 witnessed it, and only if the disk has passed the check of *every* group. A disk that lacks a vote therefore
 fails the check of the group that witnessed it. All groups must have been checked in one epoch, or
 two running copies could each fence the other in a different group.
-Only the neighbors witness dealings and inputs.
+Only the neighbors witness inputs.
 
 **The handover** to the next roster version is witnessed like a vote, and a member casts it once, so at most
 one of its processes ever has it. In the next version, that process is the *first* once a write quorum of any
@@ -22,7 +22,7 @@ from operator import attrgetter
 
 from peermean.protocol.core.frames import WitnessAcknowledgement, WitnessAnswer, WitnessConflict
 from peermean.protocol.core.host import Host
-from peermean.protocol.core.quorum import RECEIPT_THRESHOLD
+from peermean.protocol.core.quorum import HONEST_MAJORITY_COUNT
 from peermean.protocol.core.step import Callback, ProtocolViolationError
 from peermean.protocol.core.timeouts import SUBSTITUTE_AFTER_SECONDS, WITNESS_REFRESH_SECONDS
 from peermean.protocol.liveness.epoch import Epoch
@@ -143,7 +143,7 @@ class VoteWitnesses:
             elif vote.is_witnessed and is_checked:
                 self._pending_votes.remove(vote)
                 vote.send_vote()
-            elif self._count_live_neighbors() < RECEIPT_THRESHOLD:
+            elif self._count_live_neighbors() < HONEST_MAJORITY_COUNT:
                 self._ask_substitutes(vote)
 
     def _record_handover(self) -> None:

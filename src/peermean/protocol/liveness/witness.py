@@ -14,7 +14,7 @@ from peermean.protocol.core.frames import (
     encode,
 )
 from peermean.protocol.core.host import Host
-from peermean.protocol.core.quorum import RECEIPT_THRESHOLD
+from peermean.protocol.core.quorum import HONEST_MAJORITY_COUNT
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.liveness.epoch import EPOCH_SIZE
 
@@ -40,7 +40,7 @@ class Thresholds(NamedTuple):
 def compute_thresholds(roster: Roster, group_size: int) -> Thresholds:
     """A group that is larger than a neighborhood may have all of the alliance's cheaters."""
     if group_size <= roster.policy.degree:
-        return Thresholds(RECEIPT_THRESHOLD, group_size - FAULT_BOUND)
+        return Thresholds(HONEST_MAJORITY_COUNT, group_size - FAULT_BOUND)
     total = group_size + roster.byzantine_bound + 1
     return Thresholds(total // 2, total - total // 2)
 
@@ -70,7 +70,7 @@ def _select_wide_group(roster: Roster, member: int) -> tuple[int, ...]:
     peers = set(neighbors).union(*(roster.neighbors[peer] for peer in neighbors)) - {member}
     group = tuple(sorted(peer for peer in peers if members[member].address or members[peer].address))
     is_useful = (
-        roster.member_count // 4 > len(neighbors) - RECEIPT_THRESHOLD
+        roster.member_count // 4 > len(neighbors) - HONEST_MAJORITY_COUNT
         and len(neighbors) < len(group) <= MAX_WIDE_GROUP_SIZE
         and compute_thresholds(roster, len(group)).read_count <= len(group) - roster.byzantine_bound
     )

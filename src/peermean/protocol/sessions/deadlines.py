@@ -14,7 +14,7 @@ from collections.abc import Iterable, Mapping
 
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.frames import Inventory
-from peermean.protocol.core.quorum import RECEIPT_THRESHOLD
+from peermean.protocol.core.quorum import HONEST_MAJORITY_COUNT
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 
@@ -83,7 +83,7 @@ class Deadlines:
 
     def _get_majority_count(self) -> int:
         """Absent neighbors do not count, unless so many are absent that this member may be cut off."""
-        is_connected = self._live_count >= RECEIPT_THRESHOLD
+        is_connected = self._live_count >= HONEST_MAJORITY_COUNT
         neighbor_count = self._live_count if is_connected else len(self._services.neighbors)
         return (neighbor_count + 1) // 2 + 1
 

@@ -8,16 +8,17 @@ from collections.abc import Callable
 
 import numpy as np
 
-from peermean.protocol.chain.result_run import PricedResultRun, ResultRun, SessionPriceAgreement
+from peermean.protocol.chain.result_run import PricedResultRun, ResultRun
 from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core.step import Callback
+from peermean.protocol.instance.price_agreement import PriceAgreement
 from peermean.testing.cheaters._engine import BaseCheater
 from peermean.testing.cheaters._leadership import record_slot_attack
 
 PRICE_FACTOR = 1.01
 
 
-class ForgingPriceAgreement(SessionPriceAgreement):
+class ForgingPriceAgreement(PriceAgreement):
     def forge_prices(self, prices: bytes) -> bytes:
         return bytes((PRICE_FACTOR * np.frombuffer(prices, "<f8")).data)
 
