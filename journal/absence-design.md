@@ -3,7 +3,7 @@
 **Superseded:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [shards.md](shards.md).
 
 The last section has what was built and measured. The others are the design, which a model reviewed on paper before any of it ran. Their figures are
-**simulated** on graphs, **computed**, or **estimated** from two measured kernels. `python benchmarks/absence_design.py --trials 10`
+**simulated** on graphs, **computed**, or **estimated** from two measured kernels. At commit `4766afec`, `python benchmarks/absence_design.py --trials 10`
 prints the counted shares, the shift risks and the kernel times.
 
 ## Problem
@@ -92,7 +92,7 @@ What it costs:
 
 ## Second review: keep degree 8
 
-A second model review rejects the choice above. `python -m benchmarks.absence_ring` prints the counted shares and risks of this section. They are simulated on graphs or computed, and the costs are estimates.
+A second model review rejects the choice above. At commit `4766afec`, `python -m benchmarks.absence_ring` prints the counted shares and risks of this section. They are simulated on graphs or computed, and the costs are estimates.
 
 **Degree 26 weakens privacy and misses its own target.** The 5.3e-5 counts only cheating dealers. Nine cheaters next to any vertex, honest or not, can confirm a false audit row or lane opening,
 which gives 1.3e-3. Ten signers of 26 give 9.4e-5 for that event alone. The same oversight let 3 signatures certify a lane opening at degree 8, which some neighborhood can forge in 99% of alliances; it stays at 5.

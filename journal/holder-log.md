@@ -24,7 +24,7 @@ Group commit hardly acts at 50 submissions a second: a holder gets 25 requests a
 
 ## One holder alone
 
-`python -m benchmarks.replay.logs`; medians of three. Each cell has the store, then the segment log.
+`python -m benchmarks.replay.logs` at commit `4766afec`; medians of three. Each cell has the store, then the segment log.
 
 | | 1 session | 40 together | 40 separately |
 |---|---|---|---|

@@ -13,7 +13,7 @@ A proposer needs 36 tables of up to 1,700 members and 40 sessions, and a group m
 | Digests only (computed) | 2.8 KB | 2.8 KB | A round trip whenever an entry is in flight at the freeze |
 | **Digests and four bits per row** | 6.2 KB | 37 KB | The receiver guesses the table from entries that it has; a wrong guess needs a fetch |
 
-`python -m benchmarks.replay.snapshots`: 40 full sessions, CPU of one run on a busy host, without the 36 signature checks (3.5 ms).
+`python -m benchmarks.replay.snapshots` at commit `4766afec`: 40 full sessions, CPU of one run on a busy host, without the 36 signature checks (3.5 ms).
 
 | Entries in flight per session | 167 members: merge; verification; proposal | 1,700 members |
 |---|---|---|

@@ -5,7 +5,7 @@ An entry touches 128 holders with about 390 socket writes and 180 commits. The e
 
 ## Method
 
-`python -m benchmarks.replay` runs 160 processes with two shards. 5% are stopped during the submissions and the close. The transport, batcher, store, register, signatures, MACs and key
+At commit `4766afec`, the last that has it, `python -m benchmarks.replay` runs 160 processes with two shards. 5% are stopped during the submissions and the close. The transport, batcher, store, register, signatures, MACs and key
 exchanges are real. Shares and proofs have their real sizes, and a busy loop replays their CPU time. A run fails unless the snapshots count every acknowledged entry.
 Not replayed: announcements, lane masks, the distribution of exchange keys, the encryption of offsets, repair, late receipts, the vote, the mixing and the outcome. Issuers and verifiers are chosen among the live members.
 
