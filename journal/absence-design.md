@@ -187,7 +187,7 @@ The same stall had made one session on 1,000 real nodes take 5.4 s instead of 4.
 A member that misses the offers has no masks, so its neighbors must wait, and theirs for them. Until the period ends, a neighbor that went down recently counts as up, and no excluding timeout starts.
 F + 1 notices of neighbors end the period of a member that started late. Without them it would wait for an absent neighbor until the others had excluded it.
 
-One member paused for 1 s at the close, and 5% for longer (`python -m benchmarks.absence_tolerance --members 100 --absent 0.05 --brief-pause 1 --grace 0 1 1.2 2`):
+One member paused for 1 s at the close, and 5% for longer (`python -m benchmarks.absence_tolerance --members 100 --absent 0.05 --brief-pause 1 --grace 0 1 1.2 2`, as in commit `36aaf29`):
 
 | Grace in seconds | 0 | 1 | 1.2 | 2 |
 |---|---|---|---|---|

@@ -5,7 +5,7 @@ The question was whether holders need an append-only log.
 
 **They keep the store.** A segment log saves 13 to 19% of a lone entry's CPU, but only if it also takes the register, and nothing if it takes the shares alone.
 The register must commit together with the rollback detector's counter, survive a damaged sector and be in backups, and deleted shares must be erased. The measured log
-(`benchmarks/alternatives/segment_log.py`) does none of that, so its gain is an upper bound.
+(`benchmarks/alternatives/segment_log.py` at commit `4766afec`) does none of that, so its gain is an upper bound.
 
 ## In the replay
 

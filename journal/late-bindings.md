@@ -94,7 +94,7 @@ but the batch's vector is unknown until then. Dealing per session would cost eac
 Each ring group now issues masks to the next two, and guests count toward `Q`. That doubles the mean number of masks in a retry, so it stays off otherwise, and it lowers the union bound on soundness there from 88 to 80 bits.
 A coordinator ends a first attempt once 3% of the members report too few neighbors.
 
-`python -m benchmarks.absence_tolerance --absent 0.25 0.3 0.33 --seeds 2`, 1,000 simulated members:
+`python -m benchmarks.absence_tolerance --absent 0.25 0.3 0.33 --seeds 2`, as in commit `36aaf29`, 1,000 simulated members:
 
 | Absent | 25% | 30% | 33% |
 |---|---|---|---|

@@ -60,7 +60,7 @@ So the goal is just met, for one point of tolerance at a joint start. A joint st
 
 ## Before: release 0.2.0
 
-At degree 8, the absent members paused at the close (`python -m benchmarks.absence_tolerance`).
+At degree 8, the absent members paused at the close (`python -m benchmarks.absence_tolerance`, as in commit `36aaf29`).
 
 | Members | Absent | Finished | Live members counted, mean | In the worst run | Median seconds from the close | In the worst run |
 |---|---|---|---|---|---|---|
