@@ -26,7 +26,7 @@ Early shares, the stalls in the load estimate and the changes for slow uplinks c
 | An issuer's timeout allowed for five uploads at 20 Mbit/s, and each further group of verifiers restarted it. So a call ended before its issuer was replaced, and its retry took the same one | [Fixed](#issuers) |
 | A cheater with an invalid input repeats each of its 40 requests | Counted apart |
 | A node is paused for longer than its call | Counted apart |
-| The close arrives between the certificate and the 45th answer, so the request is pending until the outcome | Counted apart. `grace_seconds` avoids it |
+| The close arrives between the certificate and the 45th answer, so the request is pending until the outcome | Counted apart. The benchmark repeats it 5 times a second, and `grace_seconds` avoids it |
 | Over 19 of the home shard's indexes are absent | The write quorum's [limit](shards.md#open). With a quarter of 64 nodes paused, every acknowledged input counted |
 | All members submit at once on machines that need more than 20 s for it | Remains: 39 of 25,600 requests for new topics on 640 nodes, and up to 158 of 1,920 on an oversubscribed host. The retries succeeded |
 
@@ -82,6 +82,7 @@ Nine simulated members with 20 Mbit/s each submit 40 new price sessions at once,
 | Batches are halved after a slow one | 84, 0 | 78, 0 | 162, 9, 0 | 222, 36, 0 |
 
 Lane masks first waited for any entry. Under a series of short ones they accumulated, and the batch then blocked a call. They now wait only for bursts and long entries.
+Starting the next batch at the previous one's read quorum left 231, 201, 114 and 33 requests after the first call, and was not kept.
 
 ## Roofline of a lone entry
 
