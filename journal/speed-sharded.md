@@ -48,7 +48,7 @@ All figures are computed. There are 6 shards, 384 holders and 256 cores, and a h
 | Hops from close to result, with floods of 4 | About 39: close 4, witnesses 2, snapshot 3, its flood 4, consensus 14, summation 7, result 5 | 1.6 s with 80 ms round trips, plus about 5 commits |
 | Cryptography and copies after the close | About 20 ms per member: 3 BLS votes, 40 closes and the snapshot certificates | 0.1 s |
 | Today's CPU after the close | 0.6 s per node at 100 nodes, about half of it as a holder. So about 0.7 s for each holder, and 0.3 s for the others | 1.8 s |
-| The busiest uplink after the close | [5 MB](summation.md#measurements) in the lane-mask shard | 2 s at 20 Mbit/s |
+| The busiest uplink after the close | [3.1 MB](summation.md#measurements) in the lane-mask shard | 1.2 s at 20 Mbit/s |
 | Entries of all members | [19 ms](entry.md#cost) per member and session, without sockets or disk | 3 s |
 | A holder's shares | 333 × 40 × 2.8 KB = 37 MB received and written | Before the close |
 
@@ -62,13 +62,13 @@ The milliseconds are per node and burst, from a profile of 24 nodes with 835 ms 
 
 1. **Nothing has run on 1,000 nodes.** Start there. A holder then builds 333 references per session twice, in `snapshot/summands.py`: about 100 ms (computed).
 2. **Closes spread over 10 s** take 19 slots and 74 ms per session after the close, against 15. Each slot costs every member three votes and their floods.
-3. **The summation,** about 300 ms: decoding 58, frames 100, and `BatchCircuit` for the lane stages 18, which the admission could build. Holders could also poll their sources during the vote.
+3. **The summation** has [its own entry](speed-summation.md).
 4. **Freeze to manifest,** 0.85 s at 100 nodes. Signers take 70 ms, and verify the same reports and lane masks for each of two proposers. Voters take 26 ms for the agenda.
 5. **The entry** costs about 130 ms and 0.9 MB per node and session at 100 nodes, and causes the peak memory. A lone session costs 890 ms, with 1.9 MB of shares and evidence.
    Cheap gains: the withdrawal scan of each submission (3%), and `BatchCircuit.join_parts` (5%).
 6. **Slow cheaters.** A coordinator costs up to 8 s, and an issuer 5 s per acknowledgement.
 7. **Idle CPU** was 290 ms per minute in the 10 s after a run, against a goal of 75. It has not been profiled, and may include archiving.
-8. **Deferred histories** take 290 ms after the results, and compete with a later slot for the cores.
+8. **Deferred histories** take [170 ms](speed-summation.md#work-around-the-outcome) after the results.
 
 ## Not examined
 
