@@ -66,9 +66,17 @@ Lost profit in percent on seeds 1 to 4, with 16 members, 10 passes and 5% absent
 - A fixed schedule of steps oscillated by 8% in the fifth pass of the two-lane example. Kesten's rule costs nothing on the main market. With empty trips at 1,500 instead of 450, it loses 13.2 after 6 passes instead of 16.4; the first pass there loses 93.
 - With 300 members and 21 per lane, caps at 7%, 10%, 15% and 20% lose 4.3, 3.9, 3.4 and 3.1. Prices are too low there, since a liar that pulls up helps.
 
+## On node processes
+
+16 members and one `max-input` cheater, with files of 1,500 of 2,000 lanes, on 12 busy cores: 10 passes took 17 s and 6.5 CPU-seconds per node, and lost 2.05% against 9.1% after the first. That cheater adds ordinary noise, so it is weaker than the benchmark's liars.
+On 3 cores a pass took 8 to 20 s, almost all of it in the simultaneous entries.
+
+- Comparing an announcement with the derived specification at every poll cost each node 4% of a core while a pass waited. Cached digests made that 1%.
+- The organizer read its clock before a turnout poll that waits 6 s for an absent member, and so needed two polls per pass.
+
 ## Not reached
 
 - **3% with liars holds only for one liar that pulls all lanes one way, among 16 members.** Two liars, or one that knows the optimum, cost 3 to 11%. A liar can send what the largest honest member sends, and caps from 5% to 20% left two liars above 5.7.
 - Constraints that link lanes are rejected. Each step would need a projection on which all nodes agree.
-- Light members cannot answer, and the dashboard shows only the first pass.
+- Light members cannot answer.
 - `PriceSearch` derives final prices at each reading. Once released, its constants need a version, like an outcome format's.

@@ -3,15 +3,19 @@
 import json
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
 
 import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from peermean.api.config import StandingSubmission, load_config, save_config
 from peermean.api.documents import SessionListQuery
 from peermean.cli.common import ExitCode
 from peermean.errors import ConflictError, InvalidInputError
+from peermean.membership.policy import Policy, SessionPolicy
 from peermean.statistics.profit.search import PriceSearch
 from peermean.statistics.spec import Objective
 from peermean.statistics.submission import Submission
@@ -180,3 +184,38 @@ def test_pass_that_differs_from_the_derived_one_is_not_answered(clients):
     clients[0].cancel_session(forged_id)
     report = clients[1].wait_for_prices(session_id, TIMEOUT_SECONDS)
     assert (report.status, len(report.passes[1].counted)) == ("done", MEMBER_COUNT)
+
+
+def test_standing_files_answer_within_the_budget_of_a_strict_policy(tmp_path, monkeypatch):
+    """The policy forbids exact sessions and a second session of a topic within an hour."""
+    sessions = SessionPolicy(exposure_budget=6, min_period_hours=1.0)
+    monkeypatch.setattr("peermean.cluster.plan.Policy", partial(Policy, sessions=sessions))
+    market = FleetMarket(MEMBER_COUNT, LANE_COUNT, 0.9, seed=4)
+
+    def add_standing_files(cluster):
+        for index, node in enumerate(cluster.nodes[:2]):
+            path, file = Path(node.config_file), tmp_path / f"{index}.csv"
+            file.write_bytes(market.create_file(index))
+            rule = StandingSubmission(topic="profit", file=file, max_repeats=(None, 6)[index])
+            save_config(replace(load_config(path), standing_submissions=(rule,)), path)
+
+    with run_cluster(tmp_path / "cluster", add_standing_files, MEMBER_COUNT) as cluster:
+        clients = [node.create_client() for node in cluster.nodes]
+        spec = market.create_spec("2027-01", Objective("profit", pass_count=7, pass_seconds=2))
+        session_id = clients[0].create_session(spec)
+        for index, client in list(enumerate(clients))[2:]:
+            client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+            client.submit_file(session_id, market.create_file(index))
+        wait_until(
+            lambda: all(client.get_session(session_id).input_state == "committed" for client in clients)
+        )
+        clients[0].close_session(session_id)
+        last_id = wait_for_pass(clients[0], session_id, 7)
+        wait_until(lambda: "exposure_budget is 6" in " ".join(clients[2].get_node().warnings))
+        assert not any(client.wait_for_announcement(last_id).has_input for client in clients)
+        clients[0].cancel_session(last_id)
+        report = clients[0].wait_for_prices(session_id, TIMEOUT_SECONDS)
+    assert (report.status, len(report.passes)) == ("stopped", 6)
+    # Without `max_repeats`, a standing rule has half of the budget.
+    assert sum(cluster.nodes[0].name in item.counted for item in report.passes) == 3
+    assert sum(cluster.nodes[1].name in item.counted for item in report.passes) > 3

@@ -172,7 +172,7 @@ def extract_figures(result: SessionResult, spec: SessionSpec) -> ResultFigures:
 
 
 def _list_requested_statistics(spec: SessionSpec) -> list[str]:
-    statistics = ["price"] if spec.objective is not None else []
+    statistics = ["price"] if spec.objective is not None and not spec.needs_fleet else []
     for name in spec.statistics:
         statistics += ["first_quartile", "third_quartile"] if name == "quartiles" else [name]
     return statistics

@@ -2,12 +2,14 @@
 
 import asyncio
 from dataclasses import dataclass, replace
+from functools import lru_cache
 from typing import Self
 
 import numpy as np
 
 from peermean.api.documents import SessionInfo
 from peermean.api.passes import PassSummary, PricedLane, PriceReport
+from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError
 from peermean.node.owner.sessions import SessionService
 from peermean.protocol.chain.refusals import CANCELLATION_REASON
@@ -19,7 +21,7 @@ from peermean.storage.session_table import SessionFilter
 
 MAX_ATTEMPT_COUNT = 3
 """A pass that is refused has opened nothing, and is announced again."""
-_CACHE_SIZE = 64
+_CACHE_SIZE, _IDENTITY_CACHE_SIZE = 64, 1024
 
 
 @dataclass(frozen=True)
@@ -30,6 +32,7 @@ class Progress:
     first_lanes: list[LaneResult]
     passes: tuple[PassSummary, ...]
     next_spec: SessionSpec
+    next_digest: bytes
     current: SessionInfo | None = None
     stop_reason: str | None = None
     refused_ids: frozenset[str] = frozenset()
@@ -37,7 +40,7 @@ class Progress:
     @classmethod
     def from_first_pass(cls, spec: SessionSpec, result: SessionResult) -> Self:
         search, summary = PriceSearch.from_first_pass(spec, result), PassSummary(1, result.id, result.counted)
-        return cls(search, result.lanes, (summary,), search.create_pass_spec())
+        return cls(search, result.lanes, (summary,), *_derive_next_pass(search))
 
     @property
     def is_final(self) -> bool:
@@ -49,8 +52,10 @@ class Progress:
         summary = PassSummary(
             len(search.iterates), result.id, result.counted, float(np.median(steps)), float(steps.max())
         )
-        passes, next_spec = (*self.passes, summary), search.create_pass_spec()
-        return replace(self, search=search, passes=passes, next_spec=next_spec, current=None)
+        passes = (*self.passes, summary)
+        return type(self)(
+            search, self.first_lanes, passes, *_derive_next_pass(search), refused_ids=self.refused_ids
+        )
 
     def build_report(self) -> PriceReport:
         return PriceReport(
@@ -77,6 +82,7 @@ class ProgressReader:
     def __init__(self, sessions: SessionService) -> None:
         self._sessions = sessions
         self._cache: dict[str, Progress] = {}
+        self._compute_identity = lru_cache(_IDENTITY_CACHE_SIZE)(self._read_identity)
 
     async def read_report(self, session_id: str) -> PriceReport:
         if progress := await self.read_progress(session_id):
@@ -117,12 +123,10 @@ class ProgressReader:
     def _find_attempt(self, organizer: str, progress: Progress) -> Progress:
         """Set `current` to the organizer's first session with exactly `next_spec` that is not refused."""
         progress, spec = replace(progress, current=None), progress.next_spec
-        refused_count, encoded_spec = 0, encode_spec(spec)
+        refused_count, expected = 0, (organizer, progress.next_digest)
         query = SessionFilter(normalized_name=normalize_session_name(spec.topic, spec.period))
         for session_id in (row.id.hex() for row in self._sessions.find_rows(query)):
-            if self._sessions.get_organizer(session_id) != organizer:
-                continue
-            if encode_spec(self._sessions.get_spec(session_id)) != encoded_spec:
+            if self._compute_identity(session_id) != expected:
                 continue
             session = self._sessions.get_session(session_id)
             if session.status != "refused":
@@ -132,6 +136,19 @@ class ProgressReader:
             if session.reason == CANCELLATION_REASON or refused_count == MAX_ATTEMPT_COUNT:
                 return replace(progress, stop_reason=f"{spec.topic} was refused: {session.reason}")
         return progress
+
+    def _read_identity(self, session_id: str) -> tuple[str, bytes]:
+        """Return the session's organizer, and the digest of its specification."""
+        return self._sessions.get_organizer(session_id), _hash_spec(self._sessions.get_spec(session_id))
+
+
+def _derive_next_pass(search: PriceSearch) -> tuple[SessionSpec, bytes]:
+    spec = search.create_pass_spec()
+    return spec, _hash_spec(spec)
+
+
+def _hash_spec(spec: SessionSpec) -> bytes:
+    return compute_digest("later pass", encode_spec(spec))
 
 
 def _list_figures(values: FloatArray) -> list[float | None]:

@@ -4,7 +4,12 @@ import { createElement, formatIdentifier } from "./dom.js";
 import { registerControl } from "./guidance.js";
 
 const STATISTICS = ["mean", "weighted_mean", "trimmed_mean", "median", "quartiles"];
-const OBJECTIVES = { none: "None", quadratic: "From costs and volumes", curve: "From cost curves" };
+const OBJECTIVES = {
+  none: "None",
+  quadratic: "From costs and volumes",
+  curve: "From cost curves",
+  profit: "For the highest summed profit",
+};
 const OBJECTIVE_PARAMETERS = { quadratic: "below_cost_penalty", curve: "max_slope" };
 const MODES = { protected: "Protected", exact: "Exact" };
 const DECIMAL_INPUT = { type: "number", step: "any" };

@@ -60,6 +60,8 @@ function createCatalogTable(spec) {
 function describeInput({ objective, statistics, decimals, max_volume }) {
   if (objective?.type === "curve")
     return "A cost curve for each lane that you serve: rows of lane, price and cost.";
+  if (objective?.type === "profit")
+    return "Your lanes as rows of lane, cost, volume, price and elasticity, and any rows capacity and balance.";
   const isWeighted = max_volume > 1 && (objective || statistics.includes("weighted_mean"));
   const volume = isWeighted ? ` and your volume (1 to ${max_volume.toLocaleString()})` : "";
   return `Your cost (at most ${formatCount(decimals, "decimal")})${volume} on each lane that you serve.`;
@@ -91,7 +93,7 @@ function describeProtection({ mode, noise }) {
 
 function describePrices({ type, below_cost_penalty: penalty = 1, max_slope: maxSlope, constraints = [] }) {
   if (type === "profit")
-    return "They maximize the summed profit over several passes. `peermean session prices` shows them.";
+    return "They maximize the summed profit. Your node answers further passes, each from your exposure budget.";
   const parameter = type === "curve" ? `Max slope ${maxSlope}.` : `Below cost penalty ${penalty}.`;
   if (constraints.length === 0) return parameter;
   return `${parameter} Subject to ${formatCount(constraints.length, "constraint")} of the organizer.`;

@@ -27,6 +27,7 @@ import {
   translateError,
 } from "./guidance.js";
 import { createNextPeriodButton, createOrganizerCard, createStepAfterRefusal } from "./organizing.js";
+import { createLaterPassCard, createProfitCards } from "./profit.js";
 import { createResultCards } from "./result.js";
 import { createSubmissionCard } from "./submission.js";
 import { createUploadCard } from "./upload.js";
@@ -85,6 +86,12 @@ function createViewerCard(participationNote) {
   return createCard("Your submission", participationNote, createNote(text));
 }
 
+async function createFinalCards(session, spec, node) {
+  if (spec.later_pass) return createLaterPassCard(spec);
+  const createCards = spec.objective?.type === "profit" ? createProfitCards : createResultCards;
+  return createCards(session, spec, node);
+}
+
 function describeInput({ has_input, input_state }) {
   if (input_state === "pending") return "Your company's latest submission or withdrawal is pending.";
   return `Your company has ${has_input || input_state === "committed" ? "" : "not "}submitted its costs.`;
@@ -109,16 +116,17 @@ export function createSessionView(sessionId) {
     if (session.is_cancellation_pending) return null;
     const spec = await getSpec(session);
     const constraintsCard = createConstraintsCard(spec);
-    if (session.status === "done") return [await createResultCards(session, spec, node), constraintsCard];
-    const hasUpload = session.status === "open" && node.canSubmit;
+    if (session.status === "done") return [await createFinalCards(session, spec, node), constraintsCard];
+    const hasUpload = session.status === "open" && node.canSubmit && !spec.later_pass;
     uploadCard = hasUpload ? await createUploadCard(session, spec, handleAttempt) : null;
     // A body that was replaced while it loaded must not take the submission card from its successor.
     if (getBodyKey(session) !== getBodyKey(renderedSession)) return null;
     const isOpen = session.status === "open";
     return [
+      spec.later_pass && createLaterPassCard(spec),
       isOpen ? uploadCard?.element : createNote("Submissions are closed. The result will appear here."),
       submission?.element ?? createViewerCard(participationNote),
-      isOpen && createCatalogCard(spec),
+      isOpen && !spec.later_pass && createCatalogCard(spec),
       constraintsCard,
       node.isAdmin && session.organizer === node.name && createOrganizerCard(session),
     ];
