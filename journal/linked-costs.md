@@ -68,9 +68,9 @@ Lost profit in percent on seeds 1 to 4, with 16 members, 10 passes and 5% absent
 
 ## On node processes
 
-16 members and one `max-input` cheater, with files of 1,500 of 2,000 lanes, on 12 busy cores: 10 passes took 17 s and 6.5 CPU-seconds per node, and lost 2.05% against 9.1% after the first. That cheater adds ordinary noise, so it is weaker than the benchmark's liars.
-On 3 cores a pass took 8 to 20 s, almost all of it in the simultaneous entries.
+16 members and one `max-input` cheater, with files of 1,500 of 2,000 lanes, on a host with a load of 80: 10 passes took 26 s and 4 CPU-seconds per node, and lost 2.1% against 9.4% after the first. That cheater adds ordinary noise, so it is weaker than the benchmark's liars.
 
+- A node took a pending answer for a missing one, and submitted it again at each poll. Under load that restarted the entry without end. It first looked like plain overload, because every member was counted once the pass timed out. On 3 cores, 4 passes now take 15 s and 1.6 CPU-seconds per node instead of 38 and 7.2.
 - Comparing an announcement with the derived specification at every poll cost each node 4% of a core while a pass waited. Cached digests made that 1%.
 - The organizer read its clock before a turnout poll that waits 6 s for an absent member, and so needed two polls per pass.
 

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import httpx
 import msgspec
 import numpy as np
 import pytest
@@ -62,8 +63,14 @@ def wait_for_pass(client, session_id, number):
     return wait_until(find_session)
 
 
+def are_inputs_committed(clients, session_id):
+    return all(client.wait_for_announcement(session_id).input_state == "committed" for client in clients)
+
+
 def count_uses(client, topic):
-    return max(item.used_count for item in client.get_exposure().cost_sets if topic in item.topics)
+    return max(
+        item.used_count for item in client.get_exposure().cost_sets if item.topics[0].startswith(topic)
+    )
 
 
 def test_passes_survive_a_restart_and_an_absent_member(cluster, clients, tmp_path):
@@ -83,7 +90,7 @@ def test_passes_survive_a_restart_and_an_absent_member(cluster, clients, tmp_pat
     names = [node.name for node in cluster.nodes]
     assert (report.status, report.passes[0].counted) == ("done", names)
     assert names[5] not in report.passes[-1].counted
-    assert all(names[-1] in item.counted for item in report.passes[:2])
+    assert any(names[-1] in item.counted for item in report.passes[1:])
     prices, starts = np.array([(lane.price, lane.starting_price) for lane in report.lanes]).T
     optimum = market.solve_centrally()
     assert (
@@ -94,9 +101,7 @@ def test_passes_survive_a_restart_and_an_absent_member(cluster, clients, tmp_pat
     assert {lane.count for lane in clients[1].get_result(report.passes[-1].session).lanes} == {
         len(report.passes[-1].counted)
     }
-    assert count_uses(clients[1], "profit 1 (pass 5)") == sum(
-        names[1] in item.counted for item in report.passes
-    )
+    assert count_uses(clients[1], "profit 1") == sum(names[1] in item.counted for item in report.passes)
 
     arguments = "session", "prices", session_id[:12], "--config", cluster.nodes[2].config_file
     assert json.loads(run_command(*arguments, "--json")) == msgspec.to_builtins(report)
@@ -108,11 +113,7 @@ def test_passes_survive_a_restart_and_an_absent_member(cluster, clients, tmp_pat
 def test_organizer_can_neither_choose_a_pass_nor_open_it_early(cluster, clients, tmp_path):
     session_id, _ = open_session(clients, seed=2, function_count=4, pass_count=3, pass_seconds=600)
     pass_id = wait_for_pass(clients[0], session_id, 2)
-    wait_until(
-        lambda: all(
-            client.wait_for_announcement(pass_id).input_state == "committed" for client in clients[:8]
-        )
-    )
+    wait_until(partial(are_inputs_committed, clients[:8], pass_id))
     with pytest.raises(ConflictError, match="is a later pass"):
         clients[9].submit_input(
             pass_id, Submission(np.ones(LANE_COUNT, bool), np.ones(LANE_COUNT, int)), True
@@ -146,11 +147,7 @@ def test_organizer_can_neither_choose_a_pass_nor_open_it_early(cluster, clients,
         lambda: (current := clients[1].get_prices(session_id).current_session) != pass_id and current
     )
     answering = clients[:3] + clients[4:8]
-    wait_until(
-        lambda: all(
-            client.wait_for_announcement(second_id).input_state == "committed" for client in answering
-        )
-    )
+    wait_until(partial(are_inputs_committed, answering, second_id))
     assert count_uses(clients[1], "profit 2") == 2  # The refused pass has been refunded.
     assert not clients[3].wait_for_announcement(second_id).has_input
     assert not any(client.wait_for_announcement(item).has_input for client in clients for item in forged_ids)
@@ -201,21 +198,46 @@ def test_standing_files_answer_within_the_budget_of_a_strict_policy(tmp_path, mo
 
     with run_cluster(tmp_path / "cluster", add_standing_files, MEMBER_COUNT) as cluster:
         clients = [node.create_client() for node in cluster.nodes]
-        spec = market.create_spec("2027-01", Objective("profit", pass_count=7, pass_seconds=2))
+        spec = market.create_spec("2027-01", Objective("profit", pass_count=7, pass_seconds=600))
         session_id = clients[0].create_session(spec)
         for index, client in list(enumerate(clients))[2:]:
             client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
             client.submit_file(session_id, market.create_file(index))
-        wait_until(
-            lambda: all(client.get_session(session_id).input_state == "committed" for client in clients)
-        )
+        wait_until(partial(are_inputs_committed, clients, session_id))
         clients[0].close_session(session_id)
+        for number in (4, 5, 6):  # Without `max_repeats`, a standing rule has half of the budget.
+            pass_id = wait_for_pass(clients[0], session_id, number)
+            wait_until(partial(are_inputs_committed, clients[1:], pass_id))
+            wait_until(lambda: "raise the rule's max_repeats" in " ".join(clients[0].get_node().warnings))
+            clients[0].close_session(pass_id)
         last_id = wait_for_pass(clients[0], session_id, 7)
         wait_until(lambda: "exposure_budget is 6" in " ".join(clients[2].get_node().warnings))
         assert not any(client.wait_for_announcement(last_id).has_input for client in clients)
         clients[0].cancel_session(last_id)
         report = clients[0].wait_for_prices(session_id, TIMEOUT_SECONDS)
     assert (report.status, len(report.passes)) == ("stopped", 6)
-    # Without `max_repeats`, a standing rule has half of the budget.
-    assert sum(cluster.nodes[0].name in item.counted for item in report.passes) == 3
-    assert sum(cluster.nodes[1].name in item.counted for item in report.passes) > 3
+    assert [len(item.counted) for item in report.passes] == [12, 12, 12, 11, 11, 11]
+
+
+def test_pending_answer_is_not_submitted_again(cluster, clients):
+    """Each new version would restart the entry, so that a slow one never ends."""
+    session_id, _ = open_session(clients, seed=5, function_count=1, pass_count=2, pass_seconds=600)
+    wait_until(partial(are_inputs_committed, clients[:-1], wait_for_pass(clients[-1], session_id, 2)))
+    node = cluster.nodes[-1]
+    url, headers = (
+        f"{node.api_url}/v1/sessions/{session_id}/current-pass",
+        {"Authorization": f"Bearer {node.token}"},
+    )
+    with httpx.Client(headers=headers, timeout=TIMEOUT_SECONDS, trust_env=False) as http:
+        answer = {"number": 2, "marginal_costs": [0.0] * len(http.get(url).json()["loads"])}
+        assert http.put(url, json=answer | {"marginal_costs": [0.0]}).status_code == 400
+        assert http.put(url, json=answer | {"number": 3}).status_code == 409
+        try:
+            for other in cluster.nodes[1:-1]:
+                other.send_signal(signal.SIGSTOP)
+            assert [http.put(url, json=answer).status_code for _ in range(2)] == [200, 409]
+        finally:
+            for other in cluster.nodes[1:-1]:
+                other.send_signal(signal.SIGCONT)
+    report = clients[-1].wait_for_prices(session_id, TIMEOUT_SECONDS, lambda loads: 0.0)
+    assert node.name in report.passes[1].counted

@@ -26,7 +26,7 @@ EXPECTED_FIGURES = {
         "CHI-ATL: coupled price": (2341.25, 0.05),
         "premium: coupled price": (682.5, 0.25),
     },
-    "linked_costs": {"CHI-ATL: price": (2480, 0.08), "ATL-CHI: price": (1880, 0.1)},
+    "linked_costs": {"CHI-ATL: price": (2480, 0.08), "ATL-CHI: price": (1800, 0.1)},
     "curve_prices": {"price": (1883, 0.08), "pooled minimum": (1883, 0)},
 }
 

@@ -70,7 +70,10 @@ class PassAnswerer:
             or self._identity.name not in progress.passes[0].counted
         ):
             return None
-        if not self._sessions.accepts_automatic_input(current.id):
+        # `has_input` omits a pending answer, whose entry a second one would restart.
+        if self._sessions.has_automatic_call(current.id) or not self._sessions.accepts_automatic_input(
+            current.id
+        ):
             return None
         if any(map(self._sessions.is_withdrawn, progress.refused_ids.union(progress.search.session_ids))):
             return None
