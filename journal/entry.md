@@ -34,7 +34,7 @@ Hops include waits. The holders' background records for their witnesses add up t
 | Timers | Only at the owner | A repeated `Challenge` or `Certify` makes its receiver repeat its own step |
 | Verifiers | 6 that gave receipts; after each timeout 1, 2, 4 and 8 whole groups | Two more verifiers cost 160 KB |
 | MACs per receipt | 64, against the wire format's 16 | That costs 104 KB, but no choice of groups can force a new dealing |
-| A false mask seed | Three rejections in one group replace the issuer | `InputDealer.check_mask` would need a further frame, and is unused |
+| A false mask seed | Three rejections in one group replace the issuer | Comparing the issuer's fingerprints with the seed would need a further frame |
 | Calls of one session | One after the other | Each gets its own acknowledgement, and a migrated write precedes a manual one |
 | Batching | [A burst shares one entry](#bursts), up to 64 sessions or 2^18 elements | A lone call waits for nothing |
 | When a version can count | Once its certificate is stored. Signatures reach only the owner, encrypted | A call or process that ends earlier leaves the input unchanged, not pending |

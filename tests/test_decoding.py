@@ -103,3 +103,13 @@ def test_largest_specifications_are_within_the_limit():
     for fields in ({"lanes": lanes}, {"lanes": lanes[:1], "objective": objective}):
         data = encode_spec(SessionSpec(topic="van", period="2027", mode="exact", **fields))
         assert encode_spec(verify_encoded_spec(data, 10)) == data
+
+
+@pytest.mark.parametrize(
+    "data",
+    [b"", b"\xc1", b"\xa1\xff", b"\x91" * 200_000 + b"\0"],
+    ids=["empty", "reserved", "not UTF-8", "nested"],
+)
+def test_malformed_peer_data_is_a_protocol_violation(data):
+    with pytest.raises(ProtocolViolationError, match="malformed frame"):
+        decode_peer_data(data, msgspec.msgpack.Decoder(), "frame")

@@ -7,8 +7,8 @@ from peermean.crypto.field import add_vectors
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.dealer import Dealer
 from peermean.crypto.sharing.fraud import (
+    Disclosure,
     FraudProof,
-    disclose_part,
     prove_fraud,
     recover_part,
     verify_disclosure,
@@ -45,7 +45,9 @@ def accuse_dealer(dealt, index, session_index=1):
 
 
 def request_disclosure(dealt, index, proof):
-    return disclose_part(dealt.sharing, dealt.derive_seeds(index), dealt.offsets[index], proof)
+    verify_fraud(dealt.sharing, proof)
+    seed, offset = dealt.derive_seeds(index)[proof.session_index], dealt.offsets[index]
+    return Disclosure(seed, offset.select_sessions([proof.session_index]))
 
 
 def test_second_polynomial_gets_no_receipt():

@@ -8,9 +8,8 @@ from peermean.crypto.hashing import compute_digest
 from peermean.crypto.range_proof import Prover, verify_proof
 from peermean.crypto.sharing.commitment import Role, SharingContext
 from peermean.crypto.sharing.dealer import Dealer
-from peermean.crypto.sharing.fingerprints import Sharing, Statement
+from peermean.crypto.sharing.fingerprints import Statement
 from peermean.crypto.sharing.layout import BatchCircuit
-from peermean.crypto.sharing.parameters import ROW_COUNT
 from peermean.crypto.sharing.verifier import VerifiedSharing, check_pair
 from peermean.decoding import ProtocolViolationError
 
@@ -56,15 +55,6 @@ class InputDealer(Dealer):
     def prove_ranges(self, statement: Statement) -> bytes:
         """Return the range proof. Only verifiers need it, so it can be computed while receipts arrive."""
         return self._prover.prove(statement.challenge_seed)
-
-    def check_mask(self, mask: Sharing, statement: Statement, joint_fingerprints: bytes) -> None:
-        """Raise if the issuer has shared another mask than that of its seed, which would fail the proof."""
-        rows = mask.decode_joint_fingerprints(statement, joint_fingerprints)[:ROW_COUNT]
-        expected = self._batch.circuit.create_challenge(statement.challenge_seed).compute_fingerprint(
-            self._mask
-        )
-        if statement.combine_row_fingerprints(rows).tobytes() != expected.tobytes():
-            raise ProtocolViolationError("the issuer's joint_fingerprints do not match mask_seed")
 
 
 def verify_input(

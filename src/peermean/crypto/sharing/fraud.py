@@ -8,7 +8,7 @@ The accuser learns the shared vector, which the cheating dealer could have told 
 owner of the one-time key. To accuse a member, the caller also needs that member's signature of the digest.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 import msgspec
 import numpy as np
@@ -69,12 +69,6 @@ def verify_fraud(sharing: Sharing, proof: FraudProof) -> None:
     parts = expand_parts(sharing, share_index, {proof.session_index: seed}, proof.offset)
     if sharing.are_parts_valid(share_index, parts):
         raise ProtocolViolationError(f"fraud proof shows a valid share {share_index}")
-
-
-def disclose_part(sharing: Sharing, seeds: Sequence[bytes], offset: Offset, proof: FraudProof) -> Disclosure:
-    """Verify `proof`, and return this holder's part for its session, for the accuser only."""
-    verify_fraud(sharing, proof)
-    return Disclosure(seeds[proof.session_index], offset.select_sessions([proof.session_index]))
 
 
 def verify_disclosure(

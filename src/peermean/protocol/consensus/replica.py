@@ -31,11 +31,10 @@ from peermean.protocol.consensus.voter import Voter
 from peermean.protocol.core.quorum import verify_quorum
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS
-from peermean.protocol.delivery.fetcher import Fetcher
 
 
 class Consensus(Step, Generic[Value]):
-    """One instance. The session registers all of `steps`, and calls `start` and `set_ready` in any order.
+    """One instance. Its endpoint registers all of `steps`, and calls `start` and `set_ready` in any order.
 
     `on_decision(decision, value)` is called once after each `start`, never synchronously.
     """
@@ -220,21 +219,15 @@ class Consensus(Step, Generic[Value]):
 
     def _fetch_value(self, rank: tuple[bool, int], sender: int) -> None:
         """Ask `sender` if it is a neighbor, and after a timeout all neighbors."""
-        context, request = self.context, ValueRequest(self.role, rank)
+        context = self.context
+        if sender in context.neighbors:
+            self._request_value(rank, (sender,))
+        request_from_all = partial(self._request_value, rank, context.neighbors)
+        context.call_after_round_trips(REQUEST_ROUND_TRIPS, request_from_all)
 
-        def choose_sources(attempt: int) -> list[int]:
-            if self.voter.has_rank(rank):
-                return []
-            return [peer for peer in context.neighbors if attempt or peer == sender]
-
-        send_request = partial(context.multicast, message=request)
-        Fetcher(
-            context.call_after_round_trips,
-            REQUEST_ROUND_TRIPS,
-            choose_sources,
-            send_request,
-            repeats_requests=True,
-        ).start()
+    def _request_value(self, rank: tuple[bool, int], peers: tuple[int, ...]) -> None:
+        if not self.voter.has_rank(rank):
+            self.context.multicast(peers, ValueRequest(self.role, rank))
 
     def _handle_value_request(self, sender: int, request: ValueRequest) -> None:
         if request.role != self.role:

@@ -34,11 +34,8 @@ import { createUploadCard } from "./upload.js";
 
 const SHORT_ID_LENGTH = 12;
 const PHASE_LABELS = {
-  contribution: "Masking costs",
   agreement: "Counting members",
   mixing: "Adding up",
-  audit: "Checking the sum",
-  lanes: "Opening lanes",
   prices: "Setting prices",
   certification: "Signing",
 };
