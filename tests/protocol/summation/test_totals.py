@@ -22,10 +22,10 @@ def test_all_members_get_the_totals(member_count, outbound_only_share):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_replica_of_a_further_shard_keeps_the_shares_that_precede_its_first_subscriber(seed):
-    network = SummationNetwork(12, seed, session_count=8)
-    for member in range(12):
-        network.start_members([member])
-        network.simulation.run_for(0.004)
+    network = SummationNetwork(12, seed, session_count=4, lane_count=2000)
+    network.start_members(set(range(12)) - set(network.assignment.shards[0].groups[0]))
+    network.simulation.run_for(0.01)
+    network.start_members()
     network.check_totals(timeout_seconds=0.05)  # No timer can expire in this time.
 
 
