@@ -18,8 +18,23 @@ They were compared by argument. Only the last was built.
 | The holders tell the organizer, which cancels | It needs that organizer |
 | **The holders flood signed abstentions, and a slot refuses the session** | Chosen. The refusal is final, visible to every member, and releases the locks. The organizer's node announces an open session again, as it does an overtaken one |
 
-An abstention names a slot, not sessions, so each member keeps one per holder. A refusal before the manifest is always safe, so no model changed.
+An abstention names a slot, not sessions, so each member keeps one per holder. A refusal before the manifest is safe while the chain does not fork, so no model changed.
 Cheaters gain nothing: with 16 indexes they need 13 lost ones, and could then stall the session by not reporting. The history checker reports such a refusal if every shard has 36 intact, honest indexes.
+
+## A result that the quorum has forgotten
+
+A joint restore does fork the chain. Eleven of 12 nodes were restored from backups that preceded a result, and the twelfth started 20 s later.
+The eleven had refused the session and announced it again, while the twelfth reported its result. A second result for the period could have revealed an input.
+
+| Option | Verdict |
+|---|---|
+| Wait a fixed time before the refusal | It only moves the boundary |
+| Only voters that know of a joint restore wait for everybody | With backups of different ages, most members see an ordinary old disk, because a neighbor's backup has a later record. File copies carry no mark at all |
+| Never refuse automatically | Safe, but an organizer must cancel up to 40 sessions even if every node is running |
+| Each member confirms a slot number | A member that has one result would confirm the number for another session of the same slot |
+| **Every full member signs the set of sessions that it sees as lost and undecided** | Chosen. Until then the session is `delayed`, and its status names the missing members and what to check before a cancellation |
+
+The price is that one absent or cheating member leaves the refusal to the organizer, which is the normal case among 1,000.
 
 ## Limits
 
@@ -27,11 +42,11 @@ Cheaters gain nothing: with 16 indexes they need 13 lost ones, and could then st
 - With 20 to 28 abstaining indexes a shard takes no input, and the session still ends with those that it has. Refusing there would let 16 cheating indexes and 4 lost ones void a session.
 - Absent holders and replaced keys send no abstention, so a session waits if only they complete the 29.
 - Disks that are lost after the manifest can still stall the opening or [the prices](bugs/lost-disks-stop-chain.md). A refusal could then contradict a result.
-- A joint restore also forgets results that came after the backups, so such a period can run again, as in 0.4.0. A node that has such a result and starts late [then disagrees](recovery-review.md#open).
+- If no node has kept a result that came after the backups, its period can run again, as in 0.4.0. Light members are not asked. The restored nodes also cannot wait for a session that was announced after their backups.
 
 ## Tests
 
-`tests/faults/test_lost_sessions.py`: joint restores of 12 and 24 members, 6 of 12 disks lost in turn, an absent organizer, restarts between the losses, and false or forged abstentions.
+`tests/faults/test_lost_sessions.py`: joint restores of 12 and 24 members, 6 of 12 disks lost in turn, an absent member, an intact node that starts up to 120 s late, restarts between the losses, and false or forged signatures.
 
 In 24 sweep seeds with `--excess-disks 5`, which exceeds the fault bound, one run refused two sessions as lost, and none had a wrong answer. Nine did not finish.
 Of the two that were examined, one had lost 6 of 12 disks [in an undecided slot](bugs/lost-disks-stop-chain.md), and one lacked shares after its manifest.

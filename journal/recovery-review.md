@@ -11,6 +11,7 @@ Each fault below has a test that failed before its fix, except the missing alert
 | The stored loads belonged to one session. Its replacement after a refusal got only the latest window: 750 for 600 | They belong to the rule and the period, and stay for 7 days after a refusal | The same, and `test_lost_standing_session.py` on node processes |
 | Each session of one period stored its own copy, of up to 3 MB | The same | `test_rolling_exports.py` |
 | No alert told a member that its committed input was void | `not_counted`, until another session of the period has an input | `test_lost_standing_session.py` |
+| Restored nodes refused a session whose result only a late node still had, and announced it again | [Every member confirms the loss first](lost-sessions.md#a-result-that-the-quorum-has-forgotten) | `tests/faults/test_lost_sessions.py` |
 | A light member's replaced key opened tunnels again if the member was also suspended. With a cheating gateway, the key's thief could write its input | The suspended record's key applies | `tests/light/test_rotation.py` |
 | A light member's second rotation stayed pending for 2 days after the first had applied. It used up the shared quota, and its honest forwarders were charged with violations | A rotation that the current key has not signed is dropped | The same |
 | A member that had copied a vote key could be chosen as a seed signer of its own expulsion by files | The choice compares names too | `tests/membership/test_copied_public_keys.py` |
@@ -18,10 +19,6 @@ Each fault below has a test that failed before its fix, except the missing alert
 The factor 4 is a judgement, not a measurement. A lower one would restore more days that a correction has deleted. A carrier with at most 4 dropped rows per old row still loses them.
 
 ## Open
-
-**A forgotten result.** Eleven of 12 nodes were restored from backups that preceded a result, and the twelfth started 20 s later. The eleven had refused the session and announced it again, and the twelfth still reported its result.
-With 3 or 4 late nodes, or one that was running, all 12 got the result. Before lost sessions were refused, this needed a cancellation or another announcement.
-No rule tells a late node from a lost one. A delay would only move the boundary, and any recurring session decides that slot too. The operator guide says to start intact nodes first. See `tests/open_bugs/test_forgotten_result.py`.
 
 **The lanes of a lone light member** ([light-threshold](light-threshold.md#open)) stay exposed. No fix was built.
 With between 10 and `L + 5` light inputs, honest low turnout and the attack give the same manifest. Opening only whether a lane has 5 full members is not linear, and its rank encoding would need its own proof, since one cheater could add any rank.

@@ -1,10 +1,11 @@
-"""A session in which too many holders abstain is refused, and its organizer's node announces it again."""
+"""A session in which too many holders abstain is refused and announced again, unless it may have a result."""
 
 import pytest
 
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.chain.abstentions import Abstention, AbstentionNotices
-from peermean.protocol.chain.refusals import LOST_SESSION_REASON
+from peermean.protocol.chain.loss_confirmations import LossSignatures
+from peermean.protocol.chain.refusals import CANCELLATION_REASON, LOST_SESSION_REASON
 from peermean.protocol.chain.values import Agenda
 from peermean.store_keys import RESTORED_KEY
 from peermean.testing.checked_network import CheckedNetwork
@@ -61,15 +62,62 @@ def test_lost_session_is_replaced_by_one_that_counts_the_same_period(member_coun
     assert network.wait_for_result(session_id) == list(network.members)
 
 
-def test_lost_session_is_refused_without_its_organizer():
+@pytest.mark.parametrize("absent_member", [ORGANIZER, 3])
+def test_lost_session_is_delayed_until_every_member_has_confirmed_it(absent_member):
     network = CheckedNetwork(MEMBER_COUNT, seed=1)
     session_id = network.open_session()
-    network.simulation.crash(ORGANIZER)
+    network.simulation.crash(absent_member)
     lose_disks(network, range(6, 12))
+    network.simulation.restart(1)
+    network.simulation.run_for(60)
+    status = network.get_status(1, session_id)
+    absent_name = network.roster.members[absent_member].name
+    assert (status.status, status.awaited_members) == ("delayed", [absent_name])
+    assert f"missing from {absent_name}." in status.reason
+
+    network.simulation.restart(absent_member)
     assert network.wait_for_result(session_id) == []
-    network.simulation.restart(ORGANIZER)
     network.simulation.run_for(10)
     assert len(set(list_open_sessions(network)) - {session_id}) == 1
+
+
+def test_organizer_can_cancel_a_lost_session_without_an_absent_member():
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    session_id = network.open_session()
+    restore_all_backups(network)
+    network.simulation.crash(3)
+    network.simulation.run_for(20)
+    assert network.get_status(ORGANIZER, session_id).status == "delayed"
+    network.client.cancel_session(session_id)
+    assert network.wait_for_result(session_id) == []
+    assert network.get_status(ORGANIZER, session_id).reason == CANCELLATION_REASON
+
+
+@pytest.mark.parametrize("absence_seconds", [0, 20, 120])
+@pytest.mark.parametrize("has_second_session", [False, True])
+def test_result_survives_on_the_only_node_that_is_not_restored(absence_seconds, has_second_session):
+    """The intact member confirms the loss of the second session, which must not cover the first."""
+    *restored_members, intact_member = MEMBERS
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    simulation = network.simulation
+    second_id = network.open_session(topic="second") if has_second_session else None
+    session_id = network.open_session()
+    simulation.run_for(3)
+    backups = [node.disk | {RESTORED_KEY: b"1"} for node in simulation.nodes]
+    network.close_session(session_id)
+    simulation.wait_until_final(session_id, network.members)
+    simulation.run_for(3)
+    for member in network.members:
+        simulation.crash(member)
+    for member in restored_members:
+        network.replace_disk(member, backups[member])
+    simulation.run_for(absence_seconds)
+    simulation.restart(intact_member)
+    simulation.run_for(20)
+    assert {network.get_status(member, session_id).status for member in MEMBERS} == {"done"}
+    if second_id:
+        assert {network.get_status(member, second_id).reason for member in MEMBERS} == {LOST_SESSION_REASON}
+    assert len(list_open_sessions(network)) == has_second_session
 
 
 def test_restarted_members_get_the_abstentions_again():
@@ -110,3 +158,17 @@ def test_abstention_without_its_holders_signature_is_rejected(holder):
     stranger = next(item for item in MEMBERS[1:] if item not in network.roster.neighbors[ORGANIZER])
     with pytest.raises(ProtocolViolationError, match="not a neighbor"):
         abstentions._handle_notices(stranger, frame)
+
+
+@pytest.mark.parametrize("member", [3, MEMBER_COUNT, -1])
+def test_confirmation_without_its_members_signature_is_rejected(member):
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    confirmations = network.get_engine(ORGANIZER).chain.loss_confirmations
+    confirmations._set_sessions([bytes(32)])
+    signature = network.simulation.identities[5].sign(confirmations._statement)
+    frame = LossSignatures(confirmations._statement, {member: signature}, is_first=True)
+    with pytest.raises(ProtocolViolationError, match="not signed by it"):
+        confirmations._handle_signatures(network.roster.neighbors[ORGANIZER][0], frame)
+    stranger = next(item for item in MEMBERS[1:] if item not in network.roster.neighbors[ORGANIZER])
+    with pytest.raises(ProtocolViolationError, match="not a neighbor"):
+        confirmations._handle_signatures(stranger, frame)

@@ -1,4 +1,4 @@
-"""Floods the holders' abstentions, so that a slot can refuse a session that no quorum will ever report.
+"""Floods the holders' abstentions, so that every member recognizes a session that no quorum will report.
 
 A holder with a lost or old disk never reports in the sessions that it may have joined (model rule 20), so
 these holders add up while a session is open. The session is *lost* once the others of one shard hold fewer
@@ -22,7 +22,6 @@ from peermean.protocol.chain.pool import CertificatePool
 from peermean.protocol.chain.transitions import SessionStage
 from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.core.frames import BaseFrame
-from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
 from peermean.protocol.register.holder import Holder
 from peermean.protocol.register.session_registers import TableState
@@ -43,7 +42,7 @@ class AbstentionNotices(BaseFrame, tag=235, frozen=True):
 
 
 class Abstentions(Component):
-    """`holders` are this member's registers, by shard. `on_change` is called if a session may be lost."""
+    """`holders` are this member's registers, by shard."""
 
     def __init__(
         self,
@@ -51,13 +50,11 @@ class Abstentions(Component):
         sessions: AdmittedSessions,
         pool: CertificatePool,
         holders: Mapping[int, Holder],
-        on_change: Callback,
     ) -> None:
         super().__init__(services)
         self._sessions = sessions
         self._pool = pool
         self._own_holders = holders
-        self._on_change = on_change
         self._shards = services.roster.shard_assignment.shards
         self._abstentions: dict[int, Abstention] = {}
         self._lost_slot_numbers: dict[int, int] = {}
@@ -145,9 +142,8 @@ class Abstentions(Component):
             holders.update(abstentions)
         for shard_index, shard in enumerate(self._shards):
             slot_number = sorted(map(self._get_slot_number, shard.holders))[READ_QUORUM - 1]
-            if slot_number > self._lost_slot_numbers.get(shard_index, -1):
+            if slot_number >= 0:
                 self._lost_slot_numbers[shard_index] = slot_number
-                self._on_change()
 
     def _get_slot_number(self, holder: int) -> int:
         return self._abstentions[holder].slot_number if holder in self._abstentions else -1

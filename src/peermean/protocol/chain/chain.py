@@ -19,6 +19,7 @@ from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.chain.grace_period import PendingRequestReports
 from peermean.protocol.chain.input_migration import InputMigration
 from peermean.protocol.chain.inputs import InputRequests
+from peermean.protocol.chain.loss_confirmations import LossConfirmations
 from peermean.protocol.chain.migration_barrier import MigrationBarrier
 from peermean.protocol.chain.other_chains import OtherChains
 from peermean.protocol.chain.parts import PartLoader
@@ -98,8 +99,9 @@ class Chain:
         self.sessions = AdmittedSessions(services, registry, parts, self.pipeline, self.queue_update)
         self.pool = CertificatePool(services, self.sessions, self._handle_certificate)
         self.abstentions = Abstentions(
-            services, self.sessions, self.pool, self.pipeline.entry.registers.holders, self.queue_update
+            services, self.sessions, self.pool, self.pipeline.entry.registers.holders
         )
+        self.loss_confirmations = LossConfirmations(services, self._list_lost_sessions, self.queue_update)
         self.inputs = InputRequests(
             services,
             registry,
@@ -312,6 +314,14 @@ class Chain:
     def _awaits_admission(self, session_id: bytes) -> bool:
         return session_id in self._registry.unfinished and session_id not in self.sessions.states
 
+    def _list_lost_sessions(self) -> list[bytes]:
+        return [
+            session_id
+            for session_id, admission in self.head.agreement.rules.admissions.items()
+            if self.abstentions.is_session_lost(session_id, admission.slot_number)
+            and session_id in self._registry.unfinished
+        ]
+
     def _update_slots(self) -> None:
         """Take every step that has become possible."""
         host = self._services.host
@@ -360,7 +370,7 @@ class Chain:
             self._registry,
             self.sessions,
             self.pool,
-            self.abstentions,
+            self.loss_confirmations,
             self._counted_members,
             self.others,
             self.admission_requests,

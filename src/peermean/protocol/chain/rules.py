@@ -6,7 +6,7 @@
 |                | and the conditions of `admission`                     |                                 |
 | Cancellation   | Not consumed; the organizer's signature               | Consumed as refused             |
 | Closed session | Admitted earlier; a certified snapshot of every shard | Consumed, as opened or refused  |
-| Lost session   | Admitted earlier; `abstentions` rule out a snapshot   | Consumed as refused             |
+| Lost session   | Admitted earlier; every member's loss confirmation    | Consumed as refused             |
 
 `amendment_rules` has the other items.
 A snapshot is final, so a session with too few inputs is refused at once. The sessions of one period count
@@ -24,12 +24,12 @@ from msgspec.structs import replace
 from peermean.decoding import ProtocolViolationError
 from peermean.membership.amendments import DecidedChange
 from peermean.membership.roster import Roster
-from peermean.protocol.chain.abstentions import Abstentions
 from peermean.protocol.chain.admission import AdmissionRequests, OpenSessions
 from peermean.protocol.chain.admitted_sessions import AdmittedSessions
 from peermean.protocol.chain.amendment_rules import AmendmentRules, decode_expelled
 from peermean.protocol.chain.counted_members import CountedMembers
 from peermean.protocol.chain.eligibility import Eligibility
+from peermean.protocol.chain.loss_confirmations import LossConfirmations
 from peermean.protocol.chain.other_chains import OtherChains
 from peermean.protocol.chain.pool import CertificatePool
 from peermean.protocol.chain.refusals import LOST_SESSION_REASON, describe_cancellation
@@ -58,7 +58,7 @@ class SlotRules:
         registry: Registry,
         sessions: AdmittedSessions,
         pool: CertificatePool,
-        abstentions: Abstentions,
+        loss_confirmations: LossConfirmations,
         counted_members: CountedMembers,
         others: OtherChains,
         requests: AdmissionRequests,
@@ -74,7 +74,7 @@ class SlotRules:
         self._registry = registry
         self._sessions = sessions
         self.pool = pool
-        self._abstentions = abstentions
+        self._loss_confirmations = loss_confirmations
         self._counted_members = counted_members
         self._requests = requests
         self._eligibility = eligibility
@@ -274,10 +274,9 @@ class SlotRules:
         return self.pool.is_complete(record.session_id) and self._find_counted_mask(record) is not None
 
     def _is_lost(self, session_id: bytes) -> bool:
-        admission = self.admissions.get(session_id)
         return (
-            admission is not None
-            and self._abstentions.is_session_lost(session_id, admission.slot_number)
+            session_id in self.admissions
+            and self._loss_confirmations.is_confirmed(session_id)
             and session_id in self._registry.unfinished
         )
 

@@ -75,7 +75,7 @@ class Engine(Runtime):
         self.add_request_handlers({CountedVersionQuery: counted_versions.handle_query})
         self.chain.pipeline.snapshots.summand_listeners.append(self.chain.inputs.retain_counted_versions)
         self.add_components(ObservationRecorder(self.services, self.lifecycle.registry, self.chain.sessions))
-        self.add_components(LightService(self.chain), self.chain.abstentions)
+        self.add_components(LightService(self.chain), self.chain.abstentions, self.chain.loss_confirmations)
         self.add_components(self.chain.barrier, self.chain.admission_requests, self.chain.pending_requests)
         self.owner.input_listeners += self.chain.request_admissions, self.chain.pending_requests.send_report
 

@@ -99,6 +99,9 @@ class StatusBuilder:
             status, phase = "running", "finished"
         elif record.is_half_opened:
             status, reason, phase = "delayed", _HALF_OPENED_REASON, "queued"
+        elif members := chain.loss_confirmations.list_missing_members(record.session_id):
+            status, reason, phase = "delayed", chain.loss_confirmations.describe_delay(members), "queued"
+            awaited_names = [self._roster.members[item].name for item in members[:MAX_AWAITED_MEMBER_COUNT]]
         elif chain.is_session_closed(record):
             phase, reason, closed_seconds, endpoints = self._get_running_state(record)
             if reason and record.signed_cancellation is not None:
