@@ -112,9 +112,7 @@ class PastWriter:
         self._identities = [plan.get_identity(index) for index in range(plan.node_count)]
         host = self._host = NodeHost(roster, store, scheduler=None, send_frame=None)
         self._registry = Registry(roster, host)
-        self._histories = HistoryStore(
-            host, roster.version, (), uploader=None, downloader=None, on_fetched=None
-        )
+        self._histories = HistoryStore(host, roster.version)
         self._outcomes = OutcomeStore(roster, host, self._registry, self._histories)
         self._figures = FigureCache(None, store, SOFTWARE_VERSION)
         self._submissions = SubmissionStore(host, roster)

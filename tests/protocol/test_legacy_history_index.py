@@ -14,7 +14,7 @@ RECORD = HistoryRecord(HistoryRank(1, 1, bytes(32)), b"summary")
 def stores():
     """Return the stores of versions 1 to 3. The simulator's host has no namespace per version."""
     host = create_simulation().nodes[0].host
-    return [HistoryStore(host, version, (), None, None, None) for version in (1, 2, 3)]
+    return [HistoryStore(host, version) for version in (1, 2, 3)]
 
 
 def list_visibility(stores):

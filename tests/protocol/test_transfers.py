@@ -246,7 +246,7 @@ def test_history_is_received_once_however_often_it_is_requested():
     simulation, histories = create_history_simulation(resources=Resources(uplink_bits_per_second=2e6))
     counts = count_received_bytes(simulation)
     for _ in range(20):
-        histories.request_history("freight", b"")
+        simulation.nodes[8].engine.lifecycle.history_exchange.request_history("freight", b"")
         simulation.run_for(0.5)
     assert histories.read_history("freight", histories.get_latest_id("freight")) == HISTORY
     assert counts[8] < 1.2 * len(HISTORY.summary)
@@ -258,7 +258,7 @@ def test_history_needs_three_equal_offers_and_their_digest():
     record_request = HistoryRecordRequest(request.topic_digest, HISTORY.rank.session_id)
     forged_reply = HistoryReply(record_request, encode(HistoryRecord(HISTORY.rank, b"forged")))
     requests = record_frames(simulation, HistoryRecordRequest)
-    histories.request_history("freight", b"")
+    simulation.nodes[8].engine.lifecycle.history_exchange.request_history("freight", b"")
     for cheater in (1, 2):
         inject_frames(simulation, cheater, 8, HistoryOffer(request, HISTORY.rank.session_id, bytes(32)))
     inject_frames(simulation, 1, 8, HistoryOffer(request, bytes(33), b""))

@@ -69,12 +69,12 @@ def test_prices_of_the_last_outcome_are_substitutes_in_the_next_session(roster, 
     stores, record = [], first.summarize_history(roster)
     for index in (0, 1):
         host = Simulation(12, seed=1).nodes[index].host
-        stores.append(HistoryStore(host, 1, (), None, None, None))
+        stores.append(HistoryStore(host, 1))
         stores[-1].add_history("topic", record)
         OutcomeStore(roster, host, None, stores[-1]).write_whole_outcome(first)
     proposer, voter = stores
     session = SimpleNamespace(topic="topic", session_id=second.session_id)
-    (reference,) = PartLoader(roster, None, proposer).create_participant(session).list_histories()
+    (reference,) = PartLoader(roster, None, proposer, None).create_participant(session).list_histories()
     history = voter.read_history("topic", *reference).summary
     spec = decode_encoded_spec(second.decoded.announcement.encoded_spec)
     prices = {lane.lane: lane.price for lane in compute_result(roster, first.encoded).lanes}

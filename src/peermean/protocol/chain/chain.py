@@ -50,6 +50,7 @@ from peermean.protocol.lineage.succession import Succession
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
+from peermean.protocol.sessions.history_exchange import HistoryExchange
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
@@ -78,6 +79,7 @@ class Chain:
         registry: Registry,
         submissions: SubmissionStore,
         histories: HistoryStore,
+        history_exchange: HistoryExchange,
         outcomes: OutcomeStore,
         deadlines: Deadlines,
         router: FrameRouter,
@@ -95,7 +97,7 @@ class Chain:
         self._is_update_queued = False
         self.pipeline = self.pipeline_class(services, self._publish_certificate, self._handle_totals)
         self.pipeline.entry.context.prekey_store.get_chain_position = self._get_position
-        parts = PartLoader(services.roster, registry, histories)
+        parts = PartLoader(services.roster, registry, histories, history_exchange)
         self.sessions = AdmittedSessions(services, registry, parts, self.pipeline, self.queue_update)
         self.pool = CertificatePool(services, self.sessions, self._handle_certificate)
         self.abstentions = Abstentions(

@@ -12,6 +12,7 @@ from peermean.protocol.sessions.history import (
     compute_summary_digest,
     merge_records,
 )
+from peermean.protocol.sessions.history_exchange import HistoryExchange
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.statistics.versions import FORMAT_VERSION
 
@@ -20,10 +21,13 @@ MAX_UNUSED_ELEMENTS = 320_000
 
 
 class PartLoader:
-    def __init__(self, roster: Roster, registry: Registry, histories: HistoryStore) -> None:
+    def __init__(
+        self, roster: Roster, registry: Registry, histories: HistoryStore, history_exchange: HistoryExchange
+    ) -> None:
         self._roster = roster
         self._registry = registry
         self._histories = histories
+        self._history_exchange = history_exchange
         self._unused_parts: dict[bytes, tuple[Participant, SessionPart]] = {}
 
     def has_sources(self, participants: Iterable[Participant]) -> bool:
@@ -38,7 +42,7 @@ class PartLoader:
         for item in participants:
             if record := self._registry.get_record(item.session_id):
                 for history in self._list_missing_histories(record, item):
-                    self._histories.request_history(record.topic, *history)
+                    self._history_exchange.request_history(record.topic, *history)
 
     def create_participant(self, record: SessionRecord) -> Participant:
         """Return `record` with this member's latest histories."""

@@ -39,8 +39,8 @@ class Engine(Runtime):
         self.add_request_handlers(
             {
                 frames.OutcomeRequest: lifecycle.outcome_exchange.handle_request,
-                frames.HistoryRequest: lifecycle.histories.handle_request,
-                frames.HistoryRecordRequest: lifecycle.histories.handle_request,
+                frames.HistoryRequest: lifecycle.history_exchange.handle_request,
+                frames.HistoryRecordRequest: lifecycle.history_exchange.handle_request,
                 frames.Inventory: lifecycle.catch_up.handle_inventory,
                 frames.AnnouncementRequest: lifecycle.catch_up.handle_announcement_request,
                 frames.AnnouncementReply: lifecycle.handle_announcement_reply,
@@ -56,8 +56,8 @@ class Engine(Runtime):
                 frames.Close: lifecycle.handle_close,
                 frames.Finished: lifecycle.handle_finished,
                 frames.OutcomeReply: lifecycle.handle_outcome_reply,
-                frames.HistoryReply: lifecycle.histories.handle_reply,
-                frames.HistoryOffer: lifecycle.histories.handle_offer,
+                frames.HistoryReply: lifecycle.history_exchange.handle_reply,
+                frames.HistoryOffer: lifecycle.history_exchange.handle_offer,
                 frames.ReplyChunk: lifecycle.downloader.handle_chunk,
                 frames.ChunkAcknowledgement: lifecycle.uploader.handle_acknowledgement,
                 frames.ReplicationQuery: lifecycle.replication.handle_query,

@@ -37,6 +37,7 @@ from peermean.protocol.sessions.backfill import MIN_SKIPPED_COUNT, Backfill
 from peermean.protocol.sessions.catch_up import CatchUp
 from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
+from peermean.protocol.sessions.history_exchange import HistoryExchange
 from peermean.protocol.sessions.inventory_publisher import InventoryPublisher
 from peermean.protocol.sessions.migration import migrate_store
 from peermean.protocol.sessions.outcome import (
@@ -78,8 +79,9 @@ class SessionLifecycle:
             host, services.clock, neighbors, lambda: self.chain.is_head_active
         )
         downloader = self.downloader = Downloader(host, services.clock, self._handle_chunked_reply)
-        self.histories = HistoryStore(
-            host, roster.version, neighbors, uploader, downloader, lambda: self.chain.queue_update()
+        self.histories = HistoryStore(host, roster.version)
+        self.history_exchange = HistoryExchange(
+            services, self.histories, uploader, downloader, lambda: self.chain.queue_update()
         )
         self.outcomes = OutcomeStore(roster, host, registry, self.histories)
         self.repair = StoreRepair(services, registry, self.submissions)
@@ -89,6 +91,7 @@ class SessionLifecycle:
             registry,
             self.submissions,
             self.histories,
+            self.history_exchange,
             self.outcomes,
             self._deadlines,
             self.router,
@@ -111,7 +114,7 @@ class SessionLifecycle:
         self.history_scheduler = HistoryScheduler(services, registry, self.histories, self.outcomes)
         self.replication = Replication(services, registry, self.inventory.send_inventory)
         self.backfill = Backfill(
-            services, registry, self.histories, downloader, self.chain, self.chain.queue_update
+            services, registry, self.history_exchange, downloader, self.chain, self.chain.queue_update
         )
         self.outcome_poll = OutcomePoll(services, registry, self._cancel_half_opened_session)
 
@@ -146,7 +149,7 @@ class SessionLifecycle:
         is_own = announcement.organizer == services.own_index
         record = self.registry.add_announcement(announcement, spec, history_id)
         if not history_id and services.roster.version > 1:
-            self.histories.request_history(spec.topic, b"")
+            self.history_exchange.request_history(spec.topic, b"")
         if is_own and not record.is_backfilled:
             self._update_backfill()
         self.unreported_ids.add(record.session_id)
@@ -242,7 +245,7 @@ class SessionLifecycle:
         elif isinstance(reply, OutcomeReply):
             self.handle_outcome_reply(peer, reply)
         elif isinstance(reply, HistoryReply):
-            self.histories.handle_reply(peer, reply)
+            self.history_exchange.handle_reply(peer, reply)
         else:
             raise ProtocolViolationError(f"the chunks form a {type(reply).__name__} frame, which is no reply")
 
@@ -277,8 +280,8 @@ class SessionLifecycle:
             lambda: self.backfill.handle_round(chain.list_missing_sessions(), chain.is_active),
             self._update_backfill,
             self.outcome_exchange.fetch_damaged_outcomes,
-            partial(self.histories.request_lost_histories, count),
-            self.histories.retry_fetches,
+            partial(self.history_exchange.request_lost_histories, count),
+            self.history_exchange.retry_fetches,
             self.outcome_poll.handle_round,
             self.history_scheduler.resume_histories,  # An outcome may have been damaged at the start.
         )

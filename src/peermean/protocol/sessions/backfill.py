@@ -30,7 +30,8 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.chain_view import ChainView
-from peermean.protocol.sessions.history import HistoryStore, compute_topic_digest
+from peermean.protocol.sessions.history import compute_topic_digest
+from peermean.protocol.sessions.history_exchange import HistoryExchange
 from peermean.protocol.sessions.registry import (
     MAX_UNFINISHED_SESSIONS,
     PERIOD_DIGEST_SIZE,
@@ -64,7 +65,7 @@ class Backfill:
         self,
         services: Services,
         registry: Registry,
-        histories: HistoryStore,
+        history_exchange: HistoryExchange,
         downloader: Downloader,
         chain: ChainView,
         on_checked: Callable[[], None],
@@ -73,7 +74,7 @@ class Backfill:
         self._host = services.host
         self._registry = registry
         self._skipped = registry.skipped
-        self._histories = histories
+        self._history_exchange = history_exchange
         self._downloader = downloader
         self._chain = chain
         self._on_checked = on_checked
@@ -188,7 +189,7 @@ class Backfill:
 
     def _send_check(self, check: _PeriodCheck) -> None:
         self._checks[check.request.period_digest] = check
-        self._histories.request_history(check.topic, b"")
+        self._history_exchange.request_history(check.topic, b"")
         for neighbor in self._services.neighbors:
             self._host.send_frame(neighbor, encode(check.request))
 

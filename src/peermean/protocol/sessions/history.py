@@ -1,44 +1,32 @@
 """Each topic's history: summaries of its results, from which later sessions derive their bands.
 
 An admission names the history of each session with its digest, and voters check that it is their
-newest (`chain.eligibility`). It also names the concurrent histories, from which no later one derives yet. A
-member that lacks one, such as a new member, takes the record whose digest F + 1 neighbors offer.
+newest (`chain.eligibility`). It also names the concurrent histories, from which no later one derives yet.
+`history_exchange` fetches those that a member lacks.
 
 All roster versions share the stored records. A version neither uses nor serves those of a later one, from
 which some of its members may have been removed.
 """
 
-from collections import deque
 from collections.abc import Callable, Iterable, Sequence
-from functools import partial
 from typing import NamedTuple
 
 import msgspec
 
-from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
-from peermean.decoding import decode_peer_data
+from peermean.crypto.hashing import compute_digest
 from peermean.frozen import LAST_FROZEN_VERSION
 from peermean.frozen.histories import is_version2_history
 from peermean.frozen.histories import merge_histories as merge_frozen_histories
-from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import (
-    HistoryOffer,
-    HistoryRecordRequest,
-    HistoryReply,
-    HistoryRequest,
     encode,
 )
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.core.participant import MAX_HISTORY_COUNT
 from peermean.protocol.core.slots import MAX_SESSION_COUNT
-from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.delivery.downloader import Downloader
-from peermean.protocol.delivery.uploader import Uploader
 from peermean.statistics.names import normalize_name
 from peermean.statistics.protected.history_merging import merge_histories
 
-MAX_OPEN_REQUESTS = 1024
-MAX_REPAIR_REQUESTS = 4
 MAX_DEFERRED_COUNT = MAX_SESSION_COUNT
 """Each deferred record holds a layout. The records of one batch fit, so they do not delay its results."""
 HISTORY_PREFIX = f"{LOCK_PREFIX}history/"
@@ -75,36 +63,14 @@ class _DeferredHistory(NamedTuple):
     summarize: Callable[[], bytes]
 
 
-class _RecordFetch(NamedTuple):
-    record_digest: bytes
-    sources: deque[int]
-
-
 class HistoryStore:
-    """Calls `on_fetched` after it has stored a record from the neighbors."""
-
-    def __init__(
-        self,
-        host: Host,
-        roster_version: int,
-        neighbors: tuple[int, ...],
-        uploader: Uploader,
-        downloader: Downloader,
-        on_fetched: Callable[[], None],
-    ) -> None:
+    def __init__(self, host: Host, roster_version: int) -> None:
         self.listeners: list[Callable[[str], None]] = []
         """Each is called with the topic of a deferred record that has been written."""
         self.add_prices: Callable[[HistoryRecord], bytes] = lambda record: record.summary
         """Returns the summary of a record of outcome format 2, with the prices of that outcome."""
         self._host = host
         self._roster_version = roster_version
-        self._neighbors = neighbors
-        self._on_fetched = on_fetched
-        self._uploader = uploader
-        self._downloader = downloader
-        self._offers: dict[HistoryRequest, dict[int, HistoryOffer]] = {}
-        """Per open request, each neighbor's answer."""
-        self._fetches: dict[HistoryRecordRequest, _RecordFetch] = {}
         self._deferred: dict[bytes, _DeferredHistory] = {}
 
     def migrate_indexes(self, is_own_session: Callable[[bytes], bool]) -> None:
@@ -119,7 +85,7 @@ class HistoryStore:
                         self._host.write(key, b"")
                         # Otherwise a late result of an earlier version would outrank and displace it.
                         versioned_rank = msgspec.structs.replace(rank, roster_version=self._roster_version)
-                        self._update_latest_ranks(topic_digest, versioned_rank)
+                        self.update_latest_ranks(topic_digest, versioned_rank)
         self._host.write(_MIGRATED_KEY, b"1")
 
     def get_latest_id(self, topic: str) -> bytes:
@@ -127,11 +93,11 @@ class HistoryStore:
 
     def list_latest_ids(self, topic: str) -> list[bytes]:
         """Return the newest history's session, followed by the concurrent ones."""
-        return [rank.session_id for rank in self._list_latest_ranks(compute_topic_digest(topic))]
+        return [rank.session_id for rank in self.list_latest_ranks(compute_topic_digest(topic))]
 
     def read_history(self, topic: str, session_id: bytes, summary_digest: bytes = b"") -> HistoryRecord:
         """Return the record of `session_id`, or an empty one. By default it is this member's own."""
-        return self._read_record(compute_topic_digest(topic), session_id, summary_digest) or HistoryRecord()
+        return self.read_record(compute_topic_digest(topic), session_id, summary_digest) or HistoryRecord()
 
     def read_complete_summary(self, topic: str, session_id: bytes) -> bytes:
         """Return the summary that this member proposes. Unlike a stored one of 0.2.0, it has the prices."""
@@ -172,92 +138,52 @@ class HistoryStore:
             for listener in self.listeners:
                 listener(item.topic)
 
-    def request_history(self, topic: str, session_id: bytes, summary_digest: bytes = b"") -> None:
-        """Ask the neighbors for the record of `session_id`, or for their newest if that is empty."""
-        self._send_request(HistoryRequest(compute_topic_digest(topic), session_id, summary_digest))
-
-    def request_lost_histories(self, round_count: int) -> None:
-        """Ask for a few damaged records. They rotate, because the neighbors may lack some."""
-        keys = self._host.list_lost_keys(HISTORY_PREFIX)
-        for index in range(min(len(keys), MAX_REPAIR_REQUESTS)):
-            key = keys[(round_count * MAX_REPAIR_REQUESTS + index) % len(keys)]
-            names = key.removeprefix(HISTORY_PREFIX).partition("latest")[0].removesuffix("record").split("/")
-            self._send_request(HistoryRequest(*map(bytes.fromhex, names)))
-
-    def retry_fetches(self) -> None:
-        for request in self._fetches:
-            self._request_record(request)
-
-    def _send_request(self, request: HistoryRequest) -> None:
-        self._offers.setdefault(request, {})
-        if len(self._offers) > MAX_OPEN_REQUESTS:
-            del self._offers[next(iter(self._offers))]
-        for neighbor in self._neighbors:
-            self._host.send_frame(neighbor, encode(request))
-
-    def handle_request(self, peer: int, request: HistoryRequest | HistoryRecordRequest) -> None:
-        if peer not in self._neighbors or max(map(len, msgspec.structs.astuple(request))) > DIGEST_SIZE:
-            raise ProtocolViolationError("history request from a non-neighbor or with an oversized field")
-        self._uploader.queue_reply(peer, request, partial(self._build_reply, peer, request))
-
-    def handle_offer(self, peer: int, offer: HistoryOffer) -> None:
-        offers, topic_digest = self._offers.get(offer.request), offer.request.topic_digest
-        if offers is None or peer not in self._neighbors:
-            return
-        if max(len(offer.session_id), len(offer.record_digest)) > DIGEST_SIZE:
-            raise ProtocolViolationError("history offer with an oversized field")
-        offers[peer] = offer
-        if len(sources := [source for source in offers if offers[source] == offer]) <= FAULT_BOUND:
-            return
-        del self._offers[offer.request]
-        request = HistoryRecordRequest(topic_digest, offer.session_id, offer.request.summary_digest)
-        if record := self._read_record(topic_digest, offer.session_id, request.summary_digest):
-            self._update_latest_ranks(topic_digest, record.rank)
-            self._on_fetched()
-        elif request not in self._fetches:
-            others = (neighbor for neighbor in self._neighbors if neighbor not in sources)
-            self._fetches[request] = _RecordFetch(offer.record_digest, deque((*sources, *others)))
-            self._request_record(request)
-
-    def handle_reply(self, peer: int, reply: HistoryReply) -> None:
-        fetch = self._fetches.get(reply.request)
-        if fetch is None:
-            return
-        if _compute_record_digest(reply.record) != fetch.record_digest:
-            raise ProtocolViolationError("the history does not match the offered digest")
-        del self._fetches[reply.request]
-        self._downloader.cancel_request(reply.request)
-        record = decode_peer_data(reply.record, msgspec.msgpack.Decoder(HistoryRecord), "history")
-        topic_digest, session_id = reply.request.topic_digest, record.rank.session_id
-        if (own := self._read_record(topic_digest, session_id)) and own.summary != record.summary:
+    def add_fetched_record(self, topic_digest: bytes, record: HistoryRecord) -> None:
+        session_id = record.rank.session_id
+        if (own := self.read_record(topic_digest, session_id)) and own.summary != record.summary:
             # Stored outcomes may refer to this member's own summary, so that stays.
             key = _get_key(topic_digest, session_id, compute_summary_digest(record.summary))
-            self._host.write(key, reply.record)
+            self._host.write(key, encode(record))
         else:
             self._write_record(topic_digest, record)
-        self._on_fetched()
 
-    def _request_record(self, request: HistoryRecordRequest) -> None:
-        sources = self._fetches[request].sources
-        self._downloader.send_request(sources[0], request)
-        sources.rotate(-1)
+    def read_record(
+        self, topic_digest: bytes, session_id: bytes, summary_digest: bytes = b""
+    ) -> HistoryRecord | None:
+        self.write_deferred_history(session_id)
+        for key_digest in dict.fromkeys((b"", summary_digest)) if session_id else ():
+            if stored := self._host.read(_get_key(topic_digest, session_id, key_digest)):
+                record = msgspec.msgpack.decode(stored, type=HistoryRecord)
+                if summary_digest and summary_digest != compute_summary_digest(record.summary):
+                    record = self._complete_record(record)
+                    if summary_digest != compute_summary_digest(record.summary):
+                        continue
+                return record if record.rank.roster_version <= self._roster_version else None
+        return None
 
-    def _build_reply(
-        self, peer: int, request: HistoryRequest | HistoryRecordRequest
-    ) -> HistoryOffer | HistoryReply | None:
-        latest_ranks = () if request.session_id else self._list_latest_ranks(request.topic_digest)
-        session_id = latest_ranks[0].session_id if latest_ranks else request.session_id
-        if not (decoded := self._read_record(request.topic_digest, session_id, request.summary_digest)):
-            return None
-        record = encode(decoded)  # Release 0.3.0 stored fewer fields, and equal records need equal digests.
-        if isinstance(request, HistoryRecordRequest):
-            return HistoryReply(request, record)
-        self._uploader.charge_peer(peer, len(record))
-        return HistoryOffer(request, session_id, _compute_record_digest(record))
+    def list_latest_ranks(self, topic_digest: bytes) -> list[HistoryRank]:
+        ranks = [item.rank for item in self._deferred.values() if item.topic_digest == topic_digest]
+        return _select_latest_ranks([*self._read_stored_ranks(topic_digest, self._roster_version), *ranks])
+
+    def update_latest_ranks(self, topic_digest: bytes, rank: HistoryRank) -> None:
+        """Add `rank` to the index of its roster version, and to the existing indexes of later versions."""
+        # A rank of release 0.3.0 names no version, so it counts as one of the version that stores it.
+        own_version = rank.roster_version or (self._roster_version if self._roster_version > 1 else 0)
+        prefix = _get_latest_key(topic_digest, 0)
+        versions = {int(key.removeprefix(prefix) or 0) for key in self._host.list_keys(prefix)}
+        for version in sorted({own_version, *(item for item in versions if item > own_version)}):
+            stored = self._read_stored_ranks(topic_digest, version)
+            if (ranks := _select_latest_ranks([*stored, rank])) != stored:
+                self._host.write(
+                    _get_latest_key(topic_digest, version), encode(ranks if version else ranks[0])
+                )
+        for key in self._host.list_lost_keys(prefix):
+            if int(key.removeprefix(prefix) or 0) < own_version:  # Perhaps no running version can repair it.
+                self._host.write(key, b"")
 
     def _write_record(self, topic_digest: bytes, record: HistoryRecord) -> None:
         self._host.write(_get_key(topic_digest, record.rank.session_id), encode(record))
-        self._update_latest_ranks(topic_digest, record.rank)
+        self.update_latest_ranks(topic_digest, record.rank)
 
     def _write_own_record(self, topic_digest: bytes, record: HistoryRecord) -> None:
         """As in `migrate_indexes`, only a topic's newest result of release 0.3.0 gets a roster version."""
@@ -268,7 +194,7 @@ class HistoryStore:
             parent_ids = tuple(item.session_id for item in stored if item.roster_version == version)
             rank = msgspec.structs.replace(record.rank, roster_version=version, parent_ids=parent_ids)
             if rank.sort_key > stored[0].sort_key:
-                self._update_latest_ranks(topic_digest, rank)
+                self.update_latest_ranks(topic_digest, rank)
 
     def _demote_legacy_ranks(self, topic_digest: bytes, rank: HistoryRank) -> bool:
         """Return whether `rank` is the newest of release 0.3.0. If so, the others lose their version."""
@@ -285,40 +211,6 @@ class HistoryStore:
             if version and (ranks := [legacy_ranks.get(item.session_id, item) for item in stored]) != stored:
                 self._host.write(_get_latest_key(topic_digest, version), encode(_select_latest_ranks(ranks)))
         return True
-
-    def _update_latest_ranks(self, topic_digest: bytes, rank: HistoryRank) -> None:
-        """Add `rank` to the index of its roster version, and to the existing indexes of later versions."""
-        # A rank of release 0.3.0 names no version, so it counts as one of the version that stores it.
-        own_version = rank.roster_version or (self._roster_version if self._roster_version > 1 else 0)
-        prefix = _get_latest_key(topic_digest, 0)
-        versions = {int(key.removeprefix(prefix) or 0) for key in self._host.list_keys(prefix)}
-        for version in sorted({own_version, *(item for item in versions if item > own_version)}):
-            stored = self._read_stored_ranks(topic_digest, version)
-            if (ranks := _select_latest_ranks([*stored, rank])) != stored:
-                self._host.write(
-                    _get_latest_key(topic_digest, version), encode(ranks if version else ranks[0])
-                )
-        for key in self._host.list_lost_keys(prefix):
-            if int(key.removeprefix(prefix) or 0) < own_version:  # Perhaps no running version can repair it.
-                self._host.write(key, b"")
-
-    def _read_record(
-        self, topic_digest: bytes, session_id: bytes, summary_digest: bytes = b""
-    ) -> HistoryRecord | None:
-        self.write_deferred_history(session_id)
-        for key_digest in dict.fromkeys((b"", summary_digest)) if session_id else ():
-            if stored := self._host.read(_get_key(topic_digest, session_id, key_digest)):
-                record = msgspec.msgpack.decode(stored, type=HistoryRecord)
-                if summary_digest and summary_digest != compute_summary_digest(record.summary):
-                    record = self._complete_record(record)
-                    if summary_digest != compute_summary_digest(record.summary):
-                        continue
-                return record if record.rank.roster_version <= self._roster_version else None
-        return None
-
-    def _list_latest_ranks(self, topic_digest: bytes) -> list[HistoryRank]:
-        ranks = [item.rank for item in self._deferred.values() if item.topic_digest == topic_digest]
-        return _select_latest_ranks([*self._read_stored_ranks(topic_digest, self._roster_version), *ranks])
 
     def _read_stored_ranks(self, topic_digest: bytes, max_version: int) -> list[HistoryRank]:
         for version in range(max_version, 0, -1):
@@ -348,10 +240,6 @@ def compute_summary_digest(summary: bytes) -> bytes:
 
 def compute_topic_digest(topic: str) -> bytes:
     return compute_digest("topic", normalize_name(topic))
-
-
-def _compute_record_digest(record: bytes) -> bytes:
-    return compute_digest("history record", record)
 
 
 def _get_key(topic_digest: bytes, session_id: bytes, summary_digest: bytes = b"") -> str:
