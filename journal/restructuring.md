@@ -92,3 +92,39 @@ shared classes, and is from before the engine's split, which came with batches. 
 |---|---|---|
 | p99, s | 15.7, 10.5, 10.5 | 13.4, 11.6, 10.3 |
 | CPU per node and session, ms | 72, 68, 66 | 74, 72, 65 |
+
+## After the sharded engine
+
+The aim was 16,000 lines in `protocol/`, with one table of transitions for a session and for an input, one owner of the period locks, one way to fetch and to query, and old formats only in `frozen`.
+
+| Aim | State |
+|---|---|
+| Transition tables | `chain/transitions.py` has both. The stored record still has flags for the close, the cancellation and the end |
+| Period locks | `PeriodLocks` alone has their keys and transitions. Six other modules report events to it |
+| Fetching | `KeyedFetcher` for the small values of the shards, and `Downloader` for large replies, whose three callers choose the sources. `Fetcher` had one user left, and is gone |
+| Queries to neighbors | Not unified. Those of `node/lookups` run only on node processes |
+| Old formats | Their decoders and formulas are in `frozen`. The flags `is_outdated` and `is_half_opened` remain in 12 modules of `protocol` |
+| Conversions | Those of the engine run once. `node/owner/consent.py` and the standing exports still convert when they read |
+
+**The deleted engine left little.** vulture, a search for parameters with one value, and the coverage of 13 simulated tests found under 200 lines: the `Fetcher`, withdrawals from the outbox, the package of phases, and a subclass.
+Splitting five files by their jobs cost more than that, in imports and constructors. Splitting the histories, and removing the `Fetcher`, each left the traces of 12 fault simulations unchanged.
+Splitting catch-up left 10 unchanged. One of the other two was examined, and also differed between equal runs: a frame had a set of IDs, whose order follows Python's hash seed. It is sorted now.
+
+**Why 16,000 is out of reach.** Of 29,300 lines, about 19,200 are code, 3,100 docstrings, 2,600 imports and 4,400 blank. The first two rows alone exceed the aim, and each further one keeps a documented promise.
+
+| Mechanisms | Lines |
+|---|---|
+| Entry, register, snapshots, summation and repair | 10,100 |
+| Chain, consensus, delivery, core and engine, without the later rows | 10,550 |
+| Sessions: announcements, locks, histories, outcomes and catch-up | 3,150 |
+| Roster changes without a pause | 3,000 |
+| Detection of old disks | 1,150 |
+| Sessions that an upgrade has interrupted | 600 |
+| Light members | 500 |
+| Backfill after a long absence | 250 |
+
+**Not built,** and judged only by reading:
+
+- Outcomes and histories on the `KeyedFetcher` would save about 80 lines, but change who is asked when. Outcomes share 8 requests, so that false claims cannot occupy all, and the fetcher has no such limit.
+- The chain's summaries cover most of `node/lookups/period_lookup.py`. It is still the only guard when a summary is missing, and for a standing submission after a lost withdrawal. Moving it into the simulator needs the session index and the fetched results there too.
+- Refusing an upgrade while any session is unfinished would remove the 600 lines and both flags, and break a promise about released stores.
