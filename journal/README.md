@@ -52,6 +52,7 @@ A superseded entry names its replacement in its first line.
 | [roster-proposals](roster-proposals.md) | Approvals of change sets, the board, the seed, roster format 2 and invitations | |
 | [amendments](amendments.md) | Linked chains, summaries of the counted members, offline amendments, replaced keys and retirement | |
 | [light-members](light-members.md) | Members without a node: gateways, what they verify, and their limits | |
+| [lost-sessions](lost-sessions.md) | A session in which too many holders abstain is refused and announced again, once every member has confirmed that it has no result | |
 
 ## Statistics and privacy
 
@@ -71,6 +72,8 @@ A superseded entry names its replacement in its first line.
 | [histogram-means](histogram-means.md) | Bands stay for means, with a certain bound for two liars; a histogram is longer and shows exact counts | |
 | [price-table](price-table.md) | Prices from a table of capped slopes, in one pass, and `price_margin`. It supersedes the bug entries on curve shapes | |
 | [price-review](price-review.md) | A model-made check of the table and its margins on other markets | |
+| [light-threshold](light-threshold.md) | A lane needs enough full members, because a quarter of the light members may collude; how many lanes that withholds | |
+| [linked-costs](linked-costs.md) | Private costs that link a member's lanes take several passes, each an ordinary session | |
 
 ## Node and interfaces
 
@@ -114,7 +117,13 @@ A superseded entry names its replacement in its first line.
 | [speed-session](speed-session.md) | Page faults and small numpy calls cost more than the proof's arithmetic | |
 | [speed-startup](speed-startup.md) | Six processes compile the kernels at a first start | |
 | [speed-store](speed-store.md) | A log with reused extents replaced SQLite | In part |
-| [speed-sharded](speed-sharded.md) | The burst on the sharded engine: the summation's collapse, each fix's gain, the roofline for 1,000 members and the bottlenecks | |
+| [speed-sharded](speed-sharded.md) | The first burst on the sharded engine: the summation's collapse, each fix's gain, and the roofline for 1,000 members | In part |
+| [speed-many-machines](speed-many-machines.md) | The questions that one machine could not answer, and their runs on many | |
+| [speed-close](speed-close.md) | From the close to the manifest: certificates to the coordinator, a backup collector, and timeouts under saturation | |
+| [speed-summation](speed-summation.md) | Digests in place of most shares, polls at the freeze, a limit on summing slots, and announcements as deltas | |
+| [speed-entry](speed-entry.md) | Why submissions got 503; issuer timeouts, one stored value per sharing, slow uplinks, and why a lone entry cannot reach 190 ms | |
+| [speed-fan-out](speed-fan-out.md) | A node with hundreds of links: shared TLS buffers, standing links, replies without pings, and quiet rounds | |
+| [roster-growth](roster-growth.md) | What grows with 10,000 members, 4,000 full members and a year of versions | |
 | [sustained-load](sustained-load.md) | The backlog at 3 sessions a second no longer grows, but p99 is 43 s instead of 20 | In part |
 
 ## Tests and reviews
@@ -138,6 +147,7 @@ A superseded entry names its replacement in its first line.
 | [operation-review](operation-review.md) | A model used locations, tokens, backups and alerts as a member would: five kinds of row matched a wrong lane | |
 | [engine-review](engine-review.md) | A model reviewed the sharded engine and its ported tests: five faults, the stated regressions, and the fault load | |
 | [power-loss](power-loss.md) | Six real power losses of all 16 nodes lost no acknowledged input | |
-| [light-review](light-review.md) | A model attacked the light members: 3 fixed faults, and 3 open ones | |
-| [roster-review](roster-review.md) | A model attacked proofs, seeds, the board and older chains: 13 fixed faults, and 3 open ones | |
+| [light-review](light-review.md) | A model attacked the light members: 6 fixed faults | |
+| [roster-review](roster-review.md) | A model attacked proofs, seeds, the board and older chains; an expelled organizer can still announce in a retired one | |
+| [recovery-review](recovery-review.md) | A model attacked lost sessions, copied keys, light members and rolling exports: 8 fixed faults, and an open one | |
 | [sharded-cheaters](sharded-cheaters.md) | Each strategy against the sharded engine, its defense and its delay; what `observations` may name | |

@@ -32,6 +32,7 @@
 | [conflict-before-verdict](conflict-before-verdict.md) | A node answered 409 before it knew the answer |
 | [convex-points-rejected](convex-points-rejected.md) | Convex points with many decimals were rejected |
 | [coordinator-omits-members](coordinator-omits-members.md) | A cheating coordinator could omit live members |
+| [copied-public-keys](copied-public-keys.md) | A member could block a pending addition by rotating to one of its public keys |
 | [corner-reveals-member](corner-reveals-member.md) | The corner fields of curves revealed a member's lanes and costs |
 | [correction-awaits-silent-neighbor](correction-awaits-silent-neighbor.md) | One paused neighbor made a timely correction miss the close |
 | [cost-function-rounding](cost-function-rounding.md) | A cost function with rounding errors was submitted as 0 |
@@ -49,6 +50,7 @@
 | [dashboard-history-of-old-session](dashboard-history-of-old-session.md) | An old session showed the history of other periods |
 | [dashboard-misreports-submission](dashboard-misreports-submission.md) | The dashboard confirmed a withdrawn or unsent file, or hid a rejection |
 | [dashboard-withdrawal-retry](dashboard-withdrawal-retry.md) | An unconfirmed withdrawal could not be retried in the dashboard |
+| [decision-before-announcement](decision-before-announcement.md) | A member with an empty disk accepted a second input to a period |
 | [discarded-input-locks-period](discarded-input-locks-period.md) | An input that a restore had discarded kept its period locked |
 | [disk-check-timeout](disk-check-timeout.md) | A timeout of the disk check stopped the chain for good |
 | [distant-corner](distant-corner.md) | A price from curves ignored a corner far from the minimizer |
@@ -210,6 +212,7 @@
 | [restore-erases-fresh-records](restore-erases-fresh-records.md) | A restored node erased its neighbors' fresh records |
 | [restore-in-superseded-version](restore-in-superseded-version.md) | A restore during a roster change went unreported |
 | [restore-shows-withdrawn-input](restore-shows-withdrawn-input.md) | After a restore, a finished session showed a withdrawn input |
+| [restored-coordinator-named](restored-coordinator-named.md) | A coordinator that had lost its disk was named as a cheater |
 | [restored-withdrawal](restored-withdrawal.md) | A restored node acknowledged the withdrawal of a counted input |
 | [results-after-departures](results-after-departures.md) | After a lost disk, the results of a version whose neighbors had left stayed missing |
 | [retries-never-lengthen-timeouts](retries-never-lengthen-timeouts.md) | Retries never lengthened the timeouts |
