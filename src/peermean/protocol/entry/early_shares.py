@@ -61,7 +61,16 @@ class EarlyShares:
                 try:
                     self._handle_share(dealer, frame)
                 except ProtocolViolationError as error:
-                    self._context.services.record_observation(dealer, str(error))
+                    self._record_violation(dealer, error)
+
+    def _record_violation(self, dealer: int, error: ProtocolViolationError) -> None:
+        """Each observation costs a write per session, and thousands of light members may collude."""
+        services = self._context.services
+        if services.roster.is_light(dealer):
+            services.counters["light_protocol_violations"] += 1
+        else:
+            services.counters["protocol_violations"] += 1
+            services.record_observation(dealer, str(error))
 
     def _is_early(self, frame: Share) -> bool:
         session_ids = frame.header.scope.session_ids

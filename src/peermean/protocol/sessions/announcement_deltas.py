@@ -4,7 +4,7 @@ The *base* is named by its session ID, which binds its specification. A member t
 that organizer's next announcements with a `max_count`, and such a request gets them whole.
 """
 
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 
 import zstandard
 
@@ -26,9 +26,16 @@ class AnnouncementDeltas:
         """Those of whose next announcement this member could not expand a delta."""
         self._registry = registry
         self._organizers = organizers
+        self._oversized_base_ids: set[bytes] = set()
+        """A specification can have 128 MiB, and a frame of 50 bytes can name it. So each is read once."""
 
-    def compress_announcement(self, organizer: int, sequence: int, data: bytes) -> bytes | AnnouncementDelta:
-        """Return the encoded announcement `data` itself, unless it is unfinished and has a base."""
+    def compress_announcement(
+        self, charge_bytes: Callable[[int], None], organizer: int, sequence: int, data: bytes
+    ) -> bytes | AnnouncementDelta:
+        """Return the encoded announcement `data` itself, unless it is unfinished and has a base.
+
+        `charge_bytes` gets the size of the compressor's inputs, which the size of a delta does not show.
+        """
         if not MIN_ANNOUNCEMENT_BYTES <= len(data) <= MAX_ANNOUNCEMENT_BYTES:
             return data
         base_ids = (
@@ -38,6 +45,7 @@ class AnnouncementDeltas:
         )
         if (base := self._read_base(base_id := next(base_ids, b""))) is None:
             return data
+        charge_bytes(len(base) + len(data))
         difference = zstandard.ZstdCompressor(_LEVEL, base).compress(data)
         return AnnouncementDelta(organizer, sequence, base_id, difference)
 
@@ -59,10 +67,13 @@ class AnnouncementDeltas:
                     return  # The caller has not added it, so a further delta could repeat the work.
 
     def _read_base(self, session_id: bytes) -> zstandard.ZstdCompressionDict | None:
-        if not session_id or (record := self._registry.get_record(session_id)) is None:
+        if not session_id or session_id in self._oversized_base_ids:
+            return None
+        if (record := self._registry.get_record(session_id)) is None:
             return None
         encoded_spec = self._registry.read_announcement(record).encoded_spec
         if len(encoded_spec) > MAX_ANNOUNCEMENT_BYTES:
+            self._oversized_base_ids.add(session_id)
             return None
         return zstandard.ZstdCompressionDict(encoded_spec, zstandard.DICT_TYPE_RAWCONTENT)
 

@@ -164,7 +164,7 @@ class CatchUp:
 
     def handle_announcement_request(self, peer: int, frame: AnnouncementRequest) -> None:
         count = self._registry.announcement_counts.get(frame.organizer, 0)
-        build_reply = partial(self._build_announcement_reply, frame, count)
+        build_reply = partial(self._build_announcement_reply, peer, frame, count)
         self._uploader.queue_reply(peer, frame, build_reply, awaits_commit=True)
 
     def handle_fork_request(self, peer: int, frame: ForkRequest) -> None:
@@ -214,7 +214,7 @@ class CatchUp:
             self._timers.start_timer(organizer)
 
     def _build_announcement_reply(
-        self, request: AnnouncementRequest, durable_count: int
+        self, peer: int, request: AnnouncementRequest, durable_count: int
     ) -> AnnouncementReply:
         announcements: list[bytes] = []
         max_bytes = UNCOUNTED_BATCH_BYTES if request.max_count is None else ANNOUNCEMENT_BATCH_BYTES
@@ -228,7 +228,8 @@ class CatchUp:
                 break
         if request.max_count is not None:
             return AnnouncementReply(tuple(announcements))
-        compress = partial(self._deltas.compress_announcement, request.organizer)
+        charge_bytes = partial(self._uploader.charge_peer, peer)
+        compress = partial(self._deltas.compress_announcement, charge_bytes, request.organizer)
         return AnnouncementReply(tuple(map(compress, sequences, announcements)))
 
     def _build_fork_reply(self, record: SessionRecord | None) -> AnnouncementReply | None:
