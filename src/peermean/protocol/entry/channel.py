@@ -1,16 +1,17 @@
 """Frames under ephemeral keys, so that no key file decrypts a recorded offset or seed.
 
 A process has one X25519 key, only in memory. The link authenticates the public keys. Each direction has
-its own cipher key, and the nonce counts all encrypted frames of the sender's key.
+its own cipher key. The nonce is a keyed hash of the plaintext, because a cloned process, as in a resumed
+snapshot of a virtual machine, repeats a counter and may repeat its random numbers.
 """
 
-import itertools
 import operator
 from collections import Counter
 from functools import reduce
 from typing import NamedTuple
 
 import msgspec
+from blake3 import blake3
 
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.sharing.encryption import NONCE_SIZE, decrypt_with_nonce, encrypt_with_nonce
@@ -29,6 +30,7 @@ class _PeerKey(NamedTuple):
     state: ChannelState
     send_key: bytes
     receive_key: bytes
+    nonce_key: bytes
 
 
 class _Queue(NamedTuple):
@@ -42,7 +44,6 @@ class EncryptedChannel:
         """Per peer. While its count is unchanged, no frame to or from it is lost, so none is sent again."""
         self._services = services
         self._key = ExchangeKey(services.host.generate_random_bytes(KEY_SIZE))
-        self._frame_numbers = itertools.count()
         self._link_loss_counts: Counter[int] = Counter()
         self._peer_keys: dict[int, _PeerKey] = {}
         self._queues: dict[int, _Queue] = {}
@@ -67,8 +68,9 @@ class EncryptedChannel:
     def send_encrypted(self, peer: int, frame: BaseFrame) -> None:
         """Send `frame` at most once, as soon as the key of `peer` is known."""
         if peer_key := self._peer_keys.get(peer):
-            nonce = next(self._frame_numbers).to_bytes(NONCE_SIZE)
-            ciphertext = encrypt_with_nonce(peer_key.send_key, nonce, encode(frame))
+            plaintext = encode(frame)
+            nonce = blake3(plaintext, key=peer_key.nonce_key).digest(NONCE_SIZE)
+            ciphertext = encrypt_with_nonce(peer_key.send_key, nonce, plaintext)
             self._services.counters[f"encrypted_bytes_{type(frame).__name__}"] += len(ciphertext)
             envelope = Encrypted(self._get_own_state(peer), peer_key.state.public_key, nonce, ciphertext)
             self._services.send_frame(peer, envelope)
@@ -112,7 +114,8 @@ class EncryptedChannel:
             secret = self._key.compute_shared_secret(state.public_key)
             senders = self._key.public_key, state.public_key
             send_key, receive_key = (compute_digest("entry channel", secret, key) for key in senders)
-            self._peer_keys[peer] = _PeerKey(state, send_key, receive_key)
+            nonce_key = compute_digest("entry channel nonce", send_key)
+            self._peer_keys[peer] = _PeerKey(state, send_key, receive_key, nonce_key)
             self.loss_counts[peer] += known is not None
             if queue := self._queues.pop(peer, None):
                 for frame in queue.frames:
