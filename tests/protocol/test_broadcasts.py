@@ -2,16 +2,18 @@
 
 import random
 
+import msgspec
 import pytest
 import zstandard
 
 from peermean.protocol.consensus.messages import Proposal
-from peermean.protocol.core.frames import encode
+from peermean.protocol.core.frames import Direct, encode
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery.broadcast_tree import split_recipients
 from peermean.protocol.delivery.compression import MAX_PLAIN_BYTES, CompressedMessage, compress_message
 from peermean.protocol.instance.endpoint import decode_message
 from peermean.testing.simulator import create_members
+from tests.protocol.transfer_support import create_simulation, inject_frames
 
 MEMBER_COUNT = 200
 
@@ -73,3 +75,18 @@ def test_message_that_a_recipient_would_reject_is_not_compressed(value):
 def test_invalid_compressed_message_is_rejected(create_data):
     with pytest.raises(ProtocolViolationError, match="compressed message"):
         decode_message(encode(CompressedMessage(create_data())))
+
+
+def test_compressed_messages_wait_for_their_senders_quota_of_plain_bytes():
+    simulation, received = create_simulation(), []
+    slot = simulation.nodes[0].engine.chain.head
+    slot.dispatch = lambda sender, message: received.append(sender)
+    body = encode(compress_message(create_proposal(128 * random.Random(1).randbytes(2**13))))
+    frame = Direct(slot.context.instance_id, msgspec.Raw(body))
+    assert len(body) < 2**14
+    inject_frames(simulation, 1, 0, *[frame] * 20)
+    inject_frames(simulation, 2, 0, frame)
+    simulation.run_for(0.5)
+    assert (received.count(1), received.count(2)) == (5, 1)
+    simulation.run_for(16)
+    assert received.count(1) == 20

@@ -1,5 +1,6 @@
 """Compression of broadcast messages. A burst's proposal repeats its session IDs, digests and bitmaps."""
 
+import msgspec
 import zstandard
 
 from peermean.protocol.core.frames import encode
@@ -8,7 +9,7 @@ from peermean.protocol.core.step import Message, ProtocolViolationError
 MIN_PLAIN_BYTES = 4096
 MAX_PLAIN_BYTES = 2**22
 MAX_RATIO = 256
-"""With `MAX_PLAIN_BYTES`, it bounds the work that one frame causes."""
+"""With `MAX_PLAIN_BYTES`, it bounds the work that one frame causes. The router limits each sender's rate."""
 _LEVEL = 1
 
 
@@ -25,6 +26,19 @@ class CompressedMessage(Message, tag=47, frozen=True):
             return zstandard.decompress(self.data)
         except zstandard.ZstdError as error:
             raise ProtocolViolationError(f"a compressed message is malformed: {error}") from error
+
+
+_decoder = msgspec.msgpack.Decoder(CompressedMessage)
+
+
+def read_plain_size(body: msgspec.Raw) -> int:
+    """Return the size that the encoded message `body` expands to, or 0 if nothing will be decompressed."""
+    try:
+        data = _decoder.decode(body).data
+        size = zstandard.frame_content_size(data)
+    except (msgspec.DecodeError, zstandard.ZstdError):
+        return 0
+    return size if _is_compressible(size, len(data)) else 0
 
 
 def compress_message(message: object) -> object:

@@ -4,10 +4,11 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from functools import partial
 
-from peermean.protocol.core.frames import Gossip, InstanceFrame, Relayed, Resend, encode
+from peermean.protocol.core.frames import Direct, Gossip, InstanceFrame, Relayed, Resend, encode
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, INSTANCE_ID_SIZE
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import MIN_ROUND_TRIP_SECONDS
+from peermean.protocol.delivery.compression import MAX_PLAIN_BYTES, read_plain_size
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.services import Services
 
@@ -18,6 +19,9 @@ MAX_REMEMBERED_INSTANCES_PER_PEER = 1024
 MAX_FRAMES_PER_JOB = 16
 MAX_FREE_VIOLATIONS = 32
 """An invalid frame can cost a pairing. After each further one, its sender's frames wait for a round."""
+PLAIN_BYTES_PER_SECOND = 2**20
+PLAIN_BURST_SECONDS = MAX_PLAIN_BYTES / PLAIN_BYTES_PER_SECOND
+"""Per sender, of its compressed messages. The transport's rate limit sees only their compressed size."""
 
 _Inbox = deque[tuple[int, InstanceFrame | Relayed, int]]
 """Sender, frame, and the size that is charged to the sender's quota."""
@@ -39,6 +43,8 @@ class FrameRouter:
         self.violation_counts: Counter[int] = Counter()
         """Per peer, since an instance last ended."""
         self._paused_inboxes: dict[int, _Inbox] = {}
+        self._refill_times: defaultdict[int, float] = defaultdict(float)
+        """Per peer, the monotonic time at which its quota of decompressed bytes is whole again."""
 
     def add_endpoint(self, endpoint: Endpoint) -> None:
         self.endpoints[endpoint.context.instance_id] = endpoint
@@ -119,6 +125,8 @@ class FrameRouter:
         if endpoint is None:
             self._record_dropped_frame(sender, frame)
             return
+        if isinstance(frame, Direct | Gossip | Relayed) and (plain_size := read_plain_size(frame.body)):
+            self._charge_plain_bytes(sender, plain_size)
         try:
             self._services.host.job_guard.run_job(
                 partial(endpoint.handle_frame, sender, frame),
@@ -132,9 +140,16 @@ class FrameRouter:
             if self.violation_counts[sender] > MAX_FREE_VIOLATIONS:
                 self._pause_sender(sender, deque())
 
-    def _pause_sender(self, sender: int, inbox: _Inbox) -> None:
+    def _charge_plain_bytes(self, sender: int, byte_count: int) -> None:
+        now_seconds = self._services.host.get_monotonic_seconds()
+        debt_seconds = max(self._refill_times[sender] - now_seconds, 0) + byte_count / PLAIN_BYTES_PER_SECOND
+        self._refill_times[sender] = now_seconds + debt_seconds
+        if debt_seconds > PLAIN_BURST_SECONDS:
+            self._pause_sender(sender, deque(), debt_seconds - PLAIN_BURST_SECONDS)
+
+    def _pause_sender(self, sender: int, inbox: _Inbox, seconds: float = MIN_ROUND_TRIP_SECONDS) -> None:
         if sender not in self._paused_inboxes:
-            self._services.host.call_later(MIN_ROUND_TRIP_SECONDS, partial(self._resume_sender, sender))
+            self._services.host.call_later(seconds, partial(self._resume_sender, sender))
         self._paused_inboxes[sender] = inbox
 
     def _resume_sender(self, sender: int) -> None:
