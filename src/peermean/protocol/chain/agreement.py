@@ -17,6 +17,7 @@ from peermean.protocol.chain.released_values import ReleasedValue, decode_any_sl
 from peermean.protocol.chain.rules import SlotRules
 from peermean.protocol.chain.values import Agenda, SlotValue
 from peermean.protocol.consensus.decision import Decision
+from peermean.protocol.consensus.proposer import BACKUP_ROUND_TRIPS
 from peermean.protocol.consensus.replica import Consensus
 from peermean.protocol.consensus.subject import Subject
 from peermean.protocol.core.frames import encode
@@ -32,7 +33,7 @@ PROPOSAL_TIMEOUT_SHARE = 0.3
 SLOW_VIEW_ROUND_TRIPS = VIEW_ROUND_TRIPS // 4
 """It is below each timeout of a view, and above the time to skip a coordinator that is down."""
 MANIFEST_ROUND_TRIPS = ANSWER_ROUND_TRIPS
-"""From a neighbor's last snapshot certificate to the coordinator's proposal. It doubles with each view."""
+"""From the flood of a neighbor's last snapshot certificate to the proposal. It doubles with each view."""
 TIMED_VIEW_COUNT = 4
 """`MANIFEST_ROUND_TRIPS` applies in the first views only. Later ones have just the longer view timeout."""
 BURST_HOLD_ROUND_TRIPS = 1.5
@@ -100,11 +101,13 @@ class AgendaAgreement(Subject[SlotValue]):
         if self._view_start is not None and len(self.slow_leaders) <= FAULT_BOUND:
             context, (view, started_seconds) = self.context, self._view_start
             leader, lock = self.consensus.clock.get_leader(view), self.consensus.voter.lock
-            is_late = view == self._late_view or (
-                lock is not None and lock.certificate.is_backup and lock.certificate.view == view
-            )
-            elapsed_seconds = context.get_monotonic_seconds() - started_seconds
-            if elapsed_seconds >= SLOW_VIEW_ROUND_TRIPS * context.get_round_trip_seconds() or (
+            round_trips = (
+                context.get_monotonic_seconds() - started_seconds
+            ) / context.get_round_trip_seconds()
+            is_backup = lock is not None and lock.certificate.is_backup and lock.certificate.view == view
+            # A cheating backup can certify without its delay, to have the coordinator noted.
+            is_late = view == self._late_view or (is_backup and round_trips >= BACKUP_ROUND_TRIPS)
+            if round_trips >= SLOW_VIEW_ROUND_TRIPS or (
                 is_late and leader in context.neighbors and not context.is_suspected(leader)
             ):
                 self.slow_leaders.append(leader)
@@ -167,9 +170,8 @@ class AgendaAgreement(Subject[SlotValue]):
         if is_due and self.has_work and self.rules.has_ready_manifest():
             self._timed_view = clock.view
             report = partial(self._report_late_coordinator, clock.view)
-            context.call_after_round_trips(
-                self.rules.pool.scale_timeout(MANIFEST_ROUND_TRIPS << clock.view), report
-            )
+            timeout = self.rules.pool.scale_timeout(MANIFEST_ROUND_TRIPS << clock.view)
+            context.call_after_round_trips(timeout + self.rules.pool.estimate_flood_round_trips(), report)
 
     def _report_late_coordinator(self, view: int) -> None:
         if self.consensus.accepted_view < view:

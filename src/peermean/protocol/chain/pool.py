@@ -1,12 +1,13 @@
 """Brings certified snapshots to the coordinator, and to every member if that proposes nothing.
 
-| Frame                 | From, to                                    | When                              |
-|-----------------------|---------------------------------------------|-----------------------------------|
-| `CertificateDelivery` | Its proposer, the shard's holders           | At once                           |
-|                       | The shard's proposers, the coordinator      | At once, and to each new one      |
-| A slot's proposal     | The coordinator, everybody                  | Normally                          |
-| `CertificateNotice`   | The holders, and then each, its neighbors   | `FLOOD_ROUND_TRIPS` without that  |
-| `CertificateQuery`    | A member that still lacks one, a neighbor   | `STALL_ROUND_TRIPS` after a close |
+| Frame                 | From, to                                     | When                              |
+|-----------------------|----------------------------------------------|-----------------------------------|
+| `CertificateDelivery` | Its proposer, the shard's holders            | At once                           |
+|                       | The shard's proposers, the coordinator       | At once, and to each new one      |
+|                       | The coordinator's neighbors, the coordinator | At once                           |
+| A slot's proposal     | The coordinator, everybody                   | Normally                          |
+| `CertificateNotice`   | The holders, and then each, its neighbors    | `FLOOD_ROUND_TRIPS` without that  |
+| `CertificateQuery`    | A member that still lacks one, a neighbor    | `STALL_ROUND_TRIPS` after a close |
 
 A member with a certificate of every shard could propose the manifest itself, so it replaces a coordinator
 that does not. It keeps and floods only its first certificate per session and shard, so equivocation costs no
@@ -55,7 +56,7 @@ class CertificateQuery(BaseFrame, tag=181, frozen=True):
 
 
 class CertificateDelivery(BaseFrame, tag=223, frozen=True):
-    """From a holder of the certificate's shard."""
+    """From a holder of the certificate's shard, or from a neighbor."""
 
     certificate: SnapshotCertificate
 
@@ -127,6 +128,11 @@ class CertificatePool(Component):
         ages = map(self._sessions.get_stage_seconds, self._sessions.list_sessions(SessionStage.FROZEN))
         age_round_trips = max(ages, default=0.0) / self.services.clock.round_trip_seconds
         return max(round_trip_count, min(AGE_SHARE * age_round_trips, MAX_WAIT_ROUND_TRIPS))
+
+    def estimate_flood_round_trips(self) -> float:
+        """Return the wait before a flood, or 0 if one has begun. A holder has certificates that much earlier."""
+        has_flood = any(shards and self._is_unconsumed(key) for key, shards in self._flooded_shards.items())
+        return 0.0 if has_flood else self.scale_timeout(FLOOD_ROUND_TRIPS)
 
     def expects_proposal(self, session_id: bytes) -> bool:
         """A holder learns from its shard that a frozen session progresses. The others can only assume it."""
@@ -233,22 +239,33 @@ class CertificatePool(Component):
 
     def _handle_delivery(self, peer: int, delivery: CertificateDelivery) -> None:
         certificate, shard_index = delivery.certificate, delivery.certificate.shard_index
-        if shard_index not in range(len(self._shards)) or peer not in self._shards[shard_index].share_indexes:
-            raise ProtocolViolationError(
-                f"member {peer} delivers a certificate of a shard that it does not hold"
-            )
+        if shard_index not in range(len(self._shards)):
+            raise ProtocolViolationError(f"a certificate names shard {shard_index}, which does not exist")
+        if peer not in self._shards[shard_index].share_indexes:
+            self._check_neighbor(peer)
         if self._accept_certificate(peer, certificate, self._certificates):
-            if shard_index in self._led_shard_indexes:  # The sender may bypass the coordinator.
-                self._deliver_certificate(certificate)
+            self._forward_to_coordinator(certificate)
             self._keep_until_flood(certificate)
 
     def _handle_notice(self, peer: int, notice: CertificateNotice) -> None:
         self._check_neighbor(peer)
-        if not notice.is_flooded:
-            if self._accept_certificate(peer, notice.certificate, self._certificates):
-                self._keep_certificate(notice.certificate)
-        elif self._accept_certificate(peer, notice.certificate, self._flooded_shards):
-            self._flood_certificate(notice.certificate, peer)
+        certificate = notice.certificate
+        if notice.is_flooded:
+            if self._accept_certificate(peer, certificate, self._flooded_shards):
+                self._flood_certificate(certificate, peer)
+        elif self._accept_certificate(peer, certificate, self._certificates):
+            self._forward_to_coordinator(certificate)
+            if certificate.shard_index in self._held_shard_indexes:  # It ends this holder's reports.
+                self._keep_until_flood(certificate)
+            else:
+                self._keep_certificate(certificate)
+
+    def _forward_to_coordinator(self, certificate: SnapshotCertificate) -> None:
+        """The sender may bypass the coordinator, which its neighbors would then skip as late."""
+        if certificate.shard_index in self._led_shard_indexes:
+            self._deliver_certificate(certificate)
+        elif self._coordinator is not None and self._coordinator in self.services.neighbors:
+            self.services.send_frame(self._coordinator, CertificateDelivery(certificate))
 
     def _accept_certificate(self, peer: int, certificate: SnapshotCertificate, known: _Shards) -> bool:
         """Return whether `certificate` is valid, and has a session for which `known` lacks its shard."""
