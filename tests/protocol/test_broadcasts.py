@@ -10,7 +10,12 @@ from peermean.protocol.consensus.messages import Proposal
 from peermean.protocol.core.frames import Direct, encode
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery.broadcast_tree import split_recipients
-from peermean.protocol.delivery.compression import MAX_PLAIN_BYTES, CompressedMessage, compress_message
+from peermean.protocol.delivery.compression import (
+    MAX_PLAIN_BYTES,
+    CompressedMessage,
+    compress_message,
+    read_plain_size,
+)
 from peermean.protocol.instance.endpoint import decode_message
 from peermean.testing.simulator import create_members
 from tests.protocol.transfer_support import create_simulation, inject_frames
@@ -90,3 +95,17 @@ def test_compressed_messages_wait_for_their_senders_quota_of_plain_bytes():
     assert (received.count(1), received.count(2)) == (5, 1)
     simulation.run_for(16)
     assert received.count(1) == 20
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        b"",
+        encode(create_proposal(b"")),
+        encode(CompressedMessage(b"no frame")),
+        b"\x93\x2f\xc4\x00" + b"\x91" * 10**5,
+    ],
+    ids=["empty", "plain", "malformed", "nested"],
+)
+def test_body_that_is_not_decompressed_has_no_plain_size(body):
+    assert read_plain_size(msgspec.Raw(body)) == 0

@@ -36,7 +36,7 @@ def read_plain_size(body: msgspec.Raw) -> int:
     try:
         data = _decoder.decode(body).data
         size = zstandard.frame_content_size(data)
-    except (msgspec.DecodeError, zstandard.ZstdError):
+    except (ValueError, RecursionError, zstandard.ZstdError):
         return 0
     return size if _is_compressible(size, len(data)) else 0
 
