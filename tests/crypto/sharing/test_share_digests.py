@@ -13,7 +13,7 @@ TRIAL_COUNT = 300
 
 
 def run_opening(random, row_count):
-    """Return the decoder once every live holder has sent its whole share, the true vector and the cheaters."""
+    """Return the decoder after all answers, the true vector and the cheaters."""
     indexes, basis_size = random.permutation(SHARE_COUNT).tolist(), PRIVACY_THRESHOLD + row_count
     cheaters, honest = indexes[:PRIVACY_THRESHOLD], indexes[PRIVACY_THRESHOLD:][:READ_QUORUM]
     basis = random.integers(MODULUS, size=(basis_size, COLUMN_COUNT), dtype=np.uint32)

@@ -130,7 +130,7 @@ class CertificatePool(Component):
         return max(round_trip_count, min(AGE_SHARE * age_round_trips, MAX_WAIT_ROUND_TRIPS))
 
     def estimate_flood_round_trips(self) -> float:
-        """Return the wait before a flood, or 0 if one has begun. A holder has certificates that much earlier."""
+        """Return the wait before a flood, or 0 if one has begun. Holders have certificates before it."""
         has_flood = any(shards and self._is_unconsumed(key) for key, shards in self._flooded_shards.items())
         return 0.0 if has_flood else self.scale_timeout(FLOOD_ROUND_TRIPS)
 
