@@ -56,3 +56,21 @@ Every acknowledged input was counted. Running nodes answered up to 358 requests 
 ## Question 4: do holders with 3,300 sharings per session keep the close short?
 
 One machine ran 40 full and 3,000 light members, whose shards overlap and whose floods have two hops. The goal names 1,000 full and 9,000 light members, and those need all 32 machines.
+
+`--nodes 1000 --light-members 9000` at 3083919e, one run each, with new topics. Every acknowledged input was counted, and every check passed.
+
+| | One session | 8 sessions |
+|---|---|---|
+| p99, s | 1.3 | 3.7 |
+| Median time of the manifest; of the totals, s | 0.7; 1.1 | 1.3; 2.7 |
+| Time for all members to submit, s | 100 | 876 |
+| A light member's acknowledgement meanwhile: median; p99, s | 3.9; 21 | 4.0; 20 |
+| The median holder: CPU-seconds; MB sent; MB written | 31; 123; 85 | 229; 957; 724 |
+| Answers with status 503 from running members | 246 | 3,259 |
+
+The machines were saturated by the entries. A light entry took about 3,500 tunneled frames, where a full member's needs 400. The 8 sessions were the warm-up of a run of 10, which was stopped to save 15 minutes of all machines.
+
+## Question 5: do the figures of 640 nodes hold at 1,000, and with roster changes among 10,000?
+
+The goals name 1,000 nodes, which have 6 shards instead of 4. Spread closes, a stopped quarter and a slow coordinator have changed since question 3, whose slow coordinator was among the paused nodes and so measured nothing.
+No smaller run has had 1,000 voters decide amendments under load. One session with 100 joins and 100 departures asks that at a tenth of the cost.
