@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
@@ -41,8 +42,8 @@ def add_cancelled_sessions(client, batch_count):
     for batch_index in range(batch_count):
         documents = (create_document("filler", f"{batch_index}-{index}") for index in range(BATCH_SIZE))
         session_ids = list(map(client.create_session, documents))
-        for session_id in session_ids:
-            client.cancel_session(session_id)
+        with ThreadPoolExecutor(20) as executor:  # Each call waits for a slot, which concurrent calls share.
+            list(executor.map(client.cancel_session, session_ids))
         for session_id in session_ids:
             wait_until(lambda key=session_id: client.get_session(key).is_final)
 
