@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from peermean.network.limits import TransportLimits
 from peermean.network.rate_limiter import RateLimiter
 from peermean.protocol.core.frames import (
-    Direct,
     Gossip,
     GossipOffer,
     GossipRequest,
@@ -87,23 +86,22 @@ def member():
 def test_outbox_holds_frames_while_the_peer_is_down(member):
     peer = NEIGHBORS[0]
     member.peers[peer].is_down = True
-    member.outbox.send(peer, Direct, b"first")
+    member.outbox.send(peer, b"first")
     assert (member.sent, member.outbox.list_waiting_peers()) == ([], [peer])
     member.peers[peer].is_down = False
-    member.outbox.send(peer, Direct, b"second")
+    member.outbox.send(peer, b"second")
     assert member.sent == [(peer, b"first"), (peer, b"second")]
     assert member.outbox.list_waiting_peers() == []
 
 
-def test_outbox_resends_retained_but_not_withdrawn_frames(member):
+def test_outbox_resends_sent_and_retained_frames_to_their_recipients_only(member):
     peer = NEIGHBORS[0]
-    member.outbox.send(peer, Gossip, b"withdrawn")
-    member.outbox.retain(peer, Direct, b"retained")
-    member.outbox.withdraw(Gossip, None)
-    member.outbox.send(peer, Direct, b"sent")
+    member.outbox.send(NEIGHBORS[1], b"other")
+    member.outbox.retain(peer, b"retained")
+    member.outbox.send(peer, b"sent")
     member.outbox.rewind(peer)
     member.outbox.flush(peer)
-    assert [frame for _, frame in member.sent] == [b"withdrawn", b"sent", b"retained", b"sent"]
+    assert [frame for _, frame in member.sent] == [b"other", b"sent", b"retained", b"sent"]
 
 
 @pytest.mark.parametrize("size", [1, 5000])
@@ -111,22 +109,10 @@ def test_outbox_resends_a_lazy_frame_with_the_same_encoding(member, size):
     peer, expected = NEIGHBORS[0], b"prefix" + encode(bytes(size))
     frames = []
     member.send_frame = lambda _peer, frame: frames.append(frame)
-    assert member.outbox.multicast((peer,), Direct, LazyFrame(b"prefix", bytes(size))) == len(expected)
+    assert member.outbox.multicast((peer,), LazyFrame(b"prefix", bytes(size))) == len(expected)
     member.outbox.rewind(peer)
     member.outbox.flush(peer)
     assert frames == [expected, expected]
-
-
-def test_outbox_withdraws_a_multicast_from_one_peer_only(member):
-    first, second, third = NEIGHBORS[:3]
-    member.peers[first].is_down = True
-    member.outbox.multicast((first, second, third), Direct, b"frame")
-    member.outbox.withdraw(Direct, first)
-    member.outbox.withdraw(Direct, second)
-    assert member.outbox.list_waiting_peers() == []
-    for peer in NEIGHBORS:
-        member.outbox.rewind(peer)
-    assert member.outbox.list_waiting_peers() == [third]
 
 
 def trace_route(hop, frame):

@@ -76,17 +76,15 @@ class Broadcaster:
         for neighbor in context.neighbors:
             if neighbor in holders:
                 # The neighbor has the message, but needs the offer again if it restarts.
-                self._outbox.retain(neighbor, Gossip, offer)
+                self._outbox.retain(neighbor, offer)
             elif neighbor in children and not are_children_served:
                 receivers.append(neighbor)
             elif sort_parents(roster, neighbor, origin)[1] == context.own_index:
-                self._outbox.send(
-                    neighbor, Gossip, prefix + body if len(body) <= MAX_BACKUP_COPY_BYTES else offer
-                )
+                self._outbox.send(neighbor, prefix + body if len(body) <= MAX_BACKUP_COPY_BYTES else offer)
             else:
-                self._outbox.send(neighbor, Gossip, DeferrableFrame(prefix + body if is_small else offer))
+                self._outbox.send(neighbor, DeferrableFrame(prefix + body if is_small else offer))
         if receivers:
-            self._outbox.multicast(tuple(receivers), Gossip, LazyFrame(prefix, message))
+            self._outbox.multicast(tuple(receivers), LazyFrame(prefix, message))
 
     def accept_gossip(self, peer: int, frame: Gossip) -> bool:
         """Return whether the message in `frame` is new."""
@@ -121,7 +119,7 @@ class Broadcaster:
         key = (peer, frame.digest)
         if frame.digest in self._forwarded_frames and key not in self._served_requests:
             self._served_requests.add(key)
-            self._outbox.send(peer, Gossip, self._forwarded_frames[frame.digest])
+            self._outbox.send(peer, self._forwarded_frames[frame.digest])
 
     def handle_peer_change(self) -> None:
         for digest, (expected_sender, _) in list(self._missing.items()):
@@ -165,5 +163,5 @@ class Broadcaster:
             return False
         peer = offerers.pop(0)
         self._missing[digest] = (peer, offerers)
-        self._outbox.send(peer, GossipRequest, encode(GossipRequest(self._context.instance_id, digest)))
+        self._outbox.send(peer, encode(GossipRequest(self._context.instance_id, digest)))
         return True

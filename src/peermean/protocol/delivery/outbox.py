@@ -1,7 +1,5 @@
-"""At-least-once delivery: a session's frames are kept until it ends, and resent after a link loss."""
+"""At-least-once delivery: an instance's frames are kept until it ends, and resent after a link loss."""
 
-from collections import defaultdict
-from collections.abc import Iterable
 from typing import SupportsBytes
 
 from peermean.protocol.core.host import Host
@@ -17,22 +15,22 @@ class Outbox:
     def __init__(self, host: Host, failure_detector: FailureDetector) -> None:
         self._host = host
         self._failure_detector = failure_detector
-        self._retained: defaultdict[type, list[tuple[SupportsBytes, tuple[int, ...]]]] = defaultdict(list)
-        """Per kind, each frame with its recipients."""
-        self._unsent: dict[int, list[tuple[type, SupportsBytes]]] = {}
+        self._retained: list[tuple[SupportsBytes, tuple[int, ...]]] = []
+        """Each frame with its recipients."""
+        self._unsent: dict[int, list[SupportsBytes]] = {}
 
-    def send(self, peer: int, kind: type, frame: SupportsBytes) -> None:
-        self.multicast((peer,), kind, frame)
+    def send(self, peer: int, frame: SupportsBytes) -> None:
+        self.multicast((peer,), frame)
 
-    def multicast(self, peers: tuple[int, ...], kind: type, frame: SupportsBytes) -> int:
+    def multicast(self, peers: tuple[int, ...], frame: SupportsBytes) -> int:
         """Send and retain `frame`, and return its encoded size."""
         data = bytes(frame)
         if len(data) <= MAX_ENCODED_BYTES:
             frame = data
-        self._retained[kind].append((frame, peers))
+        self._retained.append((frame, peers))
         for peer in peers:
             if peer in self._unsent or not self._is_reachable(peer):
-                self._unsent.setdefault(peer, []).append((kind, frame))
+                self._unsent.setdefault(peer, []).append(frame)
                 self.flush(peer)
             else:
                 self._host.send_frame(peer, data)
@@ -43,29 +41,19 @@ class Outbox:
         if self._is_reachable(peer):
             self._host.send_frame(peer, frame)
 
-    def retain(self, peer: int, kind: type, frame: bytes) -> None:
+    def retain(self, peer: int, frame: bytes) -> None:
         """Keep `frame` for a resend without sending it now."""
-        self._retained[kind].append((frame, (peer,)))
+        self._retained.append((frame, (peer,)))
 
     def flush(self, peer: int) -> None:
         if peer in self._unsent and self._is_reachable(peer):
-            for _, frame in self._unsent.pop(peer):
+            for frame in self._unsent.pop(peer):
                 self._host.send_frame(peer, bytes(frame))
 
     def rewind(self, peer: int) -> None:
         """Mark every frame for `peer` as unsent."""
-        retained = self._retained.items()
-        self._set_unsent(
-            peer, ((kind, frame) for kind, entries in retained for frame, peers in entries if peer in peers)
-        )
-
-    def withdraw(self, kind: type, peer: int | None) -> None:
-        for frame, peers in self._retained.pop(kind, ()):
-            if peer is not None and (others := tuple(other for other in peers if other != peer)):
-                self._retained[kind].append((frame, others))
-        for waiting_peer, items in list(self._unsent.items()):
-            if peer in (None, waiting_peer):
-                self._set_unsent(waiting_peer, (item for item in items if item[0] is not kind))
+        if frames := [frame for frame, peers in self._retained if peer in peers]:
+            self._unsent[peer] = frames
 
     def list_waiting_peers(self) -> list[int]:
         return list(self._unsent)
@@ -73,8 +61,3 @@ class Outbox:
     def _is_reachable(self, peer: int) -> bool:
         state = self._failure_detector.peers.get(peer)
         return state is None or (state.is_connected and not state.is_down)
-
-    def _set_unsent(self, peer: int, items: Iterable[tuple[type, SupportsBytes]]) -> None:
-        self._unsent[peer] = list(items)
-        if not self._unsent[peer]:
-            del self._unsent[peer]

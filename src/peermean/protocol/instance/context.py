@@ -76,9 +76,7 @@ class InstanceContext:
             peers = tuple(peer for peer in peers if peer != self.own_index)
         if peers:
             frame = LazyFrame(self._direct_prefix, message)
-            size = self.outbox.multicast(
-                peers, type(message), DeferrableFrame(frame) if message.is_deferrable else frame
-            )
+            size = self.outbox.multicast(peers, DeferrableFrame(frame) if message.is_deferrable else frame)
             self._services.counters[f"bytes_{type(message).__name__}"] += size * len(peers)
 
     def send_to_collector(self, collector: int, message: Message) -> None:
@@ -98,7 +96,7 @@ class InstanceContext:
         if member != self.own_index and member not in self.neighbors and member not in self._polled_members:
             self._polled_members.add(member)
             self._services.counters["polls"] += 1
-            self.outbox.send(member, Poll, encode(Poll(self.instance_id)))
+            self.outbox.send(member, encode(Poll(self.instance_id)))
 
     def handle_poll(self, collector: int) -> None:
         self._polling_collectors.add(collector)

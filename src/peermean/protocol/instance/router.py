@@ -166,4 +166,4 @@ class FrameRouter:
             if self._queued_bytes[peer] < MAX_QUEUED_BYTES_PER_PEER // 2:
                 for instance_id in [key for key in self.endpoints if key in dropped_ids]:
                     del dropped_ids[instance_id]
-                    self.endpoints[instance_id].context.outbox.send(peer, Resend, encode(Resend(instance_id)))
+                    self.endpoints[instance_id].context.outbox.send(peer, encode(Resend(instance_id)))
