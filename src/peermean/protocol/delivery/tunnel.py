@@ -10,6 +10,10 @@ and answers of earlier streams and processes are therefore ignored.
 
 A light member reaches every full member in this way. Its relays are its gateways, and its links carry nothing
 else. A gateway that is itself the other end uses its link to the light member directly.
+
+Such a tunnel carries a few requests and replies, and then the light member's process ends. So its first
+segment also opens the reverse stream, and each segment acknowledges the other direction. The full member
+resends only after a message that shows a gap, which every repeated request of the light member does.
 """
 
 from collections import defaultdict, deque
@@ -29,7 +33,12 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.frames import BaseFrame, encode
 from peermean.protocol.core.host import Host
-from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, MIN_UPLINK_BYTES_PER_SECOND
+from peermean.protocol.core.timeouts import (
+    DOWN_ROUND_TRIPS,
+    IDLE_ROUND_SECONDS,
+    MIN_ROUND_TRIP_SECONDS,
+    MIN_UPLINK_BYTES_PER_SECOND,
+)
 from peermean.protocol.delivery.fragments import MAX_ASSEMBLED_BYTES, split_frame
 from peermean.protocol.liveness.clock import Clock
 from peermean.recent_usage import RecentUsage
@@ -50,6 +59,8 @@ LIGHT_SEGMENT_OVERHEAD_BYTES = 2**11
 LIGHT_USAGE_BYTES = 2 * 2**20
 """A light member with this much recent traffic may fill 3/4 of a shared quota's burst, and any one half."""
 MAX_QUEUED_BYTES_TO_LIGHT = 4 * 2**20
+ACKNOWLEDGEMENT_DELAY_SECONDS = MIN_ROUND_TRIP_SECONDS
+"""A light member's segment waits for once to twice this long for a reply that can acknowledge it."""
 NONCE_SIZE = 8
 
 _Nonce = Annotated[bytes, msgspec.Meta(max_length=NONCE_SIZE)]
@@ -61,6 +72,13 @@ class Tunneled(BaseFrame, tag=153, frozen=True):
     ciphertext: bytes
 
 
+class _Acknowledgement(BaseFrame, tag=1, frozen=True):
+    nonce: _Nonce
+    incarnation: _Nonce
+    stream_number: Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+    received_count: int
+
+
 class _Segment(BaseFrame, tag=0, frozen=True):
     """Without `data`, it only asks for an acknowledgement."""
 
@@ -69,13 +87,8 @@ class _Segment(BaseFrame, tag=0, frozen=True):
     stream_number: int
     sequence_number: int
     data: bytes
-
-
-class _Acknowledgement(BaseFrame, tag=1, frozen=True):
-    nonce: _Nonce
-    incarnation: _Nonce
-    stream_number: Annotated[int, msgspec.Meta(ge=0, le=2**62)]
-    received_count: int
+    acknowledgement: _Acknowledgement
+    """Of the other direction. It has no nonce."""
 
 
 _decoder: msgspec.msgpack.Decoder[_Segment | _Acknowledgement] = msgspec.msgpack.Decoder(
@@ -102,6 +115,15 @@ class _Sender:
     attempted_at_seconds: float = 0.0
     progressed_at_seconds: float = 0.0
     timeout_factor: int = 1
+    resend_budget: int = 0
+    """To a light member: the timeouts that may pass before it must show again that its process runs."""
+
+
+@dataclass(slots=True)
+class _Receiver:
+    stream_number: int = 0
+    received_count: int = 0
+    unacknowledged_bytes: int = 0
 
 
 class Tunnel:
@@ -124,13 +146,21 @@ class Tunnel:
         self._roster = roster
         self._identity = identity
         self._own_index = roster.get_any_index(identity.name)
+        self._is_light = roster.is_light(self._own_index)
         self._host = host
         self._clock = clock
         self._on_frame = on_frame
         self._on_full_loss = on_loss
         self._senders: dict[int, _Sender] = {}
-        self._received: dict[int, tuple[int, int]] = {}
-        """Per source, its latest stream number and the count of that stream's segments."""
+        self._timed_senders: dict[int, _Sender] = {}
+        """Those that resend after a timeout: all to full members, and others with a `resend_budget`."""
+        self._swept_at_seconds = 0.0
+        self._receivers: defaultdict[int, _Receiver] = defaultdict(_Receiver)
+        self._delayed_acknowledgements: dict[int, tuple[int, float]] = {}
+        """Per light source, the relay and the due time."""
+        self._is_acknowledgement_scheduled = False
+        self._responsive_gateways: set[int] = set()
+        """At a light member: those that have delivered an authentic message."""
         self._source_refill_times: defaultdict[int, float] = defaultdict(float)
         self._destination_refill_times: defaultdict[int, float] = defaultdict(float)
         self._light_refill_times: defaultdict[int, float] = defaultdict(float)
@@ -140,7 +170,9 @@ class Tunnel:
 
     @property
     def is_active(self) -> bool:
-        return any(item.queue and item.timeout_factor < MAX_TIMEOUT_FACTOR for item in self._senders.values())
+        return any(
+            item.queue and item.timeout_factor < MAX_TIMEOUT_FACTOR for item in self._timed_senders.values()
+        )
 
     @cached_property
     def _incarnation(self) -> bytes:
@@ -158,7 +190,8 @@ class Tunnel:
         sender.queued_bytes += byte_count
         if was_idle:
             sender.progressed_at_seconds = self._clock.get_seconds()
-            self._clock.set_active(True)
+            if not self._roster.is_light(peer):
+                self._start_timer(peer, sender)
         if was_idle or sender.stream_number:
             self._send_segments(peer, sender)
 
@@ -181,24 +214,40 @@ class Tunnel:
 
     def handle_round(self) -> None:
         now_seconds = self._clock.get_seconds()
-        for peer, sender in list(self._senders.items()):
-            is_expired = now_seconds - sender.progressed_at_seconds > QUEUE_TIMEOUT_SECONDS
-            if is_expired and self._roster.is_light(peer):
-                del self._senders[peer]
-                self._report_loss(peer)
-                continue
-            if not sender.queue:
+        if now_seconds - self._swept_at_seconds > IDLE_ROUND_SECONDS:
+            self._swept_at_seconds = now_seconds
+            self._expire_senders(now_seconds)
+        for peer, sender in list(self._timed_senders.items()):
+            if not sender.queue or (self._roster.is_light(peer) and not sender.resend_budget):
+                del self._timed_senders[peer]
                 continue
             sent_at_seconds = sender.send_times[0] if sender.send_times else sender.attempted_at_seconds
             upload_seconds = 2 * sender.window_bytes / MIN_UPLINK_BYTES_PER_SECOND
             timeout_seconds = DOWN_ROUND_TRIPS * self._clock.round_trip_seconds + upload_seconds
-            if is_expired:
-                self._senders[peer] = _Sender(sender.relays, self._host.generate_random_bytes(NONCE_SIZE))
-                self._report_loss(peer)
-            elif now_seconds - sent_at_seconds > sender.timeout_factor * timeout_seconds:
+            if self._is_light and sender.stream_number:
+                timeout_seconds += 2 * ACKNOWLEDGEMENT_DELAY_SECONDS
+            if now_seconds - sent_at_seconds > sender.timeout_factor * timeout_seconds:
                 sender.timeout_factor = min(sender.timeout_factor + 1, MAX_TIMEOUT_FACTOR)
+                sender.resend_budget = max(sender.resend_budget - 1, 0)
                 sender.relays.rotate(-1)
                 self._resend_segments(peer, sender)
+
+    def _expire_senders(self, now_seconds: float) -> None:
+        for peer, sender in list(self._senders.items()):
+            if now_seconds - sender.progressed_at_seconds <= QUEUE_TIMEOUT_SECONDS:
+                continue
+            if self._roster.is_light(peer):
+                del self._senders[peer]
+            elif sender.queue:
+                self._senders[peer] = _Sender(sender.relays, self._host.generate_random_bytes(NONCE_SIZE))
+            else:
+                continue
+            self._timed_senders.pop(peer, None)
+            self._report_loss(peer)
+
+    def _start_timer(self, peer: int, sender: _Sender) -> None:
+        self._timed_senders[peer] = sender
+        self._clock.set_active(True)
 
     def _check_route(self, peer: int, frame: Tunneled) -> None:
         members, (first_end, last_end) = self._roster.members, sorted((frame.source, frame.destination))
@@ -218,10 +267,12 @@ class Tunnel:
         subject = self._compute_subject(frame.source, frame.destination)
         plaintext = decrypt_message(self._get_key(frame.source), subject, frame.ciphertext)
         message = decode_peer_data(plaintext, _decoder, "tunnel segment")
+        if self._is_light:
+            self._responsive_gateways.add(relay)
         if isinstance(message, _Segment):
             self._handle_segment(relay, frame.source, message)
-        elif sender := self._senders.get(frame.source):
-            self._handle_acknowledgement(relay, frame.source, sender, message)
+        else:
+            self._handle_acknowledgement(relay, frame.source, message)
 
     def _report_loss(self, peer: int) -> None:
         (self.on_light_loss if self._roster.is_light(peer) else self._on_full_loss)(peer)
@@ -230,6 +281,8 @@ class Tunnel:
         """Prefer the two ends' neighbors: at most `FAULT_BOUND` of each neighborhood cheat."""
         if self._roster.is_light(light_end := max(peer, self._own_index)):
             gateways = deque(self._roster.list_gateways(light_end))
+            if responsive := sorted(self._responsive_gateways):
+                _move_to_front(gateways, responsive[peer % len(responsive)])
             _move_to_front(gateways, min(peer, self._own_index))
             nonce = self._host.generate_random_bytes(NONCE_SIZE)
             return _Sender(gateways, nonce, progressed_at_seconds=self._clock.get_seconds())
@@ -245,12 +298,15 @@ class Tunnel:
         now_seconds = sender.attempted_at_seconds = self._clock.get_seconds()
         create_segment = partial(_Segment, sender.nonce, sender.incarnation, sender.stream_number)
         if not sender.stream_number:
-            for relay in islice(sender.relays, FAULT_BOUND + 1):
-                self._send_message(relay, peer, create_segment(0, b""))
+            has_known_relay = sender.relays[0] == peer or sender.relays[0] in self._responsive_gateways
+            relay_count = 1 if has_known_relay and sender.timeout_factor == 1 else FAULT_BOUND + 1
+            for relay in islice(sender.relays, relay_count):
+                self._send_message(relay, peer, create_segment(0, b"", self._create_acknowledgement(peer)))
             return
         while len(sender.send_times) < len(sender.queue) and sender.window_bytes < WINDOW_BYTES:
             index = len(sender.send_times)
-            segment = create_segment(sender.acknowledged_count + index, sender.queue[index])
+            acknowledgement = self._create_acknowledgement(peer)
+            segment = create_segment(sender.acknowledged_count + index, sender.queue[index], acknowledgement)
             self._send_message(sender.relays[0], peer, segment)
             sender.send_times.append(now_seconds)
             sender.window_bytes += _count_bytes(segment.data)
@@ -261,43 +317,83 @@ class Tunnel:
         self._send_segments(peer, sender)
 
     def _handle_segment(self, relay: int, source: int, segment: _Segment) -> None:
-        earlier_number, count = self._received.get(source, (0, 0))
+        receiver, is_light = self._receivers[source], self._roster.is_light(source)
+        earlier_number = receiver.stream_number
         is_current = segment.incarnation == self._incarnation and segment.stream_number >= earlier_number
         is_new = segment.stream_number > earlier_number
-        is_next = is_current and segment.sequence_number == (0 if is_new else count)
+        is_next = is_current and segment.sequence_number == (0 if is_new else receiver.received_count)
         if is_next:
-            self._received[source] = segment.stream_number, segment.sequence_number + 1
-        position = self._received.get(source, (0, 0))
-        self._send_message(relay, source, _Acknowledgement(segment.nonce, self._incarnation, *position))
-        is_light = self._roster.is_light(source)
+            receiver.stream_number = segment.stream_number
+            receiver.received_count = segment.sequence_number + 1
+            receiver.unacknowledged_bytes += _count_bytes(segment.data)
+        if (
+            not (is_next and (is_light or self._is_light))
+            or receiver.unacknowledged_bytes > MAX_SEGMENT_BYTES
+        ):
+            self._send_message(relay, source, self._create_acknowledgement(source, segment.nonce))
+        elif is_light:
+            self._delay_acknowledgement(relay, source)
         if is_next and is_new and is_light:  # Whatever is queued was for an earlier process.
+            self._timed_senders.pop(source, None)
             self._senders[source] = self._create_sender(source)
-            _move_to_front(self._senders[source].relays, relay)
+            self._open_stream(relay, source, self._senders[source], segment.acknowledgement)
+        else:
+            self._handle_acknowledgement(relay, source, segment.acknowledgement)
         if is_next and is_new and earlier_number:
             self._report_loss(source)
         if is_next:
             (self.on_light_frame if is_light else self._on_frame)(source, segment.data)
 
-    def _handle_acknowledgement(
-        self, relay: int, peer: int, sender: _Sender, frame: _Acknowledgement
-    ) -> None:
+    def _create_acknowledgement(self, peer: int, nonce: bytes = b"") -> _Acknowledgement:
+        """Return the position in the stream from `peer`. The caller must send it."""
+        receiver = self._receivers[peer]
+        receiver.unacknowledged_bytes = 0
+        self._delayed_acknowledgements.pop(peer, None)
+        return _Acknowledgement(nonce, self._incarnation, receiver.stream_number, receiver.received_count)
+
+    def _delay_acknowledgement(self, relay: int, peer: int) -> None:
+        due_at_seconds = self._host.get_monotonic_seconds() + ACKNOWLEDGEMENT_DELAY_SECONDS
+        self._delayed_acknowledgements.setdefault(peer, (relay, due_at_seconds))
+        self._schedule_acknowledgements()
+
+    def _schedule_acknowledgements(self) -> None:
+        if self._delayed_acknowledgements and not self._is_acknowledgement_scheduled:
+            self._is_acknowledgement_scheduled = True
+            self._host.call_later(ACKNOWLEDGEMENT_DELAY_SECONDS, self._send_due_acknowledgements)
+
+    def _send_due_acknowledgements(self) -> None:
+        self._is_acknowledgement_scheduled = False
+        for peer, (relay, due_at_seconds) in list(self._delayed_acknowledgements.items()):
+            if due_at_seconds <= self._host.get_monotonic_seconds():
+                self._send_message(relay, peer, self._create_acknowledgement(peer))
+        self._schedule_acknowledgements()
+
+    def _handle_acknowledgement(self, relay: int, peer: int, frame: _Acknowledgement) -> None:
+        if (sender := self._senders.get(peer)) is None:
+            return
         is_same_process = frame.incarnation == sender.incarnation
-        if is_same_process and frame.stream_number == sender.stream_number:
+        if is_same_process and frame.stream_number == sender.stream_number > 0:
             for _ in range(min(frame.received_count - sender.acknowledged_count, len(sender.queue))):
                 self._remove_first_segment(sender)
             self._send_segments(peer, sender)
         elif frame.nonce == sender.nonce and not (
             is_same_process and frame.stream_number < sender.stream_number
         ):
-            had_stream = sender.stream_number > 0
-            # The random increment avoids the number of a stream that an earlier process has left in flight.
-            increment = 1 + int.from_bytes(self._host.generate_random_bytes(4))
-            sender.incarnation, sender.stream_number = frame.incarnation, frame.stream_number + increment
-            sender.nonce, sender.acknowledged_count = self._host.generate_random_bytes(NONCE_SIZE), 0
-            _move_to_front(sender.relays, relay)
-            self._resend_segments(peer, sender)
-            if had_stream:
-                self._report_loss(peer)
+            self._open_stream(relay, peer, sender, frame)
+        if sender.queue and self._roster.is_light(peer):
+            sender.resend_budget = FAULT_BOUND
+            self._start_timer(peer, sender)
+
+    def _open_stream(self, relay: int, peer: int, sender: _Sender, position: _Acknowledgement) -> None:
+        had_stream = sender.stream_number > 0
+        # The random increment avoids the number of a stream that an earlier process has left in flight.
+        increment = 1 + int.from_bytes(self._host.generate_random_bytes(4))
+        sender.incarnation, sender.stream_number = position.incarnation, position.stream_number + increment
+        sender.nonce, sender.acknowledged_count = self._host.generate_random_bytes(NONCE_SIZE), 0
+        _move_to_front(sender.relays, relay)
+        self._resend_segments(peer, sender)
+        if had_stream:
+            self._report_loss(peer)
 
     def _remove_first_segment(self, sender: _Sender) -> None:
         byte_count = _count_bytes(sender.queue.popleft())
