@@ -1,11 +1,13 @@
 """Holders pass on a light member's entry that has reached only one of them."""
 
+from collections import Counter
+
 import pytest
 from msgspec.structs import replace
 
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.entry.registers import Registers
-from peermean.protocol.repair.forwarding import ForwardedEntries
+from peermean.protocol.repair.forwarding import EntryOffer, EntryReference, EntryRequest, ForwardedEntries
 from peermean.testing.light_network import LightSimulation
 
 
@@ -65,3 +67,29 @@ def test_forged_or_misdirected_entries_are_violations(interrupted):
     ):
         with pytest.raises(ProtocolViolationError):
             handle_entries(peer, frame)
+
+
+def test_malformed_offers_and_requests_are_violations(interrupted):
+    network, _, first_holder, entry = interrupted
+    owner, version, session_ids = entry.signed.member, entry.signed.version, entry.signed.session_ids
+    shard_index = network.roster.placements[owner].home_shard_index
+    receiver = max(network.roster.shard_assignment.shards[shard_index].share_indexes.keys() - {first_holder})
+    handlers = get_pipeline(network, receiver).repair.get_frame_handlers()
+    for peer, frame in (
+        (owner, EntryOffer(shard_index, (EntryReference(owner, version, session_ids),))),
+        (first_holder, EntryOffer(shard_index, (EntryReference(-1, version, session_ids),))),
+        (first_holder, EntryOffer(shard_index, (EntryReference(owner, version, session_ids * 1000),))),
+        (owner, EntryRequest(shard_index, (version,))),
+        (first_holder, EntryRequest(shard_index, (version,) * 65)),
+    ):
+        with pytest.raises(ProtocolViolationError):
+            handlers[type(frame)](peer, frame)
+
+
+def test_entry_that_every_holder_has_is_only_offered():
+    network = LightSimulation(12, 1, seed=1)
+    session_id = network.open_session("1", range(8), mode="exact")
+    network.submit_light_inputs(session_id, network.light_members)
+    network.run_for(5)
+    counters = sum((network.nodes[member].engine.counters for member in network.full_members), Counter())
+    assert counters["bytes_EntryOffer"] > 0 == counters["bytes_ForwardedEntries"]

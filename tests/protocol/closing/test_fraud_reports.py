@@ -5,9 +5,10 @@ from msgspec.structs import replace
 
 from peermean.crypto.sharing.commitment import Role
 from peermean.decoding import ProtocolViolationError
+from peermean.protocol.core.timeouts import INVENTORY_INTERVAL_SECONDS
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.register.attempts import WriteResult
-from peermean.protocol.repair.fraud_reports import FraudQuery, FraudReport, verify_report
+from peermean.protocol.repair.fraud_reports import FraudOffer, FraudQuery, FraudReport, verify_report
 from tests.protocol.closing.network import create_session
 from tests.protocol.closing.test_share_repair import create_fraud_proof, falsify_offsets
 from tests.protocol.entry.support import OWNER, list_issuers, list_reasons
@@ -88,3 +89,24 @@ def test_owner_cannot_accuse_its_issuer_of_a_mask_that_the_issuer_did_not_sign(m
     forged = replace(report, header=replace(report.header, issuer_signature=bytes(64)))
     with pytest.raises(ProtocolViolationError, match="lacks the issuer's signature"):
         verify_report(network.roster, forged)
+
+
+@pytest.mark.parametrize("is_withheld", [False, True])
+def test_report_is_requested_from_further_neighbors_only_if_the_first_withholds_it(is_withheld):
+    network, _, _, _ = commit_false_sharing(Role.INPUT)
+    member, simulation = 7, network.simulation
+    context = network.get_component(member).context
+    neighbors = network.roster.neighbors[member]
+    simulation.run_for(INVENTORY_INTERVAL_SECONDS + 2)
+    context.fraudulent_dealers.clear()
+    simulation.drop_frames(
+        lambda sender, recipient, data: is_withheld and sender == neighbors[0] and len(data) > 200
+    )
+    queries = network.record_frames(FraudQuery, [member])
+    for neighbor in neighbors:
+        network.send_frame(neighbor, member, FraudOffer(frozenset({OWNER})))
+        if neighbor == neighbors[0]:
+            simulation.run_until(lambda: queries)
+    simulation.run_for(1)
+    assert context.fraudulent_dealers == {OWNER}
+    assert len(queries) == (len(neighbors) if is_withheld else 1)

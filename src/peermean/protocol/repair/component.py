@@ -7,7 +7,7 @@ from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.core.timeouts import MAX_LAG_SECONDS
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.repair.exchange import Exchange, FetchReply, FetchRequest
-from peermean.protocol.repair.forwarding import EntryForwarding, ForwardedEntries
+from peermean.protocol.repair.forwarding import EntryForwarding, EntryOffer, EntryRequest, ForwardedEntries
 from peermean.protocol.repair.fraud_reports import FraudOffer, FraudQuery, FraudReport
 from peermean.protocol.repair.inventory import Inventory
 from peermean.protocol.repair.shares import ShareRepair
@@ -39,6 +39,8 @@ class RepairComponent(Component):
         return {
             FetchRequest: self.exchange.handle_request,
             FetchReply: self.exchange.handle_reply,
+            EntryOffer: self._forwarding.handle_offer,
+            EntryRequest: self._forwarding.handle_request,
             ForwardedEntries: self._forwarding.handle_entries,
             FraudOffer: self.fraud_reports.handle_offer,
             FraudQuery: self.fraud_reports.handle_query,

@@ -3,7 +3,10 @@
 A report needs no agreement, because any member can verify it under the roster. Only new receipts depend on
 it: a certified entry stays valid, and its shares are still repaired (rule 23). The refusal covers the
 sessions of this roster version. A member offers its reports to its neighbors at once and then periodically.
+It asks the first neighbor that offers a report, and the others only if that one has not sent it in time.
 """
+
+from functools import partial
 
 import msgspec
 
@@ -13,7 +16,7 @@ from peermean.crypto.signatures import verify_signature
 from peermean.decoding import ProtocolViolationError
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import BaseFrame, encode
-from peermean.protocol.core.timeouts import INVENTORY_INTERVAL_SECONDS
+from peermean.protocol.core.timeouts import INVENTORY_INTERVAL_SECONDS, REQUEST_ROUND_TRIPS
 from peermean.protocol.entry.context import EntryContext
 from peermean.protocol.entry.header import Header, compute_issuer_statement, verify_header
 from peermean.protocol.lineage.lineage import Lineage
@@ -52,6 +55,8 @@ class FraudReports:
         """The neighbor and the dealer of each report that was sent in this interval."""
         self._muted_peers: set[int] = set()
         """Those that have sent an invalid report in this interval."""
+        self._alternative_sources: dict[int, set[int]] = {}
+        """Per dealer whose report was requested just now, the other neighbors that have offered it."""
         self._interval_started_at_seconds = services.clock.get_seconds()
 
     def add_report(self, report: FraudReport) -> None:
@@ -74,8 +79,16 @@ class FraudReports:
 
     def handle_offer(self, peer: int, offer: FraudOffer) -> None:
         self._check_neighbor(peer)
-        if unknown_dealers := offer.dealers - self._dealers:
-            self._services.send_frame(peer, FraudQuery(unknown_dealers))
+        unknown_dealers, services = offer.dealers - self._dealers, self._services
+        if not all(dealer in range(services.roster.total_member_count) for dealer in unknown_dealers):
+            raise ProtocolViolationError("a fraud offer names a dealer that is no member")
+        for dealer in unknown_dealers.intersection(self._alternative_sources):
+            self._alternative_sources[dealer].add(peer)
+        if dealers := unknown_dealers.difference(self._alternative_sources):
+            self._alternative_sources.update({dealer: set() for dealer in dealers})
+            services.send_frame(peer, FraudQuery(dealers))
+            timeout_seconds = REQUEST_ROUND_TRIPS * services.clock.round_trip_seconds
+            services.clock.call_later(timeout_seconds, partial(self._query_alternative_sources, dealers))
 
     def handle_query(self, peer: int, query: FraudQuery) -> None:
         self._check_neighbor(peer)
@@ -94,6 +107,12 @@ class FraudReports:
             self._muted_peers.clear()
             if self._dealers:
                 self._services.multicast_frame(self._services.neighbors, FraudOffer(frozenset(self._dealers)))
+
+    def _query_alternative_sources(self, dealers: frozenset[int]) -> None:
+        for dealer in sorted(dealers):
+            sources = self._alternative_sources.pop(dealer)
+            if dealer not in self._dealers:
+                self._services.multicast_frame(sorted(sources), FraudQuery(frozenset((dealer,))))
 
     def _check_neighbor(self, peer: int) -> None:
         if peer not in self._services.neighbors:
