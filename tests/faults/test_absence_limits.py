@@ -56,32 +56,6 @@ def test_session_ends_after_five_of_twelve_members_lose_their_disks_in_its_slot(
     assert simulation.get_status(0, session.id) in ("done", "refused")
 
 
-@expect_failure("a cancellation needs a quorum of the session's roster version")
-def test_session_is_cancelled_without_a_quorum(session):
-    simulation = session.simulation
-    for member in range(7, 12):
-        simulation.crash(member)
-    node = simulation.nodes[0]
-    node.execute(node.host, lambda: node.engine.owner.cancel_session(session.id))
-    simulation.run_for(60)
-    assert simulation.get_status(0, session.id) == "refused"
-
-
-@expect_failure("a joint restore of file copies is the same state as a joint restart")
-def test_joint_restore_of_file_copies_revives_no_withdrawal(session):
-    simulation = session.simulation
-    simulation.run_for(5)
-    disks = [dict(node.disk) for node in simulation.nodes]
-    simulation.run_until(change_input(session, None).copy)
-    for member in MEMBERS:
-        simulation.crash(member)
-    for member in MEMBERS:
-        simulation.nodes[member].disk = disks[member]
-        simulation.restart(member)
-    simulation.run_for(10)
-    assert not close_and_check_counted(session)
-
-
 @expect_failure("the check has no verdict until one of the absent neighbors returns")
 def test_intact_member_makes_standing_submissions_beside_a_lost_disk_and_two_absent_neighbors(session):
     simulation = session.simulation

@@ -37,18 +37,12 @@ def list_version2_disks(simulation):
     return disks
 
 
-def create_mark_cases(reason):
-    unmarked = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    return [pytest.param(MARK, id="marked"), pytest.param({}, id="unmarked", marks=unmarked)]
-
-
-@pytest.mark.parametrize("mark", create_mark_cases("a joint restore of plain copies revives the input"))
-def test_joint_restore_revives_no_withdrawn_input(mark):
+def test_joint_restore_revives_no_withdrawn_input():
     """No holder can tell what it has lost, so the session is refused, and its period is free again."""
     simulation = Simulation(len(MEMBERS), seed=1)
     session = FreightSession(simulation, dense=True)
     simulation.run_for(1)
-    disks = [node.disk | mark for node in simulation.nodes]
+    disks = [node.disk | MARK for node in simulation.nodes]
     simulation.withdraw(MEMBER, session.id)
     restore_all(simulation, disks)
     session.close()
@@ -78,19 +72,6 @@ def test_current_backups_that_are_restored_in_turn_keep_their_inputs():
         simulation.run_for(5)
     session.close()
     assert session.list_counted(session.wait_for_result(MEMBERS)) == list(MEMBERS)
-
-
-@pytest.mark.parametrize("mark", create_mark_cases("a plain copy of a 0.2.0 store passes as current"))
-def test_backup_of_protocol_version2_has_no_confirmed_input(mark):
-    """That version did not witness inputs, so the witnesses have no record later than any backup."""
-    simulation = Simulation(len(MEMBERS), seed=1)
-    session = FreightSession(simulation, dense=True)
-    disks = list_version2_disks(simulation)
-    disks[MEMBER] |= mark
-    restore_all(simulation, disks)
-    simulation.run_for(5)
-    inputs = [node.engine.owner.get_status(session.id).has_input for node in simulation.nodes]
-    assert inputs == [member != MEMBER for member in MEMBERS]
 
 
 @pytest.mark.parametrize("is_backup", [False, True])

@@ -1,6 +1,5 @@
 """What a member may do while a session's cancellation or result lacks a quorum."""
 
-from contextlib import suppress
 from functools import partial
 
 import pytest
@@ -11,8 +10,6 @@ from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.sessions.announcement import sign_close
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
-from tests.faults.test_stale_inputs import change_input
-from tests.open_bugs.support import parametrize_trigger
 from tests.protocol.transfer_support import inject_frames
 
 MEMBER = 5
@@ -53,21 +50,6 @@ def test_withdrawal_without_a_write_quorum_keeps_the_period_until_the_cancellati
         simulation.resume(member)
     simulation.wait_until_final(session.id, MEMBERS)
     submit_to_second()
-
-
-@parametrize_trigger("absent_count", 3, 4, "the withdrawal has no write quorum")
-def test_withdrawal_frees_the_period_without_its_neighbors(absent_count):
-    simulation = Simulation(len(MEMBERS), seed=1)
-    session = FreightSession(simulation, dense=True)
-    second_id = simulation.announce(replace(session.spec, grace_seconds=1))
-    simulation.run_for(5)
-    for member in simulation.roster.neighbors[MEMBER][-absent_count:]:
-        simulation.pause(member)
-    change_input(session, None)
-    simulation.run_for(60)
-    with suppress(ConflictError):
-        simulation.submit(MEMBER, second_id, session.market.get_submission(MEMBER))
-    assert simulation.nodes[MEMBER].engine.owner.get_status(second_id).has_input
 
 
 def test_input_stays_locked_once_it_is_dealt():

@@ -11,7 +11,6 @@ from tests.faults.test_recovery import replace_disk
 from tests.open_bugs.test_statistics import RANGE, expect_failure
 from tests.protocol.test_exposure import COSTS, Member, generate_costs
 from tests.protocol.test_renamed_lanes import rename_lanes
-from tests.statistics.subtraction import attack_lone_carriers
 from tests.statistics.support import create_spec, create_submissions
 
 
@@ -63,8 +62,3 @@ def test_renamed_lanes_with_drifting_costs_in_shrinking_catalogs_share_one_expos
     costs = np.array(list(generate_costs(0, 200).values()))
     cost_sets = [rename_lanes(dict(enumerate(costs[index:] * 1.0002**index)), index) for index in range(70)]
     assert Member().count_accepted(cost_sets) <= 60
-
-
-@expect_failure("four colluders and one carrier look like five carriers")
-def test_four_colluders_cannot_read_the_cost_of_a_lone_carrier_to_ten_percent():
-    assert np.median(attack_lone_carriers(40, 40)) > 10

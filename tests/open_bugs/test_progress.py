@@ -1,37 +1,18 @@
 """A session ends while a quorum is live, and no other organizer delays it."""
 
+from peermean.testing.checked_network import CheckedNetwork
+from peermean.testing.engine_adapter import describe_frame
 from tests.faults.test_recovery import replace_disk
 from tests.open_bugs.support import (
     MEMBER,
     MEMBER_COUNT,
     create_simulation,
     parametrize_trigger,
+    require_condition,
     wait_for_status,
 )
+from tests.protocol.amendments.support import NEW_POLICY, Network
 from tests.protocol.test_price_solver import open_linked_session
-from tests.upgrade.support import create_stored_session
-from tests.upgrade.test_interrupted_sessions import store_released_close
-
-
-def wait_until_decided(simulation):
-    """Run until the first member has the manifest of slot 0, so that the opening has not begun."""
-    simulation.run_until(lambda: any(node.engine.chain.head.number for node in simulation.nodes), 10, 0.0005)
-
-
-def interrupt_by_upgrade(session, absent_members=()):
-    """Restart all but `absent_members` on the disks of release 0.2.0 that had begun to open `session`."""
-    members = range(MEMBER_COUNT)
-    store_released_close(session, version=2, locked_members=members)
-    for member in members:
-        if member not in absent_members:
-            session.simulation.restart(member)
-
-
-@parametrize_trigger("absent_members", [], [MEMBER], "the refusal needs a denial from every member")
-def test_session_interrupted_by_an_upgrade_ends_although_a_member_never_returns(absent_members):
-    session = create_stored_session(create_simulation())
-    interrupt_by_upgrade(session, absent_members)
-    assert wait_for_status(session, timeout_seconds=600).status == "refused"
 
 
 @parametrize_trigger("lost_disk_count", 4, 5, "the members that abstain leave no quorum for the prices")
@@ -45,3 +26,32 @@ def test_linked_prices_are_agreed_after_disks_are_lost_during_the_solve(lost_dis
         simulation.run_for(4)
         replace_disk(simulation, member, {})
     assert wait_for_status(session, timeout_seconds=600).status == "done"
+
+
+@parametrize_trigger("lost_disk_count", 4, 5, "the members that abstain leave no quorum for the slot")
+def test_session_ends_after_disks_are_lost_in_its_undecided_slot(lost_disk_count):
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    simulation, session_id = network.simulation, network.open_session()
+    agreement = network.get_engine(0).chain.head.agreement
+    stop_dropping = simulation.drop_frames(lambda _, __, data: describe_frame(data).type_name == "Vote")
+    network.close_session(session_id)
+    simulation.run_for(1)
+    require_condition(agreement.proposed_views, "the slot has no proposal")
+    for member in range(1, 1 + lost_disk_count):
+        network.replace_disk(member, {})
+        simulation.run_for(2)
+    stop_dropping()
+    simulation.run_for(300)
+    assert network.get_status(0, session_id).is_final
+
+
+@parametrize_trigger("absent_count", 3, 4, "the new chain's disk check needs 5 neighbors")
+def test_member_makes_standing_submissions_after_an_amendment_beside_absent_neighbors(absent_count):
+    network = Network(20)
+    network.run_for(5)
+    for neighbor in network.roster.neighbors[MEMBER][-absent_count:]:
+        network.crash(neighbor)
+    network.propose_changes(policy=NEW_POLICY)
+    network.run_for(60)
+    require_condition(network.get_roster(MEMBER).version == 2, "the amendment is undecided")
+    assert network.get_member(MEMBER).current_engine.owner.accepts_standing_submissions

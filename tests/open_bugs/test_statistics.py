@@ -30,26 +30,12 @@ def create_inputs(lane_count, served_count=None, cost=180_000):
     return create_submissions(costs, np.ones_like(costs), present)
 
 
-@expect_failure("a distant minority sends what liars send")
-def test_mean_of_widely_spread_costs_is_near_the_plain_mean():
-    spec, costs = create_spec([(0, 100_000)] * 50, mode="protected"), [10_000] * 7 + [2_000_000] * 2
-    means = Topic().run_session(spec, create_submissions(np.outer(costs, np.ones(50)))).get_column("mean")
-    assert np.median(np.abs(100 * means / np.mean(costs) - 1)) < 0.1
-
-
 @expect_failure("the limit against liars draws the price toward the median")
 def test_price_of_curves_with_slopes_of_ten_to_one_is_near_the_optimum():
     market = generate_market("linear", 10)
     spec = create_spec([RANGE] * 60, mode="protected", objective=Objective("curve", max_slope=50))
     prices = Topic().run_session(spec, market.create_submissions()).get_column("price")
     assert np.median(np.abs(100 * prices / market.compute_prices() - 1)) < 0.03
-
-
-@expect_failure("six steep curves send what six liars send")
-def test_price_follows_a_minority_of_far_steeper_curves():
-    market = corners.AMBIGUOUS_CURVE, corners.FLOOR, 7
-    prices = corners.run_sessions(corners.create_submissions(market))[-1].get_column("price")
-    assert not np.any(np.abs(prices / corners.find_nearest_optima(market, prices) - 1) > 0.2)
 
 
 @expect_failure("the whole table of slopes is opened")

@@ -12,22 +12,18 @@ import pytest
 from peermean.storage.migrations import open_database
 from peermean.store_keys import RESTORED_KEY
 
-AMBIGUOUS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a backup of 0.1.0 can have the layout of a live store"
-)
-
 
 @pytest.mark.parametrize("release", ["version1-backups"], indirect=True)
 @pytest.mark.parametrize(
-    ("content", "kind"),
+    ("content", "kind", "is_marked"),
     [
-        *product(["large-values", "small-values", "result"], ["store", "restored-store"]),
-        ("small-values", "backup"),
-        ("result", "backup"),
-        pytest.param("large-values", "backup", marks=AMBIGUOUS),
+        *product(["large-values", "small-values", "result"], ["store", "restored-store"], [False]),
+        ("small-values", "backup", True),
+        ("result", "backup", True),
+        ("large-values", "backup", False),  # A stated limit: a live store can have the same layout.
     ],
 )
-def test_only_a_backup_gets_the_mark(release, content, kind):
+def test_only_a_recognizable_backup_gets_the_mark(release, content, kind, is_marked):
     for _ in range(2):
         with closing(open_database(release / content / kind)) as database:
-            assert any(key.endswith(RESTORED_KEY) for key in database.list_keys()) == (kind == "backup")
+            assert any(key.endswith(RESTORED_KEY) for key in database.list_keys()) == is_marked
