@@ -134,7 +134,7 @@ A superseded entry names its replacement in its first line.
 | [incidents](incidents.md) | Faults that start at a store write find the double result of release 0.2.0 | |
 | [cheaters](cheaters.md) | Each strategy subclasses the production steps, and its test observes the attack | Yes |
 | [disabled-checks](disabled-checks.md) | A tool lists the checks that no test needs | |
-| [restructuring](restructuring.md) | Shared fetchers and collectors, and a test of the import layers | |
+| [restructuring](restructuring.md) | Shared collectors, one owner of period locks, a test of the import layers, and why `protocol/` stays above 16,000 lines | |
 | [acceptance](acceptance.md) | An outside client confirmed the documented interface | |
 | [protected-acceptance](protected-acceptance.md) | A contribution is reproduced from the outcome, the key and the submission | In part |
 | [promise-check](promise-check.md) | The promises were checked under faults on 1,000 nodes | In part |
@@ -147,7 +147,7 @@ A superseded entry names its replacement in its first line.
 | [operation-review](operation-review.md) | A model used locations, tokens, backups and alerts as a member would: five kinds of row matched a wrong lane | |
 | [engine-review](engine-review.md) | A model reviewed the sharded engine and its ported tests: five faults, the stated regressions, and the fault load | |
 | [power-loss](power-loss.md) | Six real power losses of all 16 nodes lost no acknowledged input | |
-| [light-review](light-review.md) | A model attacked the light members: 6 fixed faults | |
+| [light-review](light-review.md) | A model attacked the light members' policies, gateways and threshold; every fault is fixed | |
 | [roster-review](roster-review.md) | A model attacked proofs, seeds, the board and older chains; an expelled organizer can still announce in a retired one | |
 | [recovery-review](recovery-review.md) | A model attacked lost sessions, copied keys, light members and rolling exports: 8 fixed faults, and an open one | |
 | [sharded-cheaters](sharded-cheaters.md) | Each strategy against the sharded engine, its defense and its delay; what `observations` may name | |

@@ -24,7 +24,7 @@ Voters check the signature, so a coordinator can ask only in its own name. Every
 ## The size of open sessions
 
 An organizer's unfinished sessions may have 2,000,000 separately opened sums. Its own node refuses a further announcement with 413, and voters admit no more of a cheating organizer.
-A limit for the whole alliance would let one organizer block the others.
+A limit for the whole alliance would let one organizer block the others. The slots that sum at once have [their own limit](speed-summation.md#overload).
 
 The vector's length would be the exact measure, but it depends on the history, which is unknown at the announcement. For 2,000 lanes, 1,000 members and no history:
 
@@ -38,4 +38,3 @@ The vector's length would be the exact measure, but it depends on the history, w
 ## What remains
 
 - One member can still fix an old history for a whole series, by submitting early to each session. It is named, but not stopped. A standing submission that matches a session does the same.
-- Nothing limits how many slots sum at once.

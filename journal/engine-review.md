@@ -50,14 +50,14 @@ With 40 sessions, calls still failed twice, until [lane masks waited from the st
 |---|---|---|
 | A grace period is always awaited | Yes | Repaired. The released bound of 3 s holds again |
 | After a restore of all nodes, open sessions must be cancelled | Yes: members could submit again | They are now [refused and announced again](lost-sessions.md). A holder cannot tell whether the others were restored too, so it cannot start from an empty table |
-| The burst on 20 Mbit/s has 3 sessions | Yes. Submitted in turn, 21 sessions count everybody, but take 2 to 9 s each, and **49 s from close to result instead of 5.9 s**. It was 42 s before lane masks yielded (one run each) | A known issue |
+| The burst on 20 Mbit/s has 3 sessions | Yes. Submitted in turn, 21 sessions count everybody, but take 2 to 9 s each, and **49 s from close to result instead of 5.9 s**. It was 42 s before lane masks yielded (one run each) | [Now 7.5 s](speed-summation.md#digests-in-place-of-shares) |
 | Errors at 110 of 662 accesses | None found | `python -m benchmarks.error_injection` fails each one. None of 627 broke a promise |
 | A withdrawal without a write quorum keeps its period locked | Yes: 5 neighbors sufficed | A stated limit. The input may still count, so a second one would be acknowledged and then dropped |
 | An upgrade refuses a session whose sums had begun to open | Yes | A stated limit, with an upgrade step. A second opening would reveal the difference |
 | Drift over 40 sessions, and 4 cheaters in one neighborhood | No | Restored in `tests/cheaters/test_large_attacks.py`. The dealer with three accomplices has no counterpart |
 | A padded manifest is rejected | No, but the check had no test | Ported |
 | Simultaneous closes take 2 slots; 30 seeds instead of 240 | No promise changed | Accepted. The sweep has the further seeds |
-| Slots overlap only up to a limit | Yes: nothing limits them now | [Open](admission.md#what-remains), and not measured |
+| Slots overlap only up to a limit | Yes: nothing limited them | [At most 3 now sum at once](speed-summation.md#overload) |
 
 The other retired tests were compared with the remaining ones by name only.
 

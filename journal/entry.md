@@ -132,7 +132,5 @@ The tests failed for each of 13 checks and waits that were removed in turn.
 
 ## Not built
 
-- Key generations above 0, stable member IDs and removed share indexes, which all need amendments in the chain.
-- Holders do not forward a pending entry.
-- Lane masks yield only to entries. On slow uplinks they stall the chunks of 40 announcements, which are then fetched 1.8 times.
-- A limit on the total length of the open sessions, which belongs to their admission.
+- Holders forward no pending entry of a full member, whose node repeats it. They do for [light members](light-members.md#decisions).
+- [Cheaper lane masks and fingerprints](speed-entry.md#not-built).

@@ -50,7 +50,7 @@ That leaves the intact nodes, after 45% of the disks are lost. Their standing su
 
 | Change | Verdict |
 |---|---|
-| Two expected failures on an organizer's questions were deleted as limits, without a replacement | Restored as passing tests with both sides, in `tests/node/test_turnout_limits.py`. Both are choices rather than inherent: the alternatives submit a mistyped cost, or close a month before its exports |
+| Two expected failures on an organizer's questions were deleted as limits, without a replacement | Restored as expected failures with controls, in `tests/node/test_turnout_limits.py`. Both are choices rather than inherent: the alternatives submit a mistyped cost, or close a month before its exports |
 | The expected failures on ambiguous files and exports became passing tests or limits | Each limit has two histories with equal bytes |
 | A vector's limit rose from 7,000 to 7,100 elements | It lay inside the reported range of 12 seeds, which was not measured again |
 | The checker accepts any listed substitute price after a change of constraints | Weaker, but no record has the optimum without constraints |

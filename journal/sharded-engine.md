@@ -24,7 +24,7 @@ The repeat may close before the original, so the chain carries that consent unti
 A withdrawal releases its lock only at its commit. [What the member sees](input-state.md) has its own entry.
 
 **A batch has one result vote, with a fallback.** A vote per session would cost 40 signatures and verifications per member in a burst. A single vote would let one session that waits for a share hold up its slot.
-So 24 round trips after a slot's first totals, each finished session also gets a vote of its own.
+So 24 round trips after a slot's latest totals, each finished session also gets a vote of its own.
 
 **Each failed proposal halves the next agenda,** except that late manifests get one retry together, and consecutive views take disjoint parts. An item that the coordinators can confirm and the voters cannot, such as a history that they lack, then delays the others by a few views instead of blocking the chain.
 

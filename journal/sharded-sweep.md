@@ -76,7 +76,7 @@ No seed had a wrong sum, lost an acknowledged request or counted a member twice.
 | 8 | A submission stayed pending, its session was refused for too few inputs, and the owner's retry was then acknowledged | Fixed |
 | 9 | A damaged value reset the store, which keeps submissions but not the writer's record. The node then showed `none` for an input that counted | Fixed |
 | 10 | The repair of 8 also cleared `has_input` if only a correction was pending. A seed of the tests found it | Fixed |
-| 11 | A proposal is not witnessed. A coordinator that lost its disk proposed again in the same view, and `observations` named it | **Open,** in `tests/open_bugs/test_restored_coordinator.py`. Votes are witnessed, so no value is decided twice. Awaiting the disk check before proposing should end most cases |
+| 11 | A proposal is not witnessed. A coordinator that lost its disk proposed again in the same view, and `observations` named it | [Mostly fixed](bugs/restored-coordinator-named.md). Votes are witnessed, so no value is decided twice |
 
 The harness had no answer for an outcome that is being fetched again, and one cheater sent an encrypted frame in plain. The checker took a submission for withdrawn if it had started between two overlapping withdrawals.
 

@@ -69,7 +69,7 @@ Equal clusters differed by up to 3 ms, so only the last row is clearly above the
 
 I expected 0.2 ms for each write saved, from the profile's 54 ms of transport and scheduling. It was under 0.1.
 
-**Cycles.** The first round had rejected them, and I first tried to delete them. Under a steady load that was worse, so I lengthened them instead.
+**Cycles.** [An earlier attempt](speed.md) had rejected them, and I first tried to delete them. Under a steady load that was worse, so I lengthened them instead. They have since been [deleted](speed-fan-out.md#priority).
 128 nodes on 32 cores, `--lanes 500 --runs 40:rate=3`, alternating, on a separate machine:
 
 | | CPU per node and session, ms | Median latency, s |

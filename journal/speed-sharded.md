@@ -1,5 +1,7 @@
 # The month-end burst on node processes
 
+**Superseded in part** by the entries that [its bottlenecks](#bottlenecks) name.
+
 ## Problem
 
 Forty sessions of 2,000 lanes close together, while 5% of the nodes are paused and 2% cheat. The goal is a p99 of 2 s from close to result on 1,000 nodes.
@@ -47,30 +49,27 @@ All figures are computed. There are 6 shards, 384 holders and 256 cores, and a h
 |---|---|---|
 | Hops from close to result, with floods of 4 | About 39: close 4, witnesses 2, snapshot 3, its flood 4, consensus 14, summation 7, result 5 | 1.6 s with 80 ms round trips, plus about 5 commits |
 | Cryptography and copies after the close | About 20 ms per member: 3 BLS votes, 40 closes and the snapshot certificates | 0.1 s |
-| Today's CPU after the close | 0.6 s per node at 100 nodes, about half of it as a holder. So about 0.7 s for each holder, and 0.3 s for the others | 1.8 s |
+| The measured CPU after the close | 0.6 s per node at 100 nodes, about half of it as a holder. So about 0.7 s for each holder, and 0.3 s for the others | 1.8 s |
 | The busiest uplink after the close | [3.1 MB](summation.md#measurements) in the lane-mask shard | 1.2 s at 20 Mbit/s |
 | Entries of all members | [19 ms](entry.md#cost) per member and session, without sockets or disk | 3 s |
 | A holder's shares | 333 × 40 × 2.8 KB = 37 MB received and written | Before the close |
 
 At 100 nodes the close is bound by the processors: 0.6 s × 100 nodes / 32 cores is 1.9 of the 2.2 s. In the median, a node has frozen at 0.16 s, has the manifest at 1.0 s, and the totals at 1.9 s.
 
-## Remaining bottlenecks, by expected gain
+## Bottlenecks
 
-[The close's entry](speed-close.md) has since dealt with items 1, 2 and 4, and with the coordinator of item 6.
+These remained after the changes above, by expected gain. The milliseconds are per node and burst, from a flat profile of 24 nodes with 835 ms after the close, which precedes the joint report.
 
-The milliseconds are per node and burst, from a profile of 24 nodes with 835 ms after the close. It is flat, and precedes the joint report.
+| Bottleneck | Size then | Since |
+|---|---|---|
+| A holder built 333 references per session twice | About 100 ms at 1,000 members (computed) | [Under 20 ms](speed-close.md#processor-time) |
+| Closes spread over 10 s, since each slot costs every member three votes and their floods | 19 slots, and 74 ms per session after the close instead of 15 | [Reports are paced](speed-close.md#saturation) |
+| The summation | 0.9 s at 100 nodes | [Digests and polls](speed-summation.md) |
+| From the freeze to the manifest | 0.85 s at 100 nodes. Signers took 70 ms for two proposers' equal offers, and voters 26 ms | [Certificates go to the coordinator](speed-close.md) |
+| The entry, which also caused the peak memory | 130 ms and 0.9 MB per node and session at 100 nodes; 890 ms and 1.9 MB for a lone session | [Cheaper in a burst; a lone one cannot meet its goal](speed-entry.md) |
+| Slow cheaters | 8 s for a coordinator, and 5 s per acknowledgement for an issuer | [About 8 round trips](speed-close.md#slow-coordinators), and [1 to 2 s](speed-entry.md#issuers) |
+| Idle CPU | 290 ms per minute in the 10 s after a run, against a goal of 75 | [Met without open sessions](speed-fan-out.md#quiet-rounds) |
+| Deferred histories | 170 ms after the results | [They wait for closed sessions, and omit unused figures](speed-summation.md#work-around-the-outcome) |
+| Answers with status 503 | Up to 196 per run, and one acknowledgement of 22 s | [Explained](speed-entry.md#the-answers-with-status-503) |
 
-1. **Nothing has run on 1,000 nodes.** Start there. A holder then builds 333 references per session twice, in `snapshot/summands.py`: about 100 ms (computed).
-2. **Closes spread over 10 s** take 19 slots and 74 ms per session after the close, against 15. Each slot costs every member three votes and their floods.
-3. **The summation** has [its own entry](speed-summation.md).
-4. **Freeze to manifest,** 0.85 s at 100 nodes. Signers take 70 ms, and verify the same reports and lane masks for each of two proposers. Voters take 26 ms for the agenda.
-5. **The entry** costs about 130 ms and 0.9 MB per node and session at 100 nodes, and causes the peak memory. A lone session costs 890 ms, with 1.9 MB of shares and evidence.
-   Cheap gains: the withdrawal scan of each submission (3%), and `BatchCircuit.join_parts` (5%).
-6. **Slow cheaters.** A coordinator costs up to 8 s, and an issuer 5 s per acknowledgement.
-7. **Idle CPU** was 290 ms per minute in the 10 s after a run, against a goal of 75. It has not been profiled, and may include archiving.
-8. **Deferred histories** take [170 ms](speed-summation.md#work-around-the-outcome) after the results.
-
-## Not examined
-
-- One run had an acknowledgement of 22 s, after a call timed out and was repeated. Some runs had up to 196 answers with status 503, and the benchmark does not tell those of cheaters and paused nodes from the others.
-- Sustained load, 80 ms round trips and 20 Mbit/s uplinks on node processes.
+[Larger alliances and 80 ms round trips](speed-many-machines.md) have their own entry.

@@ -1,4 +1,4 @@
-# An organizer can bisect a cost over fresh exports (limit)
+# An organizer can bisect a cost over fresh exports (open)
 
 **Found by** a model that reviewed an organizer's choices.
 
@@ -19,4 +19,4 @@ Each question takes an upload by the owner, who sees the error. A standing submi
 
 **Cost.** None, because the product is unchanged.
 
-**Tests.** `test_cost_that_recurs_in_a_new_file_is_an_error_under_other_ranges` in `tests/node/test_consent.py`. `test_range_search_against_a_script_that_uploads_one_file` there shows the bisection.
+**Tests.** `test_cost_that_recurs_in_a_new_file_is_an_error_under_other_ranges` in `tests/node/test_consent.py`. `test_range_search_against_a_script_that_uploads_one_file` there shows the bisection, and `tests/node/test_turnout_limits.py` has the expected failure.

@@ -15,5 +15,5 @@
   Its owner has also been given the result, and can show an export that verifies.
 - **Failed attempt.** [upgrade.md](../upgrade.md#ending-a-half-opened-session) built a cancellation without the absent members. One returned with its outcome, and the final statuses differed for good.
 - **Cost of waiting.** Only the status differs from a refusal, which also keeps the period locked. Later periods run.
-- **Tests.** Open: `test_session_interrupted_by_an_upgrade_ends_although_a_member_never_returns` in `tests/open_bugs/test_progress.py`.
+- **Tests.** The limit: `test_session_that_an_upgrade_interrupted_needs_every_member` in `tests/limits/test_quorums.py`.
   `test_half_opened_session_waits_for_every_member_and_blocks_no_later_period` in `tests/upgrade/test_interrupted_sessions.py` has both runs.

@@ -7,5 +7,5 @@
 - **Fix.** Of the exports with the most rows of the period, the latest counts. Every submission after a wait has a notice that says whether that is the latest export, and what is left out.
 - **Cost.** That notice also appears for ordinary cumulative exports.
 - **Open.** A correction with fewer rows is ignored, and exports are not combined, both as in 0.3.0. Deleting the first load and moving a window give the same two files, so only a new setting could tell them apart.
-- **Tests.** `tests/node/test_standing_periods.py`, `tests/node/test_standing_stored_rows.py`, `tests/open_bugs/test_standing_exports.py`.
+- **Tests.** `tests/node/test_standing_periods.py`, `tests/node/test_standing_stored_rows.py` and `tests/open_bugs/test_standing_exports.py`, the last two in commit `36aaf29`.
 - **Superseded:** a rule now [follows its file](../standing-files.md), which names the current tests.

@@ -7,4 +7,4 @@
 - **Rejected.** Comparing the file's extents with those of a backup. Every second checkpoint returns to the same ones.
 - **Open.** A backup of a node that had finished no session since its start is not recognized, and can revive a corrected input. It can have the same keys, order and extents as a restored store with a current input, so marking it would discard that input.
 - **Cost.** That open case.
-- **Test.** `tests/upgrade/test_version1_backups.py`, which has the open case too.
+- **Test.** `tests/upgrade/test_version1_backups.py`, which has the unrecognizable case too.

@@ -25,5 +25,5 @@ Without the patch, that member abstains. A marked backup could be recognized, bu
 The agreement on linked prices has the same limit, because a member without its disk may have voted for other prices. A model simulated losses during a solve, two runs each.
 With 4 of 12 and 8 of 24, the session ended as fast as with 2 and 4. With 5 of 12 and 9 of 24 it stayed `delayed`, while later sessions finished.
 
-- **Test.** Open: `test_linked_prices_are_agreed_after_disks_are_lost_during_the_solve` in `tests/open_bugs/test_progress.py`, and `test_session_ends_after_five_of_twelve_members_lose_their_disks_in_its_slot` in `tests/faults/test_absence_limits.py`.
+- **Test.** Open: `test_linked_prices_are_agreed_after_disks_are_lost_during_the_solve` and `test_session_ends_after_disks_are_lost_in_its_undecided_slot` in `tests/open_bugs/test_progress.py`. The reported case, in `tests/faults/test_absence_limits.py`, passes with the sharded engine.
 - **Cost.** None, because the product is unchanged.

@@ -14,4 +14,4 @@
 
 **Cost.** Where the range reaches about 6 times the center, a folded band takes a second element: 4,869 instead of 2,842 for 2,000 lanes. A liar at an end of the range widens the margin. After a move by 60%, it is 12% instead of 9%.
 
-**Tests.** `tests/statistics/test_margin_tails.py`, and the mean in `tests/open_bugs/test_statistics.py`.
+**Tests.** `tests/statistics/test_margin_tails.py`, and the mean in `tests/limits/test_liars.py`.

@@ -23,4 +23,4 @@ Letting the owner submit to another session of that period failed too: a model t
 
 **Cost.** Such a member is counted without lanes where it had no input before, which uses up that period. Its neighbors can tell when the rows replace that input, as for any correction. With `min_period_hours`, the owner's accepted submission shows that a standing one just before it had no rows.
 
-**Tests.** `tests/node/test_standing_rules.py` and `tests/protocol/test_period_locks.py`. Both cases are stated limits: `test_month_without_rows_gets_no_input` pins one, and `tests/protocol/test_inputs_without_lanes.py` shows that the other publishes no figure.
+**Tests.** `tests/node/test_standing_rules.py` and `tests/protocol/test_period_locks.py`. The month without rows is an expected failure in `tests/node/test_turnout_limits.py`, and `tests/protocol/test_inputs_without_lanes.py` shows that an input without lanes publishes no figure.

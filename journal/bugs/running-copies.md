@@ -8,4 +8,4 @@
 - **Open.** A process that hears from no witness of the withdrawal sees what a lone process sees in such an outage. Its holders could refuse it, but only if every withdrawal waited for them to know the new epoch, which [most outages prevent](../stale-inputs.md). That was not built.
   A clone of a process's memory has its epoch. Two cheating witnesses can serve both, and three honest ones each. Either then sees what a lone process sees with three neighbors down, which must be able to vote. So a clone counts as a cheater.
 - **Cost.** None.
-- **Test.** `tests/open_bugs/test_copies.py`, whose control for the withdrawal fails without the fix.
+- **Test.** `tests/open_bugs/test_copies.py` in commit `36aaf29`, whose control for the withdrawal fails without the fix. `tests/limits/test_copies.py` has the clone.

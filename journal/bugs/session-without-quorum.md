@@ -18,4 +18,4 @@
 - **Not built.** A member that has stored a close but has not dealt could withdraw too. A later version's witnesses could vouch for a disk, if each submission to an older version waited for them.
 - **Status.** A session that was cancelled before any close stayed `running`, because only a close started its age. A cancellation now does too.
 - **Cost.** One more write per closed session without an input. Without 5 live neighbors, the withdrawal answers 503 and [does not free the period](unconfirmed-withdrawal-frees-period.md).
-- **Tests.** `tests/alliance/test_sessions_without_quorum.py` and `tests/faults/test_pending_cancellation.py`, which also has case 3. The refusal is `test_session_is_cancelled_without_a_quorum` in `tests/faults/test_absence_limits.py`. The sharded engine takes the input after an unchecked or a lost disk, because its manifest [waits for the older session](../amendments.md): `tests/alliance/test_departed_neighbors.py`.
+- **Tests.** `tests/alliance/test_sessions_without_quorum.py` and `tests/faults/test_pending_cancellation.py`, which also has case 3. The refusal is a limit: `test_cancellation_needs_a_quorum` in `tests/limits/test_quorums.py`. The sharded engine takes the input after an unchecked or a lost disk, because its manifest [waits for the older session](../amendments.md): `tests/alliance/test_departed_neighbors.py`.

@@ -9,5 +9,5 @@
   A session without `closes_at` can end at any time, so it still gets the first export.
 - **Failed attempt.** Waiting for the period's end without `closes_at` too passed the open test. But an organizer that announced the current week and watched the turnout got no input.
   The node cannot know which export is the last before such a close. It must wait and risk the session, or replace its input, which a standing rule promises never to do.
-- **Tests.** `tests/node/test_standing_periods.py`. The session without `closes_at` is in `tests/open_bugs/test_standing_exports.py`, and the early close in `test_early_close.py`.
+- **Tests.** `tests/node/test_standing_periods.py`. The session without `closes_at` is in `tests/open_bugs/test_standing_exports.py`, and the early close in `test_early_close.py`, both in commit `36aaf29`.
 - **Superseded:** a rule now [follows its file](../standing-files.md), which names the current tests.

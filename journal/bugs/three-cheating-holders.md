@@ -2,11 +2,11 @@
 
 **Superseded** by [sharing at submission](../two-designs.md). Commit `a2646b78` has the code and the tests of this entry.
 
-- **Found by** a model that reviewed the dealing. It is beyond the brief's limit of 2 cheating neighbors.
+- **Found by** a model that reviewed the dealing. It is beyond the threat model's limit of 2 cheating neighbors.
 - **Symptom.** A dealer gives the three roles of one block to its accomplices, and misstates that block's fingerprint. The certified sum is wrong, and nobody notices.
 - **Cause.** A block is checked only by those that hold it.
 - **No fix while holders check by expanding seeds.** A dealing must be certified by 5 holders, or a quarter absent would stop it. If 3 of them cheat, 2 honest ones remain. Any 2 holders must miss a block, because they could be the 2 cheaters
-  of the brief. So the honest signers see the same in a run in which that block matches its fingerprint, and in one in which it does not.
+  of the threat model. So the honest signers see the same in a run in which that block matches its fingerprint, and in one in which it does not.
   The other 3 neighbors may be absent, so this also holds if spare holders check, and however the roles are assigned. It does not cover checks by others than the neighbors, or commitments.
 
 | Option | Measured or computed | Verdict |

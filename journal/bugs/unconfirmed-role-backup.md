@@ -15,7 +15,7 @@
   This case has 4 faults in a neighborhood, and progress is promised for 2.
 - **Open, case 3.** No rule can open that batch. With two roles or fewer, the others miss a block, because two holders could be cheaters. Without the difference, they have nothing that depends on the input. A sum without the member is no way out:
   in a second run, which the others cannot tell from the first, the member and its holders are only cut off, and their seeds have reached the cheaters. The two sums then differ by that member's input.
-  A refusal would contradict a result that the cut-off members had completed. So the session waits, as the brief allows. [late-outage.md](../late-outage.md) has the figures for more holders, which make it rarer.
+  A refusal would contradict a result that the cut-off members had completed. So the session waits, as promise 5 allows. [late-outage.md](../late-outage.md) has the figures for more holders, which make it rarer.
 - **The attempt's cost.** One more hop in the dealing, and 50 more small frames per member and batch. In the simulator, with delays of up to 30 ms:
 
 | Members | Absent | Outbound-only | Median seconds to the result | Frames per member |

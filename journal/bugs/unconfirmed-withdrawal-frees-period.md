@@ -9,4 +9,4 @@
 - **Fix.** The lock stays until the withdrawal can be acknowledged, also across a restart. After a lost disk, other versions answer 503 until the check has passed.
 - **Repairs.** A model that reviewed the fix showed that a kill could undo the release after the 200, which now awaits one more commit, and that the 503 outlasted an outage by minutes. Each 503 now queries the holders.
 - **Cost, open.** If the earlier version's members have left for good, the period stays locked, and needs another name. That node's disk is the same as a snapshot whose input those members count when they return. [Three removed holders](removed-holders-lock-period.md) can suffice.
-- **Tests.** `tests/faults/test_guest_inputs.py` (in commit `a2646b78`) and `tests/alliance/test_sessions_without_quorum.py`. Open: `test_withdrawal_frees_the_period_without_its_neighbors` in `tests/faults/test_pending_cancellation.py`.
+- **Tests.** `tests/faults/test_guest_inputs.py` (in commit `a2646b78`) and `tests/alliance/test_sessions_without_quorum.py`. The limit: `test_withdrawal_frees_its_period_only_with_a_write_quorum` in `tests/limits/test_quorums.py`.
