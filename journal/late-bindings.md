@@ -1,6 +1,6 @@
 # Dealing without waiting for any particular member
 
-**Superseded:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [entry.md](entry.md). Before that, [guests](guests.md) replaces the parent selection, and solves the two problems that are left open here.
+**Superseded:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [entry.md](entry.md). Before that, [guests](guests.md) replaced the parent selection, and solved the two problems that are left open here.
 
 The dealing took 3.5 s of a 7.6 s burst, about half of it waiting, and saturated nodes lost their masks. The arguments here are model-made, and other models attacked the design and the code.
 

@@ -1,6 +1,6 @@
 # The privacy rule and how many members may be absent
 
-**Superseded:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [sharing.md](sharing.md). Before that, this rule now applies only to the root of the closure in [absence-design.md](absence-design.md).
+**Superseded:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [sharing.md](sharing.md). Before that, this rule had come to apply only to the root of the closure in [absence-design.md](absence-design.md).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Dealing seeds instead of vectors
 
-**Superseded:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [sharing.md](sharing.md). Before that, a restarted member no longer resumes its dealing; see [late-bindings.md](late-bindings.md).
+**Superseded:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [sharing.md](sharing.md). Before that, a restarted member had ceased to resume its dealing; see [late-bindings.md](late-bindings.md).
 
 ## Problem
 

@@ -72,7 +72,7 @@ Each of 8 sessions costs nearly as much before the close as a lone one, so they 
 
 In the simulator, with the history checker:
 
-- `python -m benchmarks.sharded_sweep`: 198 seeds with 9 to 20 members had no violation, before the last four fixes above. A seed takes about 8 CPU-seconds.
+- The sweep, now `python -m benchmarks.fault_sweep`: 198 seeds with 9 to 20 members had no violation, before the last four fixes above. A seed takes about 8 CPU-seconds.
 - 10 of 40 members crashed or paused for good, before the announcement or within 0.15 s of the close. All 28 runs finished, and counted every submitted input. With links of 5 ms they took 0.1 to 3.7 simulated seconds, with a median of 1.0.
 - In the 10 runs in which that quarter was absent during the submissions, **257 of 300 were acknowledged**, against about 96% by [the quorums alone](shards.md). The others stayed pending, and counted.
   In the one run examined, a live holder had 3 live neighbors and no substitute witnesses, so it could not answer (rule 19), while the shards had only 46 to 49 live indexes.
