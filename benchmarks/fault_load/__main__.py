@@ -22,7 +22,8 @@ import msgspec
 
 from benchmarks.fault_load.availability import Availability, Partition
 from benchmarks.fault_load.check import find_violations
-from benchmarks.fault_load.faults import MASS_FAULT_SHARES
+from benchmarks.fault_load.cut_off import enable_cut_offs
+from benchmarks.fault_load.faults import CUT_OFF, MASS_FAULT_SHARES
 from benchmarks.fault_load.host import run_host
 from benchmarks.fault_load.record import Start, read_records
 from benchmarks.fault_load.replay import Replay
@@ -45,6 +46,7 @@ SETTING_DESCRIPTIONS = {
     "mass_fault_delay_seconds": "a mass fault starts within this long after each close",
     "mass_fault_seconds": "its duration",
     "grace_seconds": "the grace period of one probe per wave",
+    "amendments": "this many policy changes each start a new chain, at even intervals during the waves",
     "sessions": "per burst",
     "wave_seconds": "from one wave's announcements to the next one's",
     "open_seconds": "from a wave's announcements to its close",
@@ -102,11 +104,15 @@ def start_nodes(options: argparse.Namespace) -> None:
         for node in cluster.nodes:
             shutil.rmtree(node.state_directory)
     os.sync()
+    if CUT_OFF in settings.mass_faults:
+        enable_cut_offs(settings.first_port)
     cluster.start(timeout_seconds=options.timeout)
 
 
 def record_run(options: argparse.Namespace) -> None:
     settings = load_document(options.directory / SETTINGS_FILE_NAME, Settings, "settings file")
+    if CUT_OFF in settings.mass_faults:
+        enable_cut_offs(settings.first_port)
     start = Start(settings, options.host_index, options.start_at or time.time())
     asyncio.run(run_host(Cluster(options.directory), start, options.record_directory, options.timeout))
 

@@ -4,7 +4,7 @@
 |---|---|
 | `certificate` | A member's outcome does not verify, or certifies another answer than the member gave |
 | `error` | A node exits, hangs, logs an error, or answers with an undocumented HTTP status |
-| `coverage` | The record lacks a host, a session or the body of a result, or a wave has no result |
+| `coverage` | The record lacks a host, a session, the body of a result, a roster version, or a whole wave |
 | `protection` | A result ignores a history that most members had before its announcement |
 | `explanation` | A member's `is_counted` or `exclusion_reason` differs from the result |
 | `deadline` | A node accepts a new file that was sent after `closes_at` or after the final status |
@@ -62,6 +62,8 @@ def _check_coverage(replay: Replay) -> Iterator[Violation]:
     announced_numbers = {session.number for session in replay.sessions.values()}
     if numbers := sorted(set(range(len(replay.planned_sessions))) - announced_numbers):
         yield Violation("coverage", "", f"sessions {numbers} were never announced")
+    if len(replay.later_rosters) < min(replay.settings.amendments, replay.settings.waves - 1):
+        yield Violation("coverage", "", f"the outcomes name only {len(replay.later_rosters)} amendments")
     done_waves = {replay.sessions[session_id].wave for session_id in replay.digests}
     if waves := sorted(set(range(replay.settings.waves)) - done_waves):
         yield Violation("coverage", "", f"no session of waves {waves} has a result")

@@ -22,9 +22,11 @@ from benchmarks.fault_load.workload import (
     PlannedSession,
     plan_sessions,
 )
+from peermean.api.proposals import ProposalList, ProposalRequest
 from peermean.cluster.plan import ClusterPlan
+from peermean.membership.roster import Roster, RosterDocument, verify_document
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.sessions.outcome import render_result, verify_outcome
+from peermean.protocol.sessions.outcome import decode_outcome, render_result, verify_outcome
 from peermean.protocol.status import FINAL_STATUSES
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.spec import decode_spec
@@ -78,6 +80,7 @@ class HostContext:
         self.planned_sessions = plan_sessions(settings)
         self.sessions: dict[str, PlannedSession] = {}
         self._host_index = host_index
+        self.rosters = {plan.roster.roster_id: plan.roster}
         self.outcome_ids: set[str] = set()
         self.closed_ids: set[str] = set()
         self._result_digests: dict[str, set[str]] = {}
@@ -170,6 +173,8 @@ class Owner:
 
     async def _poll_node(self) -> None:
         listed = await self._list_sessions()
+        if self._context.settings.amendments:
+            await _attempt_request(self._amend_roster())
         if self._is_organizer:
             await self._organize_sessions(listed)
         async with asyncio.TaskGroup() as tasks:
@@ -275,6 +280,23 @@ class Owner:
                 ):
                     tasks.create_task(_attempt_request(self._cancel_session(state.id)))
 
+    async def _amend_roster(self) -> None:
+        """Approve every proposal. The first organizer raises `exposure_budget` by one for each amendment."""
+        settings, path = self._context.settings, "/v1/roster/proposals"
+        body = await self._fetch_body("GET", path)
+        proposals = msgspec.json.decode(body, type=ProposalList).proposals
+        for proposal in proposals:
+            if proposal.own_verdict is None:
+                await self._send_request("POST", f"{path}/{proposal.id}/approve", None, HTTPStatus.CONFLICT)
+        if self._member == 0 and not proposals:
+            progress = self._context.recorder.get_seconds() / (settings.waves * settings.wave_seconds)
+            due_count = min(int(progress * (settings.amendments + 1)), settings.amendments)
+            node = msgspec.json.decode(await self._fetch_body("GET", "/v1/node"))
+            if (version := node["rosters"][-1]["version"]) <= due_count:
+                budget = self._context.plan.roster.policy.session_policy.exposure_budget + version
+                request = msgspec.json.encode(ProposalRequest(settings={"exposure_budget": budget}))
+                await self._send_request("POST", path, request, HTTPStatus.CONFLICT)
+
     async def _announce_session(self, session: PlannedSession) -> None:
         """A repeated request has the same document, so the node must return the same session."""
         if session.kind == "scheduled":
@@ -341,7 +363,7 @@ class Owner:
     async def _read_answer(self, state: ListedSession) -> None:
         context, session = self._context, self._context.sessions[state.id]
         if context.is_assigned(state.id) and state.id not in context.outcome_ids:
-            outcome = await self._fetch_body("GET", f"/{state.id}/outcome")
+            outcome, _ = await self._fetch_outcome(state.id)
             self._write_event(record.Outcome(state.id, outcome))
             context.outcome_ids.add(state.id)
         if state.status == "done":
@@ -351,8 +373,8 @@ class Owner:
         if (self._member + session.number) % min(
             context.plan.node_count // 4, MAX_SESSIONS_PER_CERTIFICATE
         ) == 0:
-            outcome = await self._fetch_body("GET", f"/{state.id}/outcome")
-            self._write_event(record.Certificate(self._member, state.id, self._verify_outcome(outcome)))
+            answer = _verify_outcome(*await self._fetch_outcome(state.id))
+            self._write_event(record.Certificate(self._member, state.id, answer))
         if state.status == "done" and self._member in session.correcting_members:
             await self._read_contribution(state.id)
         self._answered_ids.add(state.id)
@@ -364,13 +386,14 @@ class Owner:
             digest = compute_report_digest(msgspec.json.decode(body, type=ContributionReport))
             self._write_event(record.Contribution(self._member, session_id, digest))
 
-    def _verify_outcome(self, outcome: bytes) -> str:
-        roster = self._context.plan.roster
-        try:
-            refusal = verify_outcome(roster, outcome).refusal
-        except ProtocolViolationError as error:
-            return f"invalid outcome: {error}"
-        return refusal or record.compute_result_digest(render_result(roster, outcome))
+    async def _fetch_outcome(self, session_id: str) -> tuple[bytes, Roster]:
+        outcome, rosters = await self._fetch_body("GET", f"/{session_id}/outcome"), self._context.rosters
+        while (roster_id := decode_outcome(outcome).roster_id) not in rosters:
+            body = await self._fetch_body("GET", f"/v1/roster?version={len(rosters) + 1}")
+            roster = verify_document(msgspec.json.decode(body, type=RosterDocument))
+            rosters[roster.roster_id] = roster
+            self._write_event(record.RosterFile(roster.document))
+        return outcome, rosters[roster_id]
 
     async def _fetch_body(self, method: str, path: str, content: bytes | None = None) -> bytes:
         return (await self._send_request(method, path, content))[1]
@@ -378,7 +401,9 @@ class Owner:
     async def _send_request(
         self, method: str, path: str, content: bytes | None, allowed_error: HTTPStatus | None = None
     ) -> tuple[int, bytes]:
-        url = f"{self._context.plan.get_api_url(self._member)}/v1/sessions{path}"
+        """Without the prefix `/v1/`, `path` is relative to the sessions."""
+        prefix = "" if path.startswith("/v1/") else "/v1/sessions"
+        url = f"{self._context.plan.get_api_url(self._member)}{prefix}{path}"
         try:
             async with self._context.http.request(
                 method, url, data=content, headers=self._headers
@@ -391,6 +416,14 @@ class Owner:
         if status != HTTPStatus.SERVICE_UNAVAILABLE:
             self._write_event(record.NodeError(self._member, f"{method} {url} returned {status}: {body!r}"))
         raise NoAnswerError(f"{method} {url} returned {status}")
+
+
+def _verify_outcome(outcome: bytes, roster: Roster) -> str:
+    try:
+        refusal = verify_outcome(roster, outcome).refusal
+    except ProtocolViolationError as error:
+        return f"invalid outcome: {error}"
+    return refusal or record.compute_result_digest(render_result(roster, outcome))
 
 
 async def _attempt_request(request: Awaitable[None]) -> None:

@@ -15,10 +15,13 @@ MIN_FAULTS_PER_WAVE = 2
 SUSTAINED_PAUSE = "pause-quarter"
 """It lasts from before the close until the next wave, and replaces all other faults in that time."""
 SUSTAINED_PAUSE_LEAD_SECONDS = 3.0
+CUT_OFF = "cut-off-fifth"
+"""Honest nodes lose their peers but not their owners. It starts before the close, amid the requests."""
 MASS_FAULT_SHARES = {
     "none": 0.0,
     SUSTAINED_PAUSE: 0.25,
     "pause-half": 0.5,
+    CUT_OFF: 0.2,
     "kill-fifth": 0.2,
     "kill-all": 1.0,
 }
@@ -77,6 +80,9 @@ def plan_faults(settings: Settings, plan: ClusterPlan) -> list[Fault]:
         start_seconds = close_seconds + settings.mass_fault_delay_seconds * generator.uniform(0.25, 1)
         interval = start_seconds, start_seconds + settings.mass_fault_seconds
         affected_members = generator.sample(members, round(MASS_FAULT_SHARES[mass_fault] * len(members)))
+        if mass_fault == CUT_OFF:
+            interval = close_seconds - open_seconds * generator.uniform(0.5, 1), interval[1]
+            affected_members = [member for member in affected_members if member not in plan.strategies]
         faults += [Fault(*interval, member, mass_fault) for member in affected_members]
         for member in generator.sample(
             members[plan.organizer_count :], math.ceil(BRIEF_PAUSE_SHARE * len(members))

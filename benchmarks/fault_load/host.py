@@ -16,7 +16,8 @@ import msgspec
 
 from benchmarks.fault_load import record
 from benchmarks.fault_load.client import HostContext, Owner
-from benchmarks.fault_load.faults import RUNNING_COPY, Fault, get_faults_end_seconds, plan_faults
+from benchmarks.fault_load.cut_off import CUT_OFF_SIGNAL, RECONNECT_SIGNAL
+from benchmarks.fault_load.faults import CUT_OFF, RUNNING_COPY, Fault, get_faults_end_seconds, plan_faults
 from peermean.api.config import load_config, save_config
 from peermean.cluster.nodes import ClusterNode
 from peermean.cluster.plan import LOOPBACK_HOST
@@ -71,7 +72,7 @@ class NodeDriver:
         self._start_owner()
 
     async def apply_faults(self, faults: list[Fault]) -> None:
-        """A pause or copy ends early if another fault is due. Faults that have already ended are skipped."""
+        """A pause, cut-off or copy ends early if another fault is due. Past faults are skipped."""
         self._is_copied = any(fault.kind == RUNNING_COPY for fault in faults)
         faults = [fault for fault in faults if fault.end_seconds > self._recorder.get_seconds()]
         if self._node.get_running_pid() is None:
@@ -83,8 +84,8 @@ class NodeDriver:
                 await self._back_up_disk()
             elif fault.kind == RUNNING_COPY:
                 await self._run_copy(min(fault.end_seconds, next_start_seconds))
-            elif fault.kind.startswith("pause"):
-                await self._pause_node(fault.kind, min(fault.end_seconds, next_start_seconds))
+            elif fault.kind.startswith("pause") or fault.kind == CUT_OFF:
+                await self._interrupt_node(fault.kind, min(fault.end_seconds, next_start_seconds))
             elif fault.kind != "old-disk" or self._backup_directory.exists():
                 await self._restart_node(fault)
 
@@ -124,13 +125,13 @@ class NodeDriver:
         if self._node.get_running_pid() is None:
             self._recorder.write_event(record.NodeError(self._member, "the process exited without a fault"))
 
-    async def _pause_node(self, kind: str, end_seconds: float) -> None:
+    async def _interrupt_node(self, kind: str, end_seconds: float) -> None:
         if end_seconds <= self._recorder.get_seconds():
             return
         self._recorder.write_event(record.FaultStart(self._member, kind))
-        self._node.send_signal(signal.SIGSTOP)
+        self._node.send_signal(CUT_OFF_SIGNAL if kind == CUT_OFF else signal.SIGSTOP)
         await self._sleep_until(end_seconds)
-        self._node.send_signal(signal.SIGCONT)
+        self._node.send_signal(RECONNECT_SIGNAL if kind == CUT_OFF else signal.SIGCONT)
         self._recorder.write_event(record.FaultEnd(self._member))
 
     async def _back_up_disk(self) -> None:

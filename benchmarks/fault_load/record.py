@@ -14,6 +14,7 @@ import msgspec
 from blake3 import blake3
 
 from benchmarks.fault_load.settings import Settings
+from peermean.membership.roster import RosterDocument
 
 _GZIP_WINDOW_BITS = 31
 
@@ -107,6 +108,12 @@ class Outcome(Event):
     outcome: bytes
 
 
+class RosterFile(Event):
+    """A version after the first, which an outcome names."""
+
+    document: RosterDocument
+
+
 class Contribution(Event):
     member: int
     session_id: str
@@ -157,6 +164,7 @@ _DECODER = msgspec.json.Decoder(
     | Result
     | ResultBody
     | Outcome
+    | RosterFile
     | Contribution
     | Certificate
     | FaultStart

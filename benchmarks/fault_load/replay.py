@@ -8,6 +8,8 @@ from types import UnionType
 from benchmarks.fault_load import record
 from benchmarks.fault_load.parallel import map_sessions
 from benchmarks.fault_load.workload import LATE_VERSION, RACING_VERSION, PlannedSession, plan_sessions
+from peermean.membership.roster import Roster
+from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.protocol.status import FINAL_STATUSES
 from peermean.statistics.submission import Submission
 from peermean.testing.history import History, Violation
@@ -32,6 +34,7 @@ class Replay:
         self.finished_hosts = {host for host, events in records.items() if isinstance(events[-1], record.End)}
         self.planned_sessions = plan_sessions(self.settings)
         self.lost_hosts = lost_hosts
+        self.later_rosters: dict[bytes, Roster] = {}
         self.bodies: dict[str, bytes] = {}
         self.digests: defaultdict[str, set[str]] = defaultdict(set)
         self._last_answers: dict[tuple[int, str], str | None] = {}
@@ -65,6 +68,9 @@ class Replay:
                 self.history.record_session(session_id, session.spec, session.organizer)
             case record.SubmissionRequest(member, session_id, version):
                 self._sent_files[session_id].add((member, version))
+            case record.RosterFile(document):
+                roster = Roster(document)
+                self.later_rosters[roster.roster_id] = roster
             case record.ResultBody(body):
                 self.bodies[record.compute_result_digest(body.encode())] = body.encode()
 
@@ -110,6 +116,9 @@ class Replay:
                     history.record_result(member, session_id, self.bodies[digest])
             case record.Outcome(session_id, outcome):
                 history.record_outcome(session_id, outcome)
+                history.sessions[session_id].roster = self.later_rosters.get(
+                    decode_outcome(outcome).roster_id
+                )
             case record.Contribution(member, session_id, digest):
                 history.record_contribution(member, session_id, digest)
             case record.Closed(session_id):

@@ -74,11 +74,11 @@ def _summarize_wave(replay: Replay, wave: int, availability: Availability) -> di
 
 def _find_slot_number(replay: Replay, session_id: str) -> int:
     """Return -1 if the record lacks the outcome."""
-    outcome = replay.history.sessions[session_id].outcome
-    if outcome is None:
+    session = replay.history.sessions[session_id]
+    if session.outcome is None:
         return -1
-    instance_id = decode_outcome(outcome).progress.opening.instance_id
-    return find_slot_number(replay.plan.roster, instance_id[:CONSENSUS_ID_SIZE])
+    instance_id = decode_outcome(session.outcome).progress.opening.instance_id
+    return find_slot_number(session.roster or replay.plan.roster, instance_id[:CONSENSUS_ID_SIZE])
 
 
 def _summarize_values(values: list[float]) -> list[float]:

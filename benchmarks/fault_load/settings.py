@@ -39,6 +39,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     mass_fault_seconds: float = 12.0
     mass_faults: tuple[str, ...] = ("none", "kill-fifth", "pause-half", "kill-all", "pause-quarter")
     grace_seconds: float = 30.0
+    amendments: int = 0
 
     @property
     def waves(self) -> int:
@@ -66,6 +67,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, dict=True):
             first_port=self.first_port,
             organizer_count=self.cheating_organizer + bool(self.cheating_waves),
         )
+        plan = msgspec.structs.replace(plan, shares_rosters=not self.amendments)
         _place_cheating_leaders(plan, self.leader_strategies)
         return plan
 

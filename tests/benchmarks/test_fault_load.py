@@ -429,7 +429,7 @@ def test_events_are_readable_without_a_close_and_after_a_partial_write(tmp_path)
 
 
 def test_schedule_has_every_fault_kind_and_keeps_lost_disks_within_the_bound():
-    settings = Settings(nodes=60)
+    settings = Settings(nodes=60, mass_faults=tuple(faults.MASS_FAULT_SHARES))
     plan = settings.plan
     schedule = faults.plan_faults(settings, plan)
     expected_kinds = {"pause", "pause-brief", "backup", faults.ORGANIZER_OUTAGE, *faults.SHARES_PER_WAVE}

@@ -67,3 +67,23 @@ def test_error_of_a_withdrawal_ends_with_the_next_submission(page, clients, clie
         select_file(page, text)
         click_button(page, "Submit")
     expect(card).not_to_contain_text("Too few members answered")
+
+
+def test_rejection_does_not_rely_on_a_poll_from_before_the_acknowledgement(page, clients):
+    session_id = clients[0].create_session(create_spec("stale-poll", "1"))
+    clients[0].submit_file(session_id, b"lane,cost\nDAL-LAX,3100\n")
+    methods = []
+
+    def report_pending_until_upload(route):
+        if "PUT" in methods:
+            return route.fallback()
+        return route.fulfill(json=route.fetch().json() | {"input_state": "pending"})
+
+    page.on("request", lambda request: methods.append(request.method))
+    page.route(lambda url: f"/v1/sessions/{session_id}?" in url, report_pending_until_upload)
+    show_session(page, session_id)
+    expect(page.locator(".input-state")).to_contain_text("Pending.")
+    select_file(page, "lane,cost\nDAL-LAX,99999\n")
+    click_button(page, "Submit")
+    rejection = page.get_by_role("status").filter(has_text="was not submitted.")
+    assert "Your earlier submission still counts." in rejection.inner_text()

@@ -73,6 +73,8 @@ class SessionHistory:
     locked_members: set[int] = field(default_factory=set)
     """The members that enforced this session's lock after they had reported a final status."""
     outcome: bytes | None = None
+    roster: Roster | None = None
+    """The version of `outcome`, by default that of the history. It must have the same members."""
     concurrent_ids: tuple[str, ...] = ()
     """The sessions whose histories `outcome` merges into that of the result's `history_session`."""
     report_digests: defaultdict[int, set[str]] = field(default_factory=lambda: defaultdict(set))

@@ -166,7 +166,7 @@ def _check_result(history: History, session_id: str, result: dict[str, Any]) -> 
     if session.outcome is None or not history.identities:
         yield "exactness", "the record lacks the outcome or the keys, so the figures cannot be checked"
         return
-    opened = OpenedSession(history.roster, session.outcome)
+    opened = OpenedSession(session.roster or history.roster, session.outcome)
     if _list_ancestors(history, result):
         yield from check_band_origin(opened, history.roster, _iterate_merged_ancestors(history, result))
         sources = _list_possible_sources(history, result)
