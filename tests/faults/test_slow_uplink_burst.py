@@ -1,25 +1,32 @@
 """In a small alliance on the slowest supported uplinks, a burst of submissions outlasts its calls."""
 
+import pytest
+
 from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.freight import generate_market
 from peermean.testing.resources import Resources
 
 FIELDS = {"mode": "protected", "objective": {"type": "quadratic"}, "max_volume": 500}
-SESSION_COUNT = 40
-CALL_COUNT = 3
-"""The issuer of two members uploads 51 MB of shares and its evidence, which takes more than one call."""
 
 
-def test_concurrent_submissions_are_acknowledged_after_two_retries():
-    """The submissions admit the sessions, so their lane masks compete for the same uplinks."""
+def submit_concurrently(session_count, call_count):
+    """Return the requests that are unacknowledged after `call_count` calls, and the violations.
+
+    The submissions admit the sessions, so their lane masks compete for the same uplinks.
+    """
     network = CheckedNetwork(9, seed=1, resources=Resources(uplink_bits_per_second=20e6))
-    markets = [generate_market(9, 2000, seed, dense=False) for seed in range(SESSION_COUNT)]
+    markets = [generate_market(9, 2000, seed, dense=False) for seed in range(session_count)]
     session_ids = [network.announce_session(market=market, **FIELDS) for market in markets]
     network.simulation.run_for(60)
     requests = [(member, session_id) for member in network.members for session_id in session_ids]
-    for _ in range(CALL_COUNT):
+    for _ in range(call_count):
         calls = {request: network.submit_input(*request) for request in requests}
         network.simulation.run_until(lambda calls=calls: all(call.has_ended for call in calls.values()))
         requests = [request for request, call in calls.items() if not call.is_acknowledged]
-    assert not network.find_violations()
-    assert requests == []
+    return requests, network.find_violations()
+
+
+@pytest.mark.parametrize(("session_count", "call_count"), [(8, 2), (40, 3)])
+def test_concurrent_submissions_are_acknowledged_after_retries(session_count, call_count):
+    """With 40 sessions, the issuer of two members uploads 51 MB of shares, which takes more than one call."""
+    assert submit_concurrently(session_count, call_count) == ([], [])
