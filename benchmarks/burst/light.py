@@ -23,7 +23,7 @@ import msgspec
 from peermean.alliance.member_directory import create_light_member
 from peermean.api.config import CONFIG_FILE_NAME
 from peermean.api.documents import ERROR_STATUSES
-from peermean.client import Client
+from peermean.client import Client, SubmissionsError
 from peermean.cluster.plan import ClusterPlan
 from peermean.errors import PeermeanError
 from peermean.membership.roster import RosterDocument, get_roster_path, verify_document
@@ -47,6 +47,9 @@ class LightMembers(ProcessPoolExecutor):
         self.strategies = dict(zip(cheaters, itertools.cycle(LIGHT_STRATEGIES), strict=False))
         self.cpu_seconds: list[float] = []
         """Per request of an honest member."""
+        self.has_batches: bool = options.light_batches
+        self._batches: dict[int, tuple[dict[str, bytes], asyncio.Task[dict[str, tuple[int, Any]]]]] = {}
+        """Per member, the files of the current loop iteration, and the task that submits them."""
         self._plan = plan
         self._host_index = options.host_index
         self._directory = directory
@@ -73,7 +76,14 @@ class LightMembers(ProcessPoolExecutor):
 
     async def submit_file(self, member: int, session_id: str, body: bytes) -> tuple[int, str]:
         """Return the HTTP status that a node would, and any error's text. A cheater repeats no request."""
-        status, reply = await self._run_request(member, Client.submit_file, session_id, body)
+        if self.has_batches:
+            if member not in self._batches:
+                self._batches[member] = {}, asyncio.create_task(self._submit_batch(member))
+            files, task = self._batches[member]
+            files[session_id] = body
+            status, reply = (await task)[session_id]
+        else:
+            status, reply = await self._run_request(member, Client.submit_file, session_id, body)
         if status == HTTPStatus.OK:
             return status, ""
         message = reply.replace(self._plan.get_any_name(member), "NAME")
@@ -82,6 +92,12 @@ class LightMembers(ProcessPoolExecutor):
     async def fetch_result(self, member: int, session_id: str) -> Any:
         """Return the `SessionResult` that the member has verified and derived, or the error's text."""
         return (await self._run_request(member, Client.get_result, session_id))[1]
+
+    async def _submit_batch(self, member: int) -> dict[str, tuple[int, Any]]:
+        files, _ = self._batches.pop(member)
+        status, reply = await self._run_request(member, _submit_files, files)
+        failures = reply if status == HTTPStatus.OK else {}
+        return {session_id: failures.get(session_id, (status, reply)) for session_id in files}
 
     async def _run_request(self, member: int, method: Callable[..., Any], *arguments: Any) -> tuple[int, Any]:
         future = self.submit(
@@ -94,6 +110,15 @@ class LightMembers(ProcessPoolExecutor):
 
     def _get_config_file(self, member: int) -> Path:
         return self._directory / "light" / self._plan.get_any_name(member) / CONFIG_FILE_NAME
+
+
+def _submit_files(client: Client, files: dict[str, bytes]) -> dict[str, tuple[int, str]]:
+    """Return the status and the error's text of each session that has failed."""
+    try:
+        client.submit_files(files)
+    except SubmissionsError as failure:
+        return {key: (int(ERROR_STATUSES[type(error)]), str(error)) for key, error in failure.errors.items()}
+    return {}
 
 
 def _run_request(

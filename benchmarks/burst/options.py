@@ -18,6 +18,7 @@ def parse_options(description: str) -> argparse.Namespace:
     add = parser.add_argument_group("cluster").add_argument
     add("--nodes", type=int, default=1000)
     add("--light-members", type=int, default=0, help="each submits to each session, one request at a time")
+    add("--light-batches", action="store_true", help="a light member submits all its sessions in one request")
     add("--light-cheater-share", type=float, default=0.02)
     add("--light-workers", type=int, default=2 * os.cpu_count(), help="concurrent light members per host")
     add("--degree", type=int, default=8)

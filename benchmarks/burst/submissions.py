@@ -126,6 +126,9 @@ class Submissions:
 
         async def submit_files(member: int) -> None:
             async with nullcontext() if member in cheaters else slots:
+                if self._requests.light.has_batches:
+                    await asyncio.gather(*(self.submit_file(session, member) for session in files[member]))
+                    return
                 for session in files[member]:
                     await self.submit_file(session, member)
 

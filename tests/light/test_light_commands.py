@@ -10,9 +10,9 @@ from pathlib import Path
 import pytest
 
 from peermean.cli.common import ExitCode
-from peermean.client import Client
+from peermean.client import Client, SubmissionsError
 from peermean.cluster.processes import Cluster
-from peermean.errors import ConflictError, ForbiddenError, NotFoundError
+from peermean.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError
 from peermean.light.state_copies import OLD_COPY_WARNING
 from peermean.membership.identity import Identity
 from peermean.membership.roster_directory import load_latest_roster
@@ -147,6 +147,26 @@ def test_client_passes_paused_gateways_and_keeps_its_locks_after_a_lost_disk(clu
         shutil.rmtree(config_file.with_name("state"))
         preview = client.preview_file(next_id, b"lane,cost\na,120\nb,220\n")
         assert preview.exposure.remaining_count == second.exposure.remaining_count
+
+
+@pytest.mark.parametrize("is_light", [True, False])
+def test_several_files_are_submitted_together_and_fail_separately(cluster, is_light):
+    member = cluster.light_members[1] if is_light else cluster.nodes[-1]
+    topics = [f"together-{is_light}-{index}".lower() for index in range(3)]
+    first_id, second_id, invalid_id = (open_session(cluster, topic, slice(-1)) for topic in topics)
+    costs = {first_id: b"320", invalid_id: b"nine", "0" * 64: b"1", second_id: b"500"}
+    with Client.from_config(member.config_file) as client:
+        client.wait_for_announcement(invalid_id, 30)
+        with pytest.raises(SubmissionsError, match="2 of 4 submissions failed") as failure:
+            client.submit_files({key: b"lane,cost\na,%s\n" % cost for key, cost in costs.items()})
+        assert list(failure.value.receipts) == [first_id, second_id]
+        assert list(map(type, failure.value.errors.values())) == [InvalidInputError, NotFoundError]
+        assert client.submit_files({}) == {}
+        assert list(client.submit_files({second_id: b"lane,cost\na,600\n"})) == [second_id]
+        for session_id, expected_mean in ((first_id, 122), (second_id, 150)):
+            close_session(cluster, session_id)
+            assert client.wait_for_result(session_id, 60).lanes[0].mean == expected_mean
+    close_session(cluster, invalid_id)
 
 
 def join_light_member(cluster, directory, name):

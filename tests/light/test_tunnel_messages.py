@@ -1,13 +1,21 @@
 """A light member's tunnels need few messages, and still recover the replies that gateways drop."""
 
 from collections import Counter
+from functools import partial
 
 import pytest
 
-from peermean.protocol.delivery.tunnel import ACKNOWLEDGEMENT_DELAY_SECONDS, QUEUE_TIMEOUT_SECONDS, Tunnel
+from peermean.protocol.core.timeouts import MIN_UPLINK_BYTES_PER_SECOND
+from peermean.protocol.delivery.tunnel import (
+    ACKNOWLEDGEMENT_DELAY_SECONDS,
+    MAX_SEGMENT_BYTES,
+    QUEUE_TIMEOUT_SECONDS,
+    Tunnel,
+)
 from peermean.protocol.entry.frames import Receipt, RegisterReply
 from peermean.protocol.services import Services
 from peermean.testing.light_network import LightSimulation
+from peermean.testing.resources import Resources, Uplink
 
 MEMBER_COUNT = 40
 LIGHT_MEMBER = MEMBER_COUNT
@@ -58,3 +66,21 @@ def test_late_replies_are_resent_although_their_requests_were_acknowledged(monke
     shard = network.roster.shard_assignment.shards[network.roster.placements[LIGHT_MEMBER].home_shard_index]
     assert delayed_holders == shard.share_indexes.keys()
     assert LIGHT_MEMBER in network.finish_session(session_id)
+
+
+def test_segments_that_wait_for_a_slow_uplink_are_not_resent():
+    resources = Resources(uplink_bits_per_second=8 * MIN_UPLINK_BYTES_PER_SECOND)
+    network = LightSimulation(MEMBER_COUNT, 1, seed=1, resources=resources)
+    on_sent = partial(network._propagate_frame, LIGHT_MEMBER)
+    network._uplinks.append(Uplink(network.call_later, resources.uplink_bits_per_second, on_sent))
+    network.open_light_session(LIGHT_MEMBER, network.open_session("1", []))
+    tunnel, sent_sizes, received = network.get_light_engine(LIGHT_MEMBER).services.tunnel, [], []
+    network.frame_listeners.append(
+        lambda source, _, data: sent_sizes.append(len(data) * (source == LIGHT_MEMBER))
+    )
+    for member in network.full_members:
+        network.nodes[member].engine.services.tunnel.on_light_frame = lambda _, data: received.append(data)
+        tunnel.send_frame(member, bytes(MAX_SEGMENT_BYTES))
+    network.run_for(10)
+    assert received.count(bytes(MAX_SEGMENT_BYTES)) == MEMBER_COUNT
+    assert sum(sent_sizes) < 1.05 * MEMBER_COUNT * MAX_SEGMENT_BYTES

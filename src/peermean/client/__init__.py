@@ -13,6 +13,7 @@ import functools
 import math
 import time
 from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
 from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
@@ -68,8 +69,19 @@ if TYPE_CHECKING:
     from peermean.statistics.submission import Submission
 
 _LONG_POLL_SECONDS = 10.0
+_MAX_CONCURRENT_SUBMISSIONS = 64
 FileSource = bytes | str | PathLike[str]
 """The content of a file, or its path."""
+
+
+class SubmissionsError(PeermeanError):
+    """Some files of `submit_files` have failed. `receipts` and `errors` are keyed by session ID."""
+
+    def __init__(self, receipts: dict[str, SubmissionReceipt], errors: dict[str, PeermeanError]) -> None:
+        causes = "; ".join(f"session {session_id}: {error}" for session_id, error in errors.items())
+        super().__init__(f"{len(errors)} of {len(errors) + len(receipts)} submissions failed: {causes}")
+        self.receipts = receipts
+        self.errors = errors
 
 
 class SessionRefusedError(PeermeanError):
@@ -110,6 +122,34 @@ class Client(Connection):
         return self._request_document(
             SubmissionReceipt, "PUT", f"/v1/sessions/{session_id}/input", _read_source(file), query=query
         )
+
+    def submit_files(
+        self,
+        files: Mapping[str, FileSource],
+        options: ReadOptions = DEFAULT_OPTIONS,
+        allow_repeat: bool = False,
+    ) -> dict[str, SubmissionReceipt]:
+        """Submit a file per session ID. They share their messages, which is much cheaper than a loop.
+
+        A rejected file does not stop the others. If any has failed, raise SubmissionsError afterward.
+        """
+        contents = {session_id: _read_source(file) for session_id, file in files.items()}
+
+        def submit_content(session_id: str) -> SubmissionReceipt | PeermeanError:
+            try:
+                return self.submit_file(session_id, contents[session_id], options, allow_repeat)
+            except PeermeanError as error:
+                return error
+
+        if self._light_transport:
+            results = self._light_transport.submit_files(contents, options, allow_repeat)
+        else:
+            with ThreadPoolExecutor(_MAX_CONCURRENT_SUBMISSIONS) as executor:
+                results = dict(zip(contents, executor.map(submit_content, contents), strict=True))
+        receipts = {key: item for key, item in results.items() if isinstance(item, SubmissionReceipt)}
+        if errors := {key: item for key, item in results.items() if isinstance(item, PeermeanError)}:
+            raise SubmissionsError(receipts, errors)
+        return receipts
 
     def submit_input(
         self, session_id: str, submission: "Submission", allow_repeat: bool = False

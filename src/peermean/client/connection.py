@@ -9,7 +9,7 @@ from contextvars import ContextVar
 from http import HTTPStatus
 from os import PathLike
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 import httpx
 import msgspec
@@ -27,6 +27,9 @@ from peermean.errors import (
     PeermeanError,
     UnavailableError,
 )
+
+if TYPE_CHECKING:
+    from peermean.light.routes import LightTransport
 
 DEFAULT_TIMEOUT_SECONDS = 150.0
 RETRY_INTERVAL_SECONDS = 0.2
@@ -73,6 +76,7 @@ class Connection:
     ) -> None:
         self.api_url = api_url
         self._timeout_seconds = timeout_seconds
+        self._light_transport: LightTransport | None = None
         try:
             self._http = httpx.Client(
                 base_url=api_url,
@@ -97,7 +101,10 @@ class Connection:
             import_kernels("peermean.light.routes")
             from peermean.light.routes import LightTransport
 
-            return cls(config.api_url, config.token, transport=LightTransport(config))
+            transport = LightTransport(config)
+            connection = cls(config.api_url, config.token, transport=transport)
+            connection._light_transport = transport
+            return connection
         return cls(config.api_url, config.token, certificate_file=config.api_certificate_file)
 
     def __enter__(self) -> Self:

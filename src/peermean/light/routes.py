@@ -2,19 +2,27 @@
 
 import re
 import time
+from collections.abc import Awaitable, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from importlib.metadata import version
-from typing import cast
+from typing import TypeVar, cast
 
 import httpx
 import msgspec
 
 from peermean.api.config import NodeConfig
-from peermean.api.documents import SUBMISSION_MEDIA_TYPE, NodeInfo, RosterInfo, SessionInfo, SessionListQuery
+from peermean.api.documents import (
+    SUBMISSION_MEDIA_TYPE,
+    NodeInfo,
+    RosterInfo,
+    SessionInfo,
+    SessionListQuery,
+    SubmissionReceipt,
+)
 from peermean.api.proposals import ProposalRequest
-from peermean.errors import ForbiddenError, InvalidInputError
-from peermean.files.options import parse_option_pairs
+from peermean.errors import ForbiddenError, InvalidInputError, PeermeanError
+from peermean.files.options import ReadOptions, parse_option_pairs
 from peermean.files.reports.results import export_result
 from peermean.files.reports.templates import export_template
 from peermean.light.process import LightProcess, run_operation
@@ -25,6 +33,8 @@ from peermean.protocol.sessions.outcome import render_result
 POLL_INTERVAL_SECONDS = 2.0
 """Between two polls of a session for which the owner waits. Each one dials all gateways."""
 _SESSION_PATH = re.compile(r"/v1/sessions/([^/]+)(/[a-z]+)?")
+
+T = TypeVar("T")
 
 
 class LightTransport(httpx.BaseTransport):
@@ -46,9 +56,21 @@ class LightTransport(httpx.BaseTransport):
         content = document if isinstance(document, bytes) else msgspec.json.encode(document)
         return httpx.Response(httpx.codes.OK, content=content)
 
+    def submit_files(
+        self, files: Mapping[str, bytes], options: ReadOptions, allow_repeat: bool
+    ) -> dict[str, SubmissionReceipt | PeermeanError]:
+        """Separate requests would lock the store in turn, and so share no entry."""
+        self._last_poll = None
+        return self._run_operation(
+            lambda process: LightSessions(process).submit_inputs(files, options, allow_repeat)
+        )
+
     def _run_request(self, request: httpx.Request) -> object:
+        return self._run_operation(partial(_route_request, request))
+
+    def _run_operation(self, operation: Callable[[LightProcess], Awaitable[T]]) -> T:
         with ThreadPoolExecutor(1) as executor:
-            return executor.submit(run_operation, self._config, partial(_route_request, request)).result()
+            return executor.submit(run_operation, self._config, operation).result()
 
     def _wait_for_session(
         self, request: httpx.Request, session_id: str, deadline_seconds: float

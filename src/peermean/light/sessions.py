@@ -3,7 +3,7 @@
 import asyncio
 import dataclasses
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -130,16 +130,37 @@ class LightSessions:
         self, session_id: str, data: bytes, options: ReadOptions | None, allow_repeat: bool
     ) -> SubmissionReceipt:
         """`data` is a file, or without `options` the encoding of `Submission.to_bytes`."""
-        session, parsed = await self._prepare_input(session_id, data, options)
-        session.engine.check_input(session.record, parsed.submission, allow_repeat)
-        await self._open_session(session)
-        await self._wait_until_ready(session.engine)
-        submit = partial(session.engine.submit_input, session.record, parsed.submission, allow_repeat)
-        exposure = await self._write_request(session_id, submit)
-        if parsed.options_to_save is not None:
-            SavedOptionStore(self._store).save_options(session.record.topic, parsed.options_to_save)
-        report = msgspec.structs.asdict(_report_limits(session, parsed).report)
-        return SubmissionReceipt(session_id, int(parsed.submission.present.sum()), exposure, **report)
+        result = (await self.submit_inputs({session_id: data}, options, allow_repeat))[session_id]
+        if isinstance(result, PeermeanError):
+            raise result
+        return result
+
+    async def submit_inputs(
+        self, files: Mapping[str, bytes], options: ReadOptions | None, allow_repeat: bool
+    ) -> dict[str, SubmissionReceipt | PeermeanError]:
+        """Return a receipt or an error by session ID. The valid inputs share their entries."""
+        results: dict[str, SubmissionReceipt | PeermeanError] = {}
+        prepared: dict[str, tuple[_Session, ParsedFile]] = {}
+        for session_id, data in files.items():
+            try:
+                session, parsed = await self._prepare_input(session_id, data, options)
+                session.engine.check_input(session.record, parsed.submission, allow_repeat)
+                await self._open_session(session)
+                await self._wait_until_ready(session.engine)
+                prepared[session_id] = session, parsed
+            except PeermeanError as error:
+                results[session_id] = error
+
+        async def write_input(session_id: str, session: _Session, parsed: ParsedFile) -> None:
+            try:
+                results[session_id] = await self._write_input(session, parsed, allow_repeat)
+            except PeermeanError as error:
+                results[session_id] = error
+
+        if prepared:
+            await record_request(self._store, self._gateways, self._rosters.list_gateways())
+        await asyncio.gather(*(write_input(key, *item) for key, item in prepared.items()))
+        return {session_id: results[session_id] for session_id in files}
 
     async def preview_file(
         self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool
@@ -155,6 +176,7 @@ class LightSessions:
     async def withdraw_input(self, session_id: str) -> SessionInfo:
         session = await self._find_open_session(session_id)
         await self._open_session(session)
+        await record_request(self._store, self._gateways, self._rosters.list_gateways())
         await self._write_request(session_id, partial(session.engine.withdraw_input, session.record))
         return (await self._load_session(session.info)).info
 
@@ -297,8 +319,18 @@ class LightSessions:
                 raise UnavailableError("too few issuers have sent prekeys, so the input is unchanged; retry")
             await asyncio.sleep(_POLL_SECONDS)
 
+    async def _write_input(
+        self, session: _Session, parsed: ParsedFile, allow_repeat: bool
+    ) -> SubmissionReceipt:
+        submit = partial(session.engine.submit_input, session.record, parsed.submission, allow_repeat)
+        exposure = await self._write_request(session.info.id, submit)
+        if parsed.options_to_save is not None:
+            SavedOptionStore(self._store).save_options(session.record.topic, parsed.options_to_save)
+        report = msgspec.structs.asdict(_report_limits(session, parsed).report)
+        return SubmissionReceipt(session.info.id, int(parsed.submission.present.sum()), exposure, **report)
+
     async def _write_request(self, session_id: str, request: Callable[[ConfirmationCallback], T]) -> T:
-        await record_request(self._store, self._gateways, self._rosters.list_gateways())
+        """Call `record_request` first. Requests that begin in one iteration of the loop share an entry."""
         verdict: asyncio.Future[PeermeanError | None] = asyncio.Future()
         result = request(verdict.set_result)
         self._store.write(_UNSETTLED_PREFIX + session_id, b"")

@@ -110,7 +110,7 @@ class _Sender:
     queue: deque[bytes] = field(default_factory=deque)
     queued_bytes: int = 0
     send_times: deque[float] = field(default_factory=deque)
-    """Of the segments at the front of `queue` that are in flight."""
+    """When the segments at the front of `queue`, which are in flight, start to leave the uplink."""
     window_bytes: int = 0
     attempted_at_seconds: float = 0.0
     progressed_at_seconds: float = 0.0
@@ -303,12 +303,18 @@ class Tunnel:
             for relay in islice(sender.relays, relay_count):
                 self._send_message(relay, peer, create_segment(0, b"", self._create_acknowledgement(peer)))
             return
+        backlog_seconds = 0.0
+        if self._is_light and len(sender.send_times) < len(sender.queue):  # All tunnels share its uplink.
+            backlog_bytes = sum(
+                item.window_bytes for item in self._timed_senders.values() if item is not sender
+            )
+            backlog_seconds = backlog_bytes / MIN_UPLINK_BYTES_PER_SECOND
         while len(sender.send_times) < len(sender.queue) and sender.window_bytes < WINDOW_BYTES:
             index = len(sender.send_times)
             acknowledgement = self._create_acknowledgement(peer)
             segment = create_segment(sender.acknowledged_count + index, sender.queue[index], acknowledgement)
             self._send_message(sender.relays[0], peer, segment)
-            sender.send_times.append(now_seconds)
+            sender.send_times.append(now_seconds + backlog_seconds)
             sender.window_bytes += _count_bytes(segment.data)
 
     def _resend_segments(self, peer: int, sender: _Sender) -> None:
