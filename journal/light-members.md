@@ -49,7 +49,12 @@ Tunnels use the newest key, so a replaced one cannot reach a holder even through
 **Old copies.** Before a request, the member leaves a token at its gateways: its store's random ID and a counter. A foreign token marks the store as incomplete. It then reads its registers, and charges each topic's results.
 Tokens need no signature, because a false one only costs time. Charging without tokens would make an occasional member fetch up to 60 outcomes per command.
 
-**Pending entries.** Each holder forwards a light member's entry to 3 successors in its shard, once a second. Forwarding to all would take 4,000 frames per entry, and a notice with only digests would need a bounded table of fetches.
+**Pending entries.** Each holder offers a light member's entry to 3 successors in its shard, once a second, and they request it if they lack it. Neither side records an offer. Forwarding to all would take 4,000 frames per entry.
+Sending the entries themselves took 1 MB per node with 9,000 light members, and an offer has a seventh of an entry's bytes.
+
+**Fraud reports.** Each member fetched a report from the 3 neighbors that offered it first, which was 1.4 MB for 36 cheaters. It now asks one, and the others after 2 round trips. So a neighbor that withholds a report delays it by that much.
+
+**Several sessions.** Each request locks the store, so concurrent calls share no entry. `Client.submit_files` prepares its sessions in turn, and then begins all their requests in one iteration of the event loop. The engine batches those as it does on a node. `benchmarks.burst --light-batches` uses it.
 
 ## Bounds
 
@@ -81,7 +86,7 @@ About three quarters of the rest is imports, half of it numba and the loading of
 A fresh installation compiled its kernels inside the first command, for 28 s. `join` now does that on up to 7 processors, says so, and caches the verified roster. On the saturated host the whole `join` took 39 s.
 A roster with 1,000 full members, a wide-area network and an idle host were not measured.
 
-In the simulator, 150 of 9,000 light members submitted to 40 full members, of which 2 were paused. All were counted. An entry of 4 lanes took about 2,000 frames, 1.3 MB and 0.26 s of CPU on all members together.
+In the simulator, 150 of 9,000 light members submitted to 40 full members, of which 2 were paused. All were counted. [Tunnels](tunnels.md#a-light-members-tunnels) has the frames and bytes of an entry.
 The close took 62 ms of CPU per node. [Larger runs](roster-growth.md) use node processes.
 
 ## Wrong guesses
@@ -97,6 +102,7 @@ The close took 62 ms of CPU per node. [Larger runs](roster-growth.md) use node p
 - Colluders can use up the 64 rotations of a day, for 5 weeks if they are 2,250. A quorum can still replace a key.
 - An old or lost store is charged only per topic, and for the same spelling. It can get an input acknowledged for a period in which another unfinished session has one. Only the first to close counts it.
 - A member that is barred by a fraud proof gets a timeout, and no explanation. Each node stores one such proof per cheater.
+- A command that submits several sessions. Only the Python client does.
 - Standing submissions, the dashboard, comparisons, `doctor`, a backup command, and results from before the member joined.
 - A gateway that joined after a session's version does not know that session. With fewer than 3 that do, the member no longer sees it.
 - A member with fewer than 3 reachable gateways cannot submit.

@@ -24,6 +24,33 @@ The sender first asks 3 relays for the receiver's state, and uses the one that a
 A frame takes 2 hops, and the first one of a process 6. So components still prefer linked peers: a dealer awaits no receipt from a tunnel, and fetches ask such sources last.
 Probes do not use tunnels, so an end learns of the other's restart only with the next frame.
 
+## A light member's tunnels
+
+With 1,000 full and 9,000 light members, a light entry took about 3,500 tunneled frames. In the simulator, only 6 of the 31 messages per holder had data, and each message takes 2 hops.
+
+| Messages per holder | Before | After | How |
+|---|---|---|---|
+| Opening the light member's stream | 6 | 2 | It first tries one gateway that has already answered, and 3 after a timeout. The holders are spread over those gateways |
+| Opening the reverse stream | 6 | 0 | The first segment of a new stream cannot be a recording, so its acknowledgement opens it |
+| Channel keys, share and receipt, registration and reply | 6 | 6 | |
+| Acknowledgements | 6 | 0 | Each segment carries one. A holder waits 0.1 to 0.2 s for its reply, and a light member acknowledges separately only a repeated segment, or 128 KiB |
+| Resending the last reply to an ended process | 7 | 0 | A holder resends only after a message that shows a gap, through 2 further gateways |
+
+So a lost reply whose request was acknowledged waits for the light member's next message. Each of its waits repeats a request or a probe, and a new one must do so too.
+
+A light member's tunnels share one uplink, so their timeouts start when the earlier segments would have left it at 20 Mbit/s. Without that, 5.2 MB took 9.1 MB on such a link.
+
+| One run each, on a shared host | Before | After |
+|---|---|---|
+| Simulator, 200 members in 4 shards: tunneled frames; KB per entry of 2,000 lanes | 4,161; 2,643 | 1,076; 2,453 |
+| Simulator, 64 members: CPU of all for 4 entries and 35 idle seconds, s | 5.0 | 2.7 |
+| `benchmarks.burst --nodes 40 --light-members 300 --runs 1`: tunneled frames; CPU in s, per node | 17,160; 5.35 | 6,839; 4.80 |
+
+*Wrong guess:* the frames would be most of the CPU time. They are small, and the links batch them. Most of the rest is what any entry costs: the shares' arithmetic, commits, and 6 signature checks per holder.
+The bytes hardly fell, because three quarters of them are the shares, which cross two links. The prekeys from 8 issuers are another 15%.
+
+*Not built:* sending the channel key with the opening would save 2 of the 8 messages, but a gateway could replay that key.
+
 ## Bounds
 
 | Resource | Bound |
