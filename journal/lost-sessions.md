@@ -36,6 +36,12 @@ The eleven had refused the session and announced it again, while the twelfth rep
 
 The price is that one absent or cheating member leaves the refusal to the organizer, which is the normal case among 1,000.
 
+## Backups of different ages
+
+Every test restored backups of one instant. With different ages, a neighbor's later backup exposes most disks as old, and those members abstained only in the slots that this record covered.
+In a session that was admitted after all backups, 9 of 12 holders then started from empty tables, which is the third option above. The session stayed `open` without its six acknowledged inputs, and did not finish after its close.
+Now an old or empty disk whose witnesses were restored too abstains like an unverified one: in every session that precedes the first slot that it sees decided.
+
 ## Limits
 
 - Inputs to the refused session must be submitted again, which the alert `not_counted` says. After a joint restore the standing submissions of that period stay paused, because a withdrawal may be lost.
@@ -46,7 +52,7 @@ The price is that one absent or cheating member leaves the refusal to the organi
 
 ## Tests
 
-`tests/faults/test_lost_sessions.py`: joint restores of 12 and 24 members, 6 of 12 disks lost in turn, an absent member, an intact node that starts up to 120 s late, restarts between the losses, and false or forged signatures.
+`tests/faults/test_lost_sessions.py`: joint restores of 12 and 24 members, 6 of 12 disks lost in turn, an absent member, an intact node that starts up to 120 s late, backups of different ages, restarts between the losses, and false or forged signatures.
 
 In 24 sweep seeds with `--excess-disks 5`, which exceeds the fault bound, one run refused two sessions as lost, and none had a wrong answer. Nine did not finish.
 Of the two that were examined, one had lost 6 of 12 disks [in an undecided slot](bugs/lost-disks-stop-chain.md), and one lacked shares after its manifest.

@@ -120,6 +120,30 @@ def test_result_survives_on_the_only_node_that_is_not_restored(absence_seconds, 
     assert len(list_open_sessions(network)) == has_second_session
 
 
+@pytest.mark.parametrize("empty_members", [(), (4, 7)])
+def test_session_that_is_later_than_backups_of_different_ages_is_refused(empty_members):
+    """A later backup of a neighbor exposes a disk as old, but hides that it has held inputs since."""
+    *restored_members, intact_member = MEMBERS
+    network, backups = CheckedNetwork(MEMBER_COUNT, seed=1), {}
+    simulation = network.simulation
+    for member in MEMBERS:
+        backups[member] = simulation.nodes[member].disk | {RESTORED_KEY: b"1"}
+        if member % 3 == 2:
+            session_id = network.open_session(range(6), topic=f"topic-{member}")
+            simulation.run_for(3)
+    for member in MEMBERS:
+        simulation.crash(member)
+    for member in restored_members:
+        network.replace_disk(member, {} if member in empty_members else backups[member])
+    simulation.run_for(20)
+    simulation.restart(intact_member)
+    simulation.run_for(30)
+    assert {network.get_status(member, session_id).reason for member in MEMBERS} == {LOST_SESSION_REASON}
+    later_id = network.open_session(topic="later")
+    network.close_session(later_id)
+    assert network.wait_for_result(later_id) == MEMBERS
+
+
 def test_restarted_members_get_the_abstentions_again():
     network = CheckedNetwork(MEMBER_COUNT, seed=1)
     session_id = network.open_session()

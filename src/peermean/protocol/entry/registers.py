@@ -56,6 +56,7 @@ class Registers:
         self._unchecked_ids: set[bytes] = set()
         """The sessions that were open and not frozen before the first disk check."""
         services.rollback_detector.check_listeners.append(self._abstain_if_unverified)
+        services.rollback_detector.joint_restore_listeners.append(self._abstain_from_earlier_sessions)
         lost_keys = [
             key for holder in self.holders.values() for key in host.list_lost_keys(holder.key_prefix)
         ]
@@ -157,9 +158,12 @@ class Registers:
         """Witnesses that were restored together with this disk let it vote, but may hide lost answers."""
         detector = self._services.rollback_detector
         if detector.loss_cause == "unverified-disk" and not detector.is_start_confirmed:
-            self._services.host.write(_UNVERIFIED_KEY, b"")
-            for holder in self.holders.values():
-                apply_writes(self._services.host, holder.abstain_from_sessions(sorted(self._unchecked_ids)))
+            self._abstain_from_earlier_sessions()
+
+    def _abstain_from_earlier_sessions(self) -> None:
+        self._services.host.write(_UNVERIFIED_KEY, b"")
+        for holder in self.holders.values():
+            apply_writes(self._services.host, holder.abstain_from_sessions(sorted(self._unchecked_ids)))
 
     def _may_predate_restore(self, session: AdmittedSession) -> bool:
         """A member that was not restored can bring an admission that is later than the backups."""

@@ -43,6 +43,7 @@ intact member loses neither a vote nor an input, however late that is.
 **A joint restore** makes more than F witnesses faulty. A backup therefore carries `RESTORED_KEY`. A member
 that starts with it does not rely on restored witnesses for its inputs, and discards those if over F answers
 are restored or `LOST`. Its votes follow the rules above, or the chain could never continue from the backups.
+As a holder it abstains in all earlier sessions, even if a later backup of a witness has exposed its disk.
 Protocol version 2 did not witness inputs, so no answer confirms those of its backups.
 
 **Copies of the member** may run at the same time. As in Paxos, the check therefore carries an `Epoch`, and a
@@ -141,6 +142,8 @@ class RollbackDetector:
 
         Their writes commit atomically with that event.
         """
+        self.joint_restore_listeners: list[Callback] = []
+        """Called if the disk is old or empty, and its witnesses are too: it may have acted in any slot."""
         self.is_key_replaced = False
         """Whether the member lacks the key that the roster lists. It then has no witnesses, and abstains."""
         self._roster = roster
@@ -363,6 +366,12 @@ class RollbackDetector:
     def _is_conclusive(self, answers: dict[int, Answer]) -> bool:
         return is_conclusive(_list_sources(answers), len(self.witnesses), self._read_count)
 
+    def _are_witnesses_restored(self) -> bool:
+        answers = self._answers.values()
+        sources = [RecordSource.LOST if answer.is_restored else answer.source for answer in answers]
+        is_any_restored = any(answer.is_restored for answer in answers)
+        return is_any_restored and is_unverifiable(sources, len(self.witnesses), self._read_count)
+
     def _has_input_verdict(self) -> bool:
         answers = self._input_answers
         return self._is_conclusive(answers) or self._is_unverifiable(answers)
@@ -410,6 +419,9 @@ class RollbackDetector:
             progress.may_have_handed_over = True
         if is_behind or unverified_slot_number is not None:
             self._mark_slots_lost(-1 if unverified_slot_number is None else unverified_slot_number)
+        if is_behind and self.loss_cause is not None and self._are_witnesses_restored():
+            for listener in self.joint_restore_listeners:
+                listener()
         if self.is_unconfirmed:
             self._update_verdict()
         is_first_check, self.is_ready, self._has_own_record = not self.is_ready, True, True
