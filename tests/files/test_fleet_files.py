@@ -35,6 +35,12 @@ ATL-CHI;1.800,00;1.400,00;20;-2,5;720
 Balance: ATL;;300;;;
 BALANCE;;450;;;
 """
+WITH_MARKETS = (
+    "lane,cost,volume,price,elasticity,origin,destination\nCHI-ATL,1500,40,2200,3,Chicago,Atlanta\n"
+)
+WITH_CURRENCIES = (
+    "lane,currency,cost,volume,price,elasticity\nCHI-ATL,USD,1500,40,2200,3\nATL-CHI,CAD,1400,20,1800,3\n"
+)
 
 
 def read_fleet(data, **options):
@@ -53,6 +59,14 @@ def create_workbook():
 )
 def test_saved_forms_give_one_fleet(data):
     assert read_fleet(data) == EXPECTED
+
+
+@pytest.mark.parametrize("filler", ["0", "-", "N/A"])
+def test_filler_in_an_unused_cell_counts_as_empty(filler):
+    rows = (
+        "capacity,0.6,35000,_,_,_\nbalance,450,_,_,_,_\nBalance (ATL),300,_,_,_,_\nATL-DAL,900,0,1100,3,780\n"
+    )
+    assert read_fleet(HEADER + ROWS + rows.replace("_", filler)) == EXPECTED
 
 
 def test_filled_template_is_read():
@@ -89,6 +103,12 @@ def test_only_the_first_ranges_reject_a_price():
         (FILE + "balance NYC,1,,,,\n", "market 'nyc' has a balance cost, but none of the lanes"),
         (FILE.replace("450", "-450"), "balance cost of market 'chi' is -450"),
         (FILE.replace("0.6,35000", ",35000"), "row 4: expected one row 'capacity'"),
+        (HEADER + ROWS + "capacity,,,,,35000\n", "row 4: expected one row 'capacity'"),
+        (FILE + "backhaul,450,,,,\n", "row 7: .* is named 'capacity', 'balance' or"),
+        (FILE.replace("1500.5", "2.08"), "row 2: .* per load, not per mile"),
+        (WITH_MARKETS + "balance,450,,,,Atlanta,\n", "row 3: .* as in 'balance ATL'"),
+        (WITH_MARKETS + "ATL-CHI,1400,20,1800,3,,\nbalance,450,,,,,\n", "'ATL-CHI': origin and destination"),
+        (WITH_CURRENCIES, "row 3: cost '1400' has currency CAD"),
         (FILE.replace("miles", "length"), "add up to 60 loads, because no column is named miles"),
     ],
 )

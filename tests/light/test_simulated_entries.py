@@ -9,6 +9,7 @@ from peermean.decoding import ProtocolViolationError
 from peermean.errors import ConflictError, LimitExceededError, UnavailableError
 from peermean.membership.identity import Identity
 from peermean.membership.roster import create_local_roster
+from peermean.protocol.chain.slot import LIGHT_PASS_REASON
 from peermean.protocol.core.frames import Finished, Probe, encode
 from peermean.protocol.delivery.fragments import MAX_ASSEMBLED_BYTES
 from peermean.protocol.delivery.tunnel import QUEUE_TIMEOUT_SECONDS, Tunneled
@@ -23,6 +24,7 @@ from peermean.protocol.sessions.announcement import (
     _check_offset_size,
 )
 from peermean.protocol.sessions.outcome import decode_outcome
+from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.statistics.plan import Plan
 from peermean.statistics.validation import MAX_MEMBER_COUNT
 from peermean.testing.cheaters.false_offsets import FalseOffsetEntry
@@ -184,6 +186,23 @@ def test_light_inputs_meet_no_minimum_of_turnout():
     reason = network.nodes[0].engine.owner.get_status(session_id).reason
     assert reason.startswith("too few inputs: 1 of")
     assert "light members do not count" in reason
+
+
+def test_later_pass_counts_no_light_input(monkeypatch):
+    """Only a cheating light member sends one. The patch stands for that, and for the nodes' own answers."""
+    save_submission = SubmissionStore.save_submission
+
+    def save_to_any_session(self, record, spec, *arguments, **options):
+        return save_submission(self, record, replace(spec, later_pass=None), *arguments, **options)
+
+    monkeypatch.setattr(SubmissionStore, "save_submission", save_to_any_session)
+    later_pass = {"first_session": "0" * 64, "previous_session": "0" * 64, "number": 2, "min_input_count": 9}
+    network = create_network()
+    session_id = network.open_session("1", FULL, later_pass=later_pass, **EXACT)
+    network.submit_light_inputs(session_id, network.light_members)
+    assert network.finish_session(session_id) == FULL
+    check_means(network, session_id, FULL)
+    assert set(network.get_result(0, session_id).excluded.values()) == {LIGHT_PASS_REASON}
 
 
 def test_bounds_of_a_result_allow_for_the_counted_light_liars():

@@ -15,10 +15,14 @@ from msgspec.structs import replace
 from peermean.api.config import StandingSubmission, load_config, save_config
 from peermean.api.documents import SessionListQuery
 from peermean.cli.common import ExitCode
+from peermean.cluster.plan import create_plan
+from peermean.cluster.processes import create_cluster
 from peermean.errors import ConflictError, InvalidInputError
+from peermean.files.options import ReadOptions
 from peermean.membership.policy import Policy, SessionPolicy
+from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.profit.search import PriceSearch
-from peermean.statistics.spec import Objective
+from peermean.statistics.spec import Objective, SessionSpec
 from peermean.statistics.submission import Submission
 from peermean.testing.fleet_market import FleetMarket
 from tests.cli.support import run_command
@@ -178,9 +182,9 @@ def test_pass_that_differs_from_the_derived_one_is_not_answered(clients):
     wait_until(lambda: all(client.get_prices(session_id).passes for client in clients))
     assert all(client.get_prices(session_id).current_session != forged_id for client in clients)
     assert not any(client.wait_for_announcement(forged_id).has_input for client in clients)
-    clients[0].cancel_session(forged_id)
     report = clients[1].wait_for_prices(session_id, TIMEOUT_SECONDS)
     assert (report.status, len(report.passes[1].counted)) == ("done", MEMBER_COUNT)
+    clients[0].cancel_session(forged_id)
 
 
 def test_standing_files_answer_within_the_budget_of_a_strict_policy(tmp_path, monkeypatch):
@@ -241,3 +245,64 @@ def test_pending_answer_is_not_submitted_again(cluster, clients):
                 other.send_signal(signal.SIGCONT)
     report = clients[-1].wait_for_prices(session_id, TIMEOUT_SECONDS, lambda loads: 0.0)
     assert node.name in report.passes[1].counted
+
+
+def test_standing_file_answers_only_on_the_approved_lanes(tmp_path):
+    """The second period has a new lane, and another range on an old one. The file has both."""
+    names = [f"A-{index}" for index in range(6)]
+    rows = "".join(f"{name},1900,40,2600,3\n" for name in names)
+    (file := tmp_path / "fleet.csv").write_text("lane,cost,volume,price,elasticity\n" + rows)
+    options = ReadOptions(unknown_lanes="skip")
+
+    def add_standing_file(cluster):
+        path = Path(cluster.nodes[1].config_file)
+        rule = StandingSubmission(topic="profit", file=file, read_options={"unknown_lanes": "skip"})
+        save_config(replace(load_config(path), standing_submissions=(rule,)), path)
+
+    lanes = [LaneSpec(name, 1000, 5000) for name in names]
+    spec = SessionSpec(
+        "profit", "1", lanes[:-1], max_volume=1000, objective=Objective("profit", pass_count=2)
+    )
+    with run_cluster(tmp_path / "cluster", add_standing_file) as cluster:
+        clients = [node.create_client() for node in cluster.nodes]
+        approved_id = clients[0].create_session(spec)
+        wait_until(partial(are_inputs_committed, clients[1:2], approved_id))
+        clients[0].cancel_session(approved_id)
+        lanes[0] = LaneSpec(names[0], 1000, 5001)
+        session_id = clients[0].create_session(replace(spec, period="2", lanes=lanes))
+        for client in clients[2:]:
+            client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+            client.submit_file(session_id, file.read_bytes().replace(b"1900", b"1200"), options)
+        wait_until(partial(are_inputs_committed, clients[1:], session_id))
+        clients[0].close_session(session_id)
+        report = clients[1].wait_for_prices(session_id, TIMEOUT_SECONDS)
+        answers = clients[1].get_input(report.passes[1].session)
+    assert [lane.lane for lane in answers] == names
+    assert [lane.lane for lane in answers if lane.cost] == names[1:-1]
+
+
+def test_light_members_count_only_in_the_first_pass(tmp_path):
+    """The passes do not wait for one of them. With over a quarter of the inputs, none is announced."""
+    cluster = create_cluster(tmp_path / "cluster", create_plan(10, seed=1, light_member_count=3))
+    market, reports = FleetMarket(13, 20, 1.0, seed=6), []
+    try:
+        cluster.start()
+        clients = [node.create_client() for node in cluster.nodes]
+        (file := tmp_path / "fleet.csv").write_bytes(market.create_file(12))
+        for light_count in (1, 3):
+            objective = Objective("profit", pass_count=3, pass_seconds=600)
+            session_id = clients[0].create_session(market.create_spec(str(light_count), objective))
+            for index, client in enumerate(clients[:7]):
+                client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+                client.submit_file(session_id, market.create_file(index))
+            for member in cluster.light_members[:light_count]:
+                output = run_command("session", "submit", session_id, file, "--config", member.config_file)
+                assert "has 3 passes" in output
+                assert "a light member counts only in the first" in output
+            clients[0].close_session(session_id)
+            reports.append(clients[1].wait_for_prices(session_id, TIMEOUT_SECONDS))
+    finally:
+        cluster.stop()
+    assert [[len(item.counted) for item in report.passes] for report in reports] == [[8, 7, 7], [10]]
+    assert [report.status for report in reports] == ["done", "stopped"]
+    assert "light members" in reports[1].reason

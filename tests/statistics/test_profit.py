@@ -134,6 +134,47 @@ def test_prices_keep_a_constraint_on_one_lane():
     )
 
 
+def test_constraint_cannot_turn_the_answers_into_a_count_of_members():
+    """At the fixed price, every member that serves the lane would answer with a whole cap."""
+    objective = Objective("profit", constraints=(Constraint({"A-B": 1}, max=1000),))
+    spec, free_spec = replace(SPEC, objective=objective), replace(SPEC, objective=Objective("profit"))
+    search, free_search = (run_passes(item, [FLEET] * 12, seed=1) for item in (spec, free_spec))
+    answer, free_answer = (item.compute_answer(FLEET, b"secret", 0.0) for item in (search, free_search))
+    assert answer.costs[0] == free_answer.costs[0]
+    assert abs(answer.costs[0]) < CAP_LEVEL / 2
+    assert search.compute_prices()[0] == 1000
+    assert search.compute_loads(FLEET) == FLEET.compute_loads(np.array([1000.0]))
+
+
+def test_price_leaves_a_constraint_that_binds_only_at_the_start():
+    objective = Objective("profit", constraints=(Constraint({"A-B": 1}, min=2100),), pass_count=2)
+    search = create_search(replace(SPEC, objective=objective))
+    assert search.compute_pass_prices(0)[0] == 2100
+    assert apply_sums(search, [17, 0, 0]).compute_prices()[0] == pytest.approx(2240)
+
+
+def test_lane_with_one_answering_member_still_moves():
+    """The contributor threshold applies only to the first pass. The noise hides the answer instead."""
+    search = create_search()
+    others = [search.compute_answer(Fleet([FleetLane("B-A", 1500, 40, 2200, 3)]), b"", 0.04)] * 14
+    lanes = (
+        Topic()
+        .run_session(search.create_pass_spec(), [search.compute_answer(FLEET, b"", 0.04), *others])
+        .lanes
+    )
+    assert (lanes[0].count, lanes[0].withheld_reason or None) == (15, None)
+
+
+def test_one_liar_raises_the_lost_profit_to_under_5_percent():
+    losses = []
+    for seed in (211, 212):
+        market = FleetMarket(16, 2000, 0.75, seed)
+        spec, fleets = market.create_spec("1", Objective("profit")), list(map(market.create_fleet, range(16)))
+        search = run_passes(spec, fleets, seed, [np.ones(2000)], absent_share=0.05)
+        losses.append(market.compute_lost_share(search.compute_prices(), market.solve_centrally()))
+    assert max(losses) < 0.05
+
+
 def test_default_policy_allows_a_later_pass_but_no_other_exact_session():
     spec = verify_encoded_spec(encode_spec(create_search().create_pass_spec()), 20)
     check_policy(spec, SessionPolicy(), 20)

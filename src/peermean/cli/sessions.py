@@ -190,7 +190,10 @@ def submit_file(
         )
         _print_report(receipt)
         _print_exposure(receipt.exposure)
-        print("The input is committed, so it counts even if you switch off.")
+        if receipt.pass_count:
+            print("The input is committed, so it counts in the first pass even if you switch off.")
+        else:
+            print("The input is committed, so it counts even if you switch off.")
 
 
 @app.command("withdraw")
@@ -288,7 +291,8 @@ def _format_count(count: int, noun: str) -> str:
 
 
 def _print_preview(preview: SubmissionPreview) -> None:
-    print_table(("lane", "cost", "volume"), ((lane.lane, lane.cost, lane.volume) for lane in preview.lanes))
+    headings = ("preferred price", "volume * elasticity") if preview.pass_count else ("cost", "volume")
+    print_table(("lane", *headings), ((lane.lane, lane.cost, lane.volume) for lane in preview.lanes))
     print(
         f"\nDry run: {_format_count(len(preview.lanes), 'lane')} "
         f"from {_format_count(preview.row_count, 'row')} "
@@ -332,6 +336,12 @@ def _print_report(report: ReadReport) -> None:
     lines += _format_list(
         f"Check {_format_count(report.outlier_count, 'outlier')}", outliers, report.outlier_count
     )
+    if report.pass_count and report.pass_count > 1:
+        lines.append(
+            f"The session has {report.pass_count} passes, and each takes one session of the exposure budget. "
+            "Keep your node running until `peermean session prices` shows the last; a light member counts "
+            "only in the first."
+        )
     _print_lines(lines)
     print_limits(report.limits)
     if report.lane_count_without_band:

@@ -43,6 +43,7 @@ class ReadReport(msgspec.Struct, frozen=True, kw_only=True):
     `empty_row_count` rows with an empty cost. `saved_options` are the options that came from the topic's last
     submission. `limits` lists every value that counts as another than the one submitted. It cannot
     cover the bands of `lane_count_without_band` lanes, which have no history or no caps in the topic.
+    `pass_count` is set only for a profit session. Each pass takes one session of the exposure budget.
     """
 
     row_count: int = 0
@@ -57,6 +58,7 @@ class ReadReport(msgspec.Struct, frozen=True, kw_only=True):
     saved_options: dict[str, Any] = {}
     limits: list[Limit] = []
     lane_count_without_band: int = 0
+    pass_count: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class SubmissionPreview(ReadReport, frozen=True, kw_only=True):

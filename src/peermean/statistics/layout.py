@@ -199,7 +199,7 @@ class Layout(ABC):
         cost = self._read_cost(total, opened_groups)
         if self.spec.needs_fleet and isinstance(cost, QuadraticCost):
             weights = cost.weights * self.spec.scale  # Every column is in fixed-point units.
-            return {"starting_price": cost.compute_prices(None), "starting_weight": weights}
+            return {"starting_price": cost.estimate_minimizers(), "starting_weight": weights}
         solution = decode_solution(self._constraints, prices) if prices else None
         return cost.compute_columns(solution, liar_counts)
 

@@ -77,10 +77,14 @@ class PassAnswerer:
             return None
         if any(map(self._sessions.is_withdrawn, progress.refused_ids.union(progress.search.session_ids))):
             return None
-        encoded_fleet = self._sessions.get_submission(session_id).fleet
-        if encoded_fleet is None:  # A standing input without rows.
+        submission = self._sessions.get_submission(session_id)
+        if submission.fleet is None:  # A standing input without rows.
             return None
-        return progress, await asyncio.to_thread(Fleet.from_bytes, encoded_fleet)
+        fleet = await asyncio.to_thread(Fleet.from_bytes, submission.fleet)
+        # The fleet of a standing input also has the lanes whose terms the owner has not approved.
+        return progress, await asyncio.to_thread(
+            fleet.restrict_lanes, progress.search.spec, submission.present
+        )
 
     async def _submit_answer(
         self, progress: Progress, fleet: Fleet, function_costs: FloatArray | float

@@ -3,6 +3,7 @@
 import asyncio
 from dataclasses import dataclass, replace
 from functools import lru_cache
+from itertools import takewhile
 from typing import Self
 
 import numpy as np
@@ -11,8 +12,11 @@ from peermean.api.documents import SessionInfo
 from peermean.api.passes import PassSummary, PricedLane, PriceReport
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError
+from peermean.membership.roster import Roster
 from peermean.node.owner.sessions import SessionService
 from peermean.protocol.chain.refusals import CANCELLATION_REASON
+from peermean.protocol.core.slots import find_slot_number
+from peermean.protocol.sessions.outcome import Outcome, decode_outcome
 from peermean.statistics.names import normalize_session_name
 from peermean.statistics.profit.search import PriceSearch
 from peermean.statistics.results import LaneResult, SessionResult
@@ -21,15 +25,20 @@ from peermean.storage.session_table import SessionFilter
 
 MAX_ATTEMPT_COUNT = 3
 """A pass that is refused has opened nothing, and is announced again."""
+LIGHT_MEMBERS_REASON = "over a quarter of the inputs are of light members, which cannot answer later passes"
 _CACHE_SIZE, _IDENTITY_CACHE_SIZE = 64, 1024
 
 
 @dataclass(frozen=True)
 class Progress:
-    """The finished passes, and `current`, the unfinished session of the next one."""
+    """The finished passes, and `current`, the unfinished session of the next one.
+
+    `full_member_count` is the number of the first pass's members that can answer, because they have a node.
+    """
 
     search: PriceSearch
     first_lanes: list[LaneResult]
+    full_member_count: int
     passes: tuple[PassSummary, ...]
     next_spec: SessionSpec
     next_digest: bytes
@@ -38,9 +47,10 @@ class Progress:
     refused_ids: frozenset[str] = frozenset()
 
     @classmethod
-    def from_first_pass(cls, spec: SessionSpec, result: SessionResult) -> Self:
+    def from_first_pass(cls, spec: SessionSpec, result: SessionResult, roster: Roster) -> Self:
         search, summary = PriceSearch.from_first_pass(spec, result), PassSummary(1, result.id, result.counted)
-        return cls(search, result.lanes, (summary,), *_derive_next_pass(search))
+        full_member_count = sum(roster.find_index(name) is not None for name in result.counted)
+        return cls(search, result.lanes, full_member_count, (summary,), *_derive_next_pass(search))
 
     @property
     def is_final(self) -> bool:
@@ -48,14 +58,13 @@ class Progress:
 
     def apply_pass(self, result: SessionResult) -> Self:
         search = self.search.apply_pass(result)
-        steps = np.abs(search.iterates[-1] / search.iterates[-2] - 1)[search.is_published]
+        ratios = search.compute_pass_prices(-1) / search.compute_pass_prices(-2)
+        steps = np.abs(ratios - 1)[search.is_published]
         summary = PassSummary(
             len(search.iterates), result.id, result.counted, float(np.median(steps)), float(steps.max())
         )
-        passes = (*self.passes, summary)
-        return type(self)(
-            search, self.first_lanes, passes, *_derive_next_pass(search), refused_ids=self.refused_ids
-        )
+        passes, (spec, digest) = (*self.passes, summary), _derive_next_pass(search)
+        return replace(self, search=search, passes=passes, next_spec=spec, next_digest=digest, current=None)
 
     def build_report(self) -> PriceReport:
         return PriceReport(
@@ -69,9 +78,9 @@ class Progress:
         )
 
     def _list_lanes(self) -> list[PricedLane]:
-        iterates = self.search.iterates
-        steps = iterates[-1] - (iterates[-2] if len(iterates) > 1 else np.nan)
-        columns = map(_list_figures, (self.search.compute_prices(), iterates[0], steps))
+        compute_prices = self.search.compute_pass_prices
+        steps = compute_prices(-1) - (compute_prices(-2) if len(self.passes) > 1 else np.nan)
+        columns = map(_list_figures, (self.search.compute_prices(), compute_prices(0), steps))
         return [
             PricedLane(lane.lane, lane.count, price, starting_price, step, lane.withheld_reason or None)
             for lane, price, starting_price, step in zip(self.first_lanes, *columns, strict=True)
@@ -106,8 +115,9 @@ class ProgressReader:
             if session.status != "done":
                 return None
             result = await self._sessions.compute_result(session.id)
-            progress = await asyncio.to_thread(Progress.from_first_pass, spec, result)
-        while not progress.is_final:
+            roster = self._sessions.get_roster(session.id)
+            progress = await asyncio.to_thread(Progress.from_first_pass, spec, result, roster)
+        while not progress.search.is_complete:
             progress = self._find_attempt(self._sessions.get_organizer(session.id), progress)
             if (attempt := progress.current) is None or attempt.status != "done":
                 break
@@ -121,21 +131,48 @@ class ProgressReader:
         return progress
 
     def _find_attempt(self, organizer: str, progress: Progress) -> Progress:
-        """Set `current` to the organizer's first session with exactly `next_spec` that is not refused."""
-        progress, spec = replace(progress, current=None), progress.next_spec
-        refused_count, expected = 0, (organizer, progress.next_digest)
+        """Set either `current` or `stop_reason` from the organizer's sessions with exactly `next_spec`.
+
+        A cheating organizer can announce several, which reach each node in another order. So only the chain's
+        order decides among the finished ones. Two roster versions have no common order, and a result in one
+        overrides the refusals in another.
+        """
+        if progress.full_member_count < progress.search.min_input_count:
+            return replace(progress, stop_reason=LIGHT_MEMBERS_REASON)
+        spec, expected = progress.next_spec, (organizer, progress.next_digest)
         query = SessionFilter(normalized_name=normalize_session_name(spec.topic, spec.period))
-        for session_id in (row.id.hex() for row in self._sessions.find_rows(query)):
-            if self._compute_identity(session_id) != expected:
-                continue
-            session = self._sessions.get_session(session_id)
-            if session.status != "refused":
-                return replace(progress, current=session)
-            progress = replace(progress, refused_ids=progress.refused_ids | {session_id})
-            refused_count += 1
-            if session.reason == CANCELLATION_REASON or refused_count == MAX_ATTEMPT_COUNT:
-                return replace(progress, stop_reason=f"{spec.topic} was refused: {session.reason}")
-        return progress
+        session_ids = (row.id.hex() for row in self._sessions.find_rows(query))
+        attempts = [
+            self._sessions.get_session(item)
+            for item in session_ids
+            if self._compute_identity(item) == expected
+        ]
+        finished = [item for item in attempts if item.is_final]
+        if len(finished) > 1:
+            finished.sort(key=self._read_chain_position)
+        refusals = list(takewhile(lambda item: item.status == "refused", finished))
+        refused_ids = progress.refused_ids.union(item.id for item in finished if item.status == "refused")
+        current = next((item for item in attempts if not item.is_final), None)
+        if len(refusals) < len(finished):
+            current = finished[len(refusals)]
+            refusals = [item for item in refusals if item.roster_version == current.roster_version]
+        elif closed := [item for item in attempts if not item.is_final and item.status != "open"]:
+            current, refusals = closed[0], []  # Its slot may precede those of the refusals.
+        for count, refusal in enumerate(refusals, 1):
+            if refusal.reason == CANCELLATION_REASON or count == MAX_ATTEMPT_COUNT:
+                return replace(
+                    progress, current=None, stop_reason=f"{spec.topic} was refused: {refusal.reason}"
+                )
+        return replace(progress, current=current, stop_reason=None, refused_ids=refused_ids)
+
+    def _read_chain_position(self, session: SessionInfo) -> tuple[int, int, str]:
+        """Return the roster version, the slot and the ID of the finished `session`."""
+        outcome, slot_number = decode_outcome(self._sessions.get_outcome(session.id)), None
+        if isinstance(outcome, Outcome):
+            slot_number = find_slot_number(
+                self._sessions.get_roster(session.id), outcome.certificate.consensus_id
+            )
+        return session.roster_version, slot_number or 0, session.id
 
     def _read_identity(self, session_id: str) -> tuple[str, bytes]:
         """Return the session's organizer, and the digest of its specification."""

@@ -138,6 +138,6 @@ class PassRunner:
             search, start_seconds = progress.search, self._open_passes[pass_id][1]
             turnout = await self._turnout.estimate_turnout(pass_id)
             wait_factor = (time.monotonic() - start_seconds) / search.objective.pass_seconds
-            required_count = search.member_count if wait_factor < 1 else search.min_input_count
+            required_count = progress.full_member_count if wait_factor < 1 else search.min_input_count
             if turnout.submitted_count >= required_count or wait_factor >= MAX_WAIT_FACTOR:
                 await self._sessions.close_session(pass_id)

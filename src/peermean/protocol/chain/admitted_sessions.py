@@ -56,6 +56,7 @@ class SessionTerms(NamedTuple):
     min_input_count: int
     needs_price_agreement: bool
     grace_seconds: float
+    is_later_pass: bool
 
 
 @dataclass
@@ -251,6 +252,7 @@ class AdmittedSessions:
             min_input_count,
             spec.objective is not None and session.layout.needs_price_agreement,
             min(spec.grace_seconds, INPUT_CALL_SECONDS),
+            spec.later_pass is not None,
         )
         if admission.requester is not None:
             record = self._registry.unfinished[session_id]

@@ -338,6 +338,8 @@ class SlotRules:
             has_input, allows_repeat = decode_members(self._roster, session_id, certificates)
             allows_repeat &= terms.is_exact
             dropped = has_input & ((was_counted & ~allows_repeat) | is_expelled)
+            if terms.is_later_pass:  # No honest light member answers one.
+                dropped[self._roster.member_count :] = has_input[self._roster.member_count :]
             counted = has_input & ~dropped
             # Light members are cheap to add, so an organizer could isolate one honest input with them.
             count, dropped_count = (

@@ -32,10 +32,12 @@ from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.services import Services
 from peermean.protocol.status import Observation
 from peermean.statistics.plan import PassTotals
+from peermean.statistics.spec import SessionSpec
 from peermean.statistics.versions import FORMAT_VERSION
 
 EXPELLED_REASON = "a later roster version has expelled it"
 REPEAT_REASON = "an earlier session with this topic and period has counted it"
+LIGHT_PASS_REASON = "a light member cannot answer a later pass"
 
 
 @dataclass(frozen=True)
@@ -113,7 +115,7 @@ class Slot(Endpoint):
         if self.decided is None or (opening := self.decided.find_opening(session_id)) is None:
             raise ValueError(f"slot {self.number} does not open session {session_id.hex()}")
         part, run = self._sessions.load_part(opening.admission), self._first_runs[session_id]
-        part.add_opening(self._build_opening(self.decided, opening, totals))
+        part.add_opening(self._build_opening(self.decided, opening, totals, part.plan.spec))
         run.add_part(part)
         if len(run.session_ids) == 1:
             return
@@ -181,16 +183,23 @@ class Slot(Endpoint):
         self._shared.router.add_endpoint(run)
         return run
 
-    def _build_opening(self, value: SlotValue, opening: Opening, totals: PassTotals) -> SessionOpening:
+    def _build_opening(
+        self, value: SlotValue, opening: Opening, totals: PassTotals, spec: SessionSpec
+    ) -> SessionOpening:
         """The summation has left the unopened elements of `totals` at zero."""
         member_count = self.context.roster.total_member_count
         is_dropped = decode_bitmap(opening.dropped, member_count) & ~decode_bitmap(
             opening.counted, member_count
         )
         is_expelled = decode_expelled(value.agenda.roster_items, member_count)
+
+        def describe_exclusion(member: int) -> str:
+            if spec.later_pass is not None and self.context.roster.is_light(member):
+                return LIGHT_PASS_REASON
+            return EXPELLED_REASON if is_expelled[member] else REPEAT_REASON
+
         exclusions = tuple(
-            (member, EXPELLED_REASON if is_expelled[member] else REPEAT_REASON)
-            for member in np.flatnonzero(is_dropped).tolist()
+            (member, describe_exclusion(member)) for member in np.flatnonzero(is_dropped).tolist()
         )
         return SessionOpening(
             self.context.consensus_id,

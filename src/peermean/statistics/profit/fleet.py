@@ -9,6 +9,7 @@ At a lane's price `p`, the member carries `volume * (1 - elasticity * (p / price
 The scale `s` rounds each corner, because a member's loads vary anyway and a corner makes passes oscillate.
 """
 
+import itertools
 import math
 from collections.abc import Callable
 from functools import cached_property
@@ -16,9 +17,10 @@ from typing import Self
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from peermean.errors import InvalidInputError
-from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.submission import Submission
 
 LinkedCost = Callable[[FloatArray], float]
@@ -105,6 +107,12 @@ class Fleet(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
         """Return each lane's index in the catalog, or -1."""
         return np.array([spec.lane_indexes.get(lane.lane, -1) for lane in self.lanes], np.int64)
 
+    def restrict_lanes(self, spec: SessionSpec, is_submitted: BooleanArray) -> Self:
+        """Return the fleet without the names of its lanes outside `is_submitted`, so no catalog has them."""
+        names = set(itertools.compress(spec.lane_names, is_submitted.tolist()))
+        lanes = [lane if lane.lane in names else replace(lane, lane="") for lane in self.lanes]
+        return replace(self, lanes=lanes)
+
     def compute_loads(self, prices: FloatArray) -> FloatArray:
         columns = self.columns
         return columns["volume"] * (1 - columns["elasticity"] * (prices / columns["price"] - 1))
@@ -153,7 +161,7 @@ class Fleet(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
             arrange_column(np.rint(units)).astype(np.int64),
             arrange_column(weights).astype(np.int64),
             remainders=arrange_column(units - np.rint(units)),
-            fleet=msgspec.msgpack.encode(msgspec.structs.replace(self, has_function=linked_cost is not None)),
+            fleet=msgspec.msgpack.encode(replace(self, has_function=linked_cost is not None)),
         )
 
 

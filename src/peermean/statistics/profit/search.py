@@ -1,7 +1,10 @@
 """The prices of a profit session after each pass, and a member's answer to them.
 
 Everything public derives from the first pass's specification and the certified results, with correctly
-rounded operations in a fixed order. So every node computes the same prices, and no organizer chooses any.
+rounded operations in a fixed order. So every node computes the same prices.
+
+The iterates ignore the constraints, which only clip the loads' prices and the reported ones. An organizer
+could otherwise fix a price so far off that every slope is at its cap, and each sum counts the lane's members.
 
 An answer is the slope of the member's profit on each lane, in units of a public cap. It is 0 on a lane that
 the member does not serve, and the member still counts there. A later pass thus opens no lane's count. All
@@ -32,7 +35,7 @@ NOISE_CAPS = 0.75
 _CAP_DISTANCE, _CAP_COUNT = 0.15, 17
 """With 17 contributors, one of average weight reaches the cap at 15% from its preferred price."""
 _MAX_RATIO = 1.6
-"""No price leaves this factor around its starting price."""
+"""No iterate leaves this factor around the first."""
 _STEP_SIZE, _STEP_DECAY = 0.8, 0.5
 """A lane's step shrinks with each reversal of its direction (Kesten's rule), which damps stiff costs."""
 _MAX_TOPIC_LENGTH = 190
@@ -41,7 +44,10 @@ _GRACE_SECONDS = 2.0
 
 @dataclass(frozen=True)
 class PriceSearch:
-    """`iterates` has the prices after each finished pass. All arrays have NaN on a withheld lane."""
+    """`iterates` has the unconstrained prices after each finished pass, and NaN on a withheld lane.
+
+    `bounds` has each lane's lowest and highest price under its range and its constraints.
+    """
 
     spec: SessionSpec
     session_ids: tuple[str, ...]
@@ -57,9 +63,8 @@ class PriceSearch:
             np.array([getattr(lane, name) for lane in result.lanes], np.float64)
             for name in ("starting_price", "starting_weight", "count")
         )
-        constraints = PriceConstraints(spec)
-        limits = constraints.min_prices / spec.scale, constraints.max_prices / spec.scale
-        bounds = np.clip([prices / _MAX_RATIO, prices * _MAX_RATIO], *limits)
+        prices, constraints = np.clip(prices, *spec.bounds / spec.scale), PriceConstraints(spec)
+        bounds = np.stack([constraints.min_prices, constraints.max_prices]) / spec.scale
         counts[np.isnan(prices)] = np.nan
         return cls(spec, (result.id,), len(result.counted), counts, weights, bounds, (prices,))
 
@@ -83,6 +88,10 @@ class PriceSearch:
         """Return the mean of the later half of the iterates, in which noise and oscillations cancel."""
         iterates = self.iterates[len(self.iterates) // 2 :]
         return np.clip(sum(iterates[1:], iterates[0]) / len(iterates), *self.bounds)
+
+    def compute_pass_prices(self, index: int) -> FloatArray:
+        """Return the iterate with `index`, within the constraints."""
+        return np.clip(self.iterates[index], *self.bounds)
 
     def create_pass_spec(self) -> SessionSpec:
         """Return the only specification of the next pass that a node answers."""
@@ -110,12 +119,13 @@ class PriceSearch:
         steps += absent_share * (self.iterates[0] - prices)
         directions = np.sign([*np.diff(self.iterates, axis=0), steps])
         reversal_counts = (directions[1:] * directions[:-1] < 0).sum(axis=0)
-        iterate = np.clip(prices + _STEP_SIZE / (1 + _STEP_DECAY * reversal_counts) * steps, *self.bounds)
+        iterate = prices + _STEP_SIZE / (1 + _STEP_DECAY * reversal_counts) * steps
+        iterate = np.clip(iterate, self.iterates[0] / _MAX_RATIO, self.iterates[0] * _MAX_RATIO)
         return replace(self, session_ids=(*self.session_ids, result.id), iterates=(*self.iterates, iterate))
 
     def compute_loads(self, fleet: Fleet) -> FloatArray:
         """Return the loads on the lanes of `fleet` at the latest prices."""
-        prices = np.append(self.iterates[-1], np.nan)[fleet.find_lane_indexes(self.spec)]
+        prices = np.append(self.compute_pass_prices(-1), np.nan)[fleet.find_lane_indexes(self.spec)]
         return fleet.compute_loads(np.where(np.isnan(prices), fleet.columns["price"], prices))
 
     def compute_answer(
