@@ -42,7 +42,7 @@ The answer has the first pass's persistent factors, on the preferred price and t
 ## Why an organizer cannot probe
 
 - An announcement of a pass has no prices. A node derives them and the whole specification from the certified results, and compares the encodings.
-- Of equal announcements only the organizer's first unrefused one counts, and the period lock allows one answer per pass number.
+- Of equal announcements only the organizer's first one with a result in the chain counts ([the review](profit-review.md)), and the period lock allows one answer per pass number.
 - The chain refuses a pass below three quarters of the first pass's turnout, so an early close opens nothing. Colluders can fill that number, and then know their share of the noise.
 - The model takes nothing from the catalog but the lanes' names. Miles as a lane attribute would let the organizer move a rival's capacity limit, and a weight relative to the range would let it bisect a rounding.
 - No range rejects or clips a preferred price before its noise.

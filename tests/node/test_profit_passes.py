@@ -1,6 +1,7 @@
 """Profit sessions on node processes."""
 
 import json
+import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -12,6 +13,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from peermean.alliance.drafts import RosterChanges
 from peermean.api.config import StandingSubmission, load_config, save_config
 from peermean.api.documents import SessionListQuery
 from peermean.cli.common import ExitCode
@@ -25,8 +27,10 @@ from peermean.statistics.profit.search import PriceSearch
 from peermean.statistics.spec import Objective, SessionSpec
 from peermean.statistics.submission import Submission
 from peermean.testing.fleet_market import FleetMarket
+from tests.alliance.test_live_changes import adopt_changes, install_roster, wait_for_version
 from tests.cli.support import run_command
-from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
+from tests.node.support import TIMEOUT_SECONDS, archive_sessions, run_cluster, wait_until
+from tests.node.test_recovery import stop_node
 
 MEMBER_COUNT, LANE_COUNT = 12, 60
 pytestmark = pytest.mark.xdist_group("profit passes")
@@ -306,3 +310,29 @@ def test_light_members_count_only_in_the_first_pass(tmp_path):
     assert [[len(item.counted) for item in report.passes] for report in reports] == [[8, 7, 7], [10]]
     assert [report.status for report in reports] == ["done", "stopped"]
     assert "light members" in reports[1].reason
+
+
+def test_passes_survive_a_roster_change_a_lost_disk_and_archiving(tmp_path):
+    """The second pass is refused once. Its second attempt waits for the four members with a function."""
+    with run_cluster(tmp_path, node_count=MEMBER_COUNT) as cluster:
+        clients, nodes = [node.create_client() for node in cluster.nodes], cluster.nodes
+        session_id, _ = open_session(clients, seed=7, function_count=4, pass_count=3, pass_seconds=8)
+        clients[0].close_session(refused_id := wait_for_pass(clients[0], session_id, 2))
+        wait_until(lambda: clients[0].get_prices(session_id).current_session not in (None, refused_id))
+        stop_node(nodes[3], signal.SIGKILL)
+        shutil.rmtree(nodes[3].state_directory)
+        remaining = nodes[:5] + nodes[6:]
+        install_roster(remaining[:3], adopt_changes(nodes, RosterChanges(suspended=[nodes[5].name])))
+        cluster.start()
+        wait_for_version(remaining, 2)
+        with ThreadPoolExecutor() as executor:
+            arguments = session_id, TIMEOUT_SECONDS, lambda loads: 0.0
+            report, *_ = executor.map(lambda client: client.wait_for_prices(*arguments), clients[-4:])
+        assert report.status == "done"
+        assert clients[0].get_session(report.passes[-1].session).roster_version == 2
+        assert not {nodes[3].name, nodes[5].name}.intersection(report.passes[-1].counted)
+        wait_until(lambda: all(client.get_prices(session_id) == report for client in clients[:5]))
+        stop_node(nodes[4], signal.SIGTERM)
+        archive_sessions(cluster, nodes[4])
+        cluster.start([nodes[4].name])
+        assert wait_until(lambda: clients[4].get_prices(session_id)) == report

@@ -108,6 +108,25 @@ def test_light_circuit_proves_zero_full_counters_at_the_same_joint_positions(mod
         assert verify_proof(light_batch.circuit, *arguments) == is_light
 
 
+@parametrize_mode
+@pytest.mark.parametrize("factor", [0.0, 0.75, 1.35, 100.0])
+def test_bounds_enclose_the_honest_mean_with_two_full_liars_and_all_light_ones(mode, factor):
+    topic, spec, submissions = create_topic(), create_spec(mode), create_submissions([(5, 10), (2, 25)])
+    liars = submissions[:2] + submissions[FULL_COUNT : FULL_COUNT + LIAR_BOUND]
+    honest = submissions[2:FULL_COUNT] + submissions[FULL_COUNT + LIAR_BOUND :]
+    means = np.mean([item.costs for item in honest], axis=0, where=[item.present for item in honest])
+    for submission in liars:
+        submission.costs[:] = np.clip(factor * means, *spec.bounds)
+    for _ in range(3):  # A grid, and then bands.
+        session = topic.run_session(spec, submissions)
+        lane_means, distances = session.get_column("mean"), session.get_column("liar_bound")
+        lower, upper = lane_means - distances, lane_means + distances
+        if mode == "protected":
+            lower, upper = session.get_column("honest_lower"), session.get_column("honest_upper")
+        assert np.isfinite(lower[2:]).all()
+        assert not ((means / spec.scale < lower - 0.01) | (means / spec.scale > upper + 0.01)).any()
+
+
 def test_bounds_allow_for_the_light_liars_of_each_lane():
     submissions, spec = create_submissions([(20, 10), (20, 0)]), create_spec("protected")
     for submission in submissions[FULL_COUNT:]:
