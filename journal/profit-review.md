@@ -1,7 +1,7 @@
 # A model-made review of profit sessions and price bounds
 
 A model that wrote none of it attacked the [profit sessions](linked-costs.md), used them from the manual on a local cluster, and measured the price bounds on unused seeds.
-Each fault below has a test, and the tests of all but the two stalls and the receipt were seen to fail on the earlier code.
+Each repair below has a test, except the dry run's headings. Those of all but the two stalls and the receipt were seen to fail on the earlier code.
 
 ## Faults
 
