@@ -56,6 +56,14 @@ Sending the entries themselves took 1 MB per node with 9,000 light members, and 
 
 **Several sessions.** Each request locks the store, so concurrent calls share no entry. `Client.submit_files` prepares its sessions in turn, and then begins all their requests in one iteration of the event loop. The engine batches those as it does on a node. `benchmarks.burst --light-batches` uses it.
 
+| 20 full and 60 light members, 10 sessions; one run each, side by side at a host load of 100 | In turn | Together |
+|---|---|---|
+| Per node and session: CPU, ms; MB; tunneled frames | 1,400; 7.7; 778 | 368; 6.1; 108 |
+| A light member's CPU for all 10, s | 1.6 | 0.36 |
+| From the first submission to the result, s | 143 | 31 |
+
+It does not shrink the shares that a holder stores.
+
 ## Bounds
 
 | Resource | Bound |
