@@ -9,6 +9,8 @@ from peermean.protocol.register.attempts import Attempt, WriteResult
 from peermean.protocol.register.versions import Rank
 
 MAX_CALLS_PER_SESSION = 64
+MAX_INTERRUPTION_COUNT = 1
+"""One interruption is usually a correction or a single close, and does not split the batch."""
 
 
 @dataclass(eq=False)
@@ -22,6 +24,8 @@ class Call:
     attempt: Attempt | None = None
     was_held: bool = False
     """Whether it has waited for a burst. Its attempt is then not ended for a later one."""
+    interruption_count: int = 0
+    """Its attempts that were lost because another call of the batch ended, or its session closed."""
     partition_number: int = 0
     """Nonzero once an attempt of the call has stalled. It then shares a version only within its partition."""
     preemption_count: int = 0
@@ -32,6 +36,19 @@ class Call:
     def batch_key(self) -> tuple[bool, Rank, bool, int]:
         """Calls with equal keys can share a version."""
         return self.build_witness is None, self.rank, self.allows_repeat, self.partition_number
+
+
+def shed_oldest_calls(calls: list[Call]) -> list[Call]:
+    """Return the ready `calls` for the next attempt: after repeated interruptions, only the newer half.
+
+    The oldest call of a backlog is the next to time out or to miss its close, which ends the whole attempt.
+    In a series of requests that would repeat forever.
+    """
+    if all(call.interruption_count <= MAX_INTERRUPTION_COUNT for call in calls):
+        return calls
+    for call in calls:
+        call.interruption_count = min(call.interruption_count, MAX_INTERRUPTION_COUNT)
+    return calls[len(calls) // 2 :]
 
 
 class CallQueue:

@@ -6,6 +6,7 @@ first share index, and with the time that the first lane mask took. Lane masks h
 does not affect them.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
@@ -185,16 +186,27 @@ class LaneMasks:
                 listener(session_id, shard_index)
 
     def _begin_dealings(self) -> None:
-        if self._yields_to_entries() or self._debouncer.is_holding:
+        """Serve the shard with the oldest session first. An endless series of admissions holds no backlog."""
+        if self._yields_to_entries():
             return
-        for shard_index, state in self._shards.items():
-            if state.dealing or state.is_probing or not state.incomplete_sessions or self._is_uploading():
+        clock, limit = self._services.clock, math.inf
+        if self._debouncer.is_holding:
+            limit = clock.count_round_trips() - MAX_HOLD_SECONDS / clock.round_trip_seconds
+        for start, shard_index in sorted((self._find_earliest_start(index), index) for index in self._shards):
+            state = self._shards[shard_index]
+            if start >= limit or state.dealing or state.is_probing or self._is_uploading():
                 continue
             if scope := self._create_due_scope(shard_index):
                 state.is_probing = True
                 shards = [self._context.get_shard(scope, role) for role in scope.roles]
                 length = ROW_COUNT * sum(scope.aligned_lengths)
                 self._context.probes.call_when_probed(shards, length, partial(self._deal_mask, shard_index))
+
+    def _find_earliest_start(self, shard_index: int) -> float:
+        """Return the least value of `incomplete_sessions` among those without a mask of this holder."""
+        own_index, starts = self._services.own_index, self._shards[shard_index].incomplete_sessions
+        undealt_ids = (key for key in starts if own_index not in self._masks[key, shard_index])
+        return min(map(starts.__getitem__, undealt_ids), default=math.inf)
 
     def _deal_mask(self, shard_index: int) -> None:
         state = self._shards[shard_index]
@@ -240,13 +252,14 @@ class LaneMasks:
     def _yields_to_entries(self) -> bool:
         """Return whether a long entry needs the uplink, and the missing lane masks would occupy it for long.
 
-        They would make its calls time out, and then each retry. Only the close needs them, and ends the wait.
+        They would make its calls time out, and then each retry. Only the close needs them. Any session's
+        close ends the wait, because in a series the entries never end, and the other closes follow.
         """
         idle_seconds = self._services.clock.get_seconds() - self._context.long_entry_at_seconds
         if idle_seconds > IDLE_ROUND_SECONDS or self._yielded_seconds > MAX_YIELD_SECONDS:
             return False
         session_ids = {key for state in self._shards.values() for key in state.incomplete_sessions}
-        if any(map(self._is_frozen, session_ids)):
+        if any(map(self._is_frozen, session_ids.union(key for key, _ in self._masks))):
             return False
         return (
             self._context.upload_time_share * self._estimate_upload_round_trips(session_ids)

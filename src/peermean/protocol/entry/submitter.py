@@ -5,7 +5,8 @@ closed session of the batch ends an attempt, and its calls begin another with ne
 a certificate is stored, and is registered again after a restart.
 
 One session without a quorum must block no other. So a stalled batch is halved until that session is alone,
-and a stalled dealing yields its mask to a waiting call, at intervals that double.
+and a stalled dealing yields its mask to a waiting call, at intervals that double. Under overload, a batch that
+keeps losing its oldest call is retried without its older half.
 """
 
 import itertools
@@ -24,7 +25,7 @@ from peermean.protocol.core.timeouts import (
 )
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.backoff import Backoff
-from peermean.protocol.entry.calls import Call, CallQueue
+from peermean.protocol.entry.calls import Call, CallQueue, shed_oldest_calls
 from peermean.protocol.entry.context import (
     CONCURRENT_SHARING_COUNT,
     MAX_BATCH_LENGTH,
@@ -217,7 +218,7 @@ class Submitter:
                 batches.setdefault(call.batch_key, []).append(call)
         for calls in sorted(batches.values(), key=lambda calls: calls[0].preemption_count):
             if calls[0].build_witness is None or self._reserve_dealing(calls[0]):
-                self._begin_attempt(calls)
+                self._begin_attempt(shed_oldest_calls(calls))
 
     def _reserve_dealing(self, call: Call) -> bool:
         """Return whether the batch of `call` may deal now. At the limit, a stalled dealing ends for it."""
@@ -391,6 +392,8 @@ class Submitter:
 
     def _apply_effects(self, effects: WriterEffects) -> None:
         apply_writes(self._services.host, effects.writes)
+        for attempt in {item.attempt for item in effects.results if item.result is WriteResult.CLOSED}:
+            self._record_interruption(attempt)
         for attempt, session_id, result in effects.results:
             if result is WriteResult.COMMITTED:
                 self.reader.record_commit(session_id)
@@ -403,6 +406,10 @@ class Submitter:
             if attempt in self._operations and not attempt.active_session_ids:
                 self._remove_operation(self._operations[attempt])
 
+    def _record_interruption(self, attempt: Attempt) -> None:
+        for call in () if attempt.can_count else self._calls.list_first_calls(attempt):
+            call.interruption_count += 1
+
     def _fail_call(self, call: Call, result: WriteResult) -> None:
         is_pending = self.writer.get_input(call.session_id).state is InputState.PENDING
         self._finish_call(call, WriteResult.UNDECIDED if is_pending else result)
@@ -411,6 +418,7 @@ class Submitter:
         if not self._calls.remove_call(call):
             return
         if call.attempt is not None:
+            self._record_interruption(call.attempt)
             self.writer.detach_call(call.attempt)
             if not call.attempt.active_session_ids:
                 self._remove_operation(self._operations[call.attempt])

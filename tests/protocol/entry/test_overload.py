@@ -1,0 +1,72 @@
+"""In an endless series of sessions, neither the entries nor the lane masks stop making progress."""
+
+from functools import partial
+
+import pytest
+
+from peermean.testing.entry_network import EntryNetwork
+from tests.protocol.entry.support import OWNER
+
+MEMBER_COUNT = 9
+SESSION_COUNT = 90
+INTERVAL_SECONDS = 0.1
+LIFETIME_SECONDS = 3.0
+
+
+def freeze_session(network, session_id):
+    for member in range(MEMBER_COUNT):
+        for holder in network.get_component(member).registers.holders.values():
+            holder.freeze_sessions([session_id])
+
+
+def miss_close(network, request):
+    freeze_session(network, request.session_id)
+
+
+def end_call(network, request):
+    network.run_on_member(OWNER, lambda entry: request.end_call())
+
+
+@pytest.mark.parametrize("expire_request", [miss_close, end_call])
+def test_series_of_submissions_recovers_from_a_backlog_whose_oldest_calls_expire(expire_request):
+    network = EntryNetwork(MEMBER_COUNT)
+    simulation, session_ids = network.simulation, [network.open_session() for _ in range(SESSION_COUNT)]
+    simulation.run_until(lambda: all(map(network.has_lane_masks, session_ids)))
+    # An entry then takes several intervals, and none completes before the first call expires.
+    simulation.max_delay_seconds = INTERVAL_SECONDS
+    simulation.delay_frames(lambda source, destination, data: source == OWNER, LIFETIME_SECONDS)
+    requests = []
+    for session_id in session_ids:
+        requests.append(network.submit_input(OWNER, session_id))
+        simulation.call_later(LIFETIME_SECONDS, partial(expire_request, network, requests[-1]))
+        simulation.run_for(INTERVAL_SECONDS)
+    simulation.run_for(LIFETIME_SECONDS)
+    network.check_committed(*requests[2 * SESSION_COUNT // 3 :])
+
+
+def test_lane_masks_stop_yielding_to_entries_at_the_close_of_an_earlier_session():
+    network = EntryNetwork(MEMBER_COUNT, lane_count=20_000)
+    simulation, earlier_id = network.simulation, network.open_session()
+    simulation.run_until(lambda: network.has_lane_masks(earlier_id))
+
+    def simulate_slow_entries():
+        for member in range(MEMBER_COUNT):
+            network.get_component(member).context.record_long_entry()
+            network.get_component(member).context.upload_time_share = 1.0
+        simulation.call_later(INTERVAL_SECONDS, simulate_slow_entries)
+
+    simulate_slow_entries()
+    session_id = network.open_session()
+    simulation.run_for(5)
+    assert not network.has_lane_masks(session_id)
+    freeze_session(network, earlier_id)
+    simulation.run_until(lambda: network.has_lane_masks(session_id), timeout_seconds=2)
+
+
+def test_series_of_admissions_delays_the_lane_masks_of_no_shard_indefinitely():
+    network = EntryNetwork(MEMBER_COUNT, lane_count=2000, uplink_bits_per_second=100e6)
+    session_ids = []
+    for _ in range(60):
+        session_ids.append(network.open_session())
+        network.simulation.run_for(0.25)
+    assert all(map(network.has_lane_masks, session_ids[:30]))
