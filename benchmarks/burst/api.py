@@ -12,11 +12,15 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from benchmarks.burst.light import LightMembers
 from peermean.cluster.nodes import ClusterNode
+from peermean.protocol.register.versions import MAX_SESSIONS_PER_VERSION
 
 RETRY_SECONDS = 0.2
-MAX_CONNECTIONS_PER_NODE = 64
-MAX_SUBMISSIONS_PER_NODE = 2
-"""With a rate, further ones wait without a socket, so that paused nodes cannot exhaust the descriptors."""
+MAX_CONNECTIONS_PER_NODE = 80
+MAX_SUBMISSIONS_PER_NODE = MAX_SESSIONS_PER_VERSION
+"""With a rate, further ones wait without a socket, which leaves connections for announcements and closes.
+
+A node batches only the requests that it has received, so a lower limit would cap its throughput.
+"""
 
 
 def read_cpu_seconds(nodes: Mapping[int, ClusterNode]) -> Counter[int]:

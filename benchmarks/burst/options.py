@@ -64,6 +64,12 @@ def _create_run_parser() -> argparse.ArgumentParser:
     add("--rush-rate", type=float, default=0.05, help="its requests per second, per node of the cluster")
     add("--settle", type=float, default=7.0, help="seconds after the results, for histories and archiving")
     add("--rate", type=float, default=0, help="sessions closed per second; default: all at once")
+    add(
+        "--open-seconds",
+        type=float,
+        default=15,
+        help="with a rate: from a session's submissions to its close",
+    )
     add("--spread", type=float, default=0, help="seconds over which the closes are spread")
     add("--round-trip-ms", type=float, default=0, help="delays every frame, but no handshake, by half of it")
     add("--paused-share", type=float, default=0.05)

@@ -17,6 +17,7 @@ NODE_FIGURES = (
     "cpu_seconds",
 )
 GROUP_SIZE = 100
+MEMORY_INTERVAL_COUNT = 10
 MIN_SHOWN_SHARES = {"kilobytes": 0.003, "frames": 0.03}
 
 
@@ -77,6 +78,7 @@ def build_report(host_figures: list[dict[str, Any]], node_count: int) -> dict[st
         "peak_megabytes": round(
             np.mean([max(figures["memory_samples"]) for figures in host_figures]) / 1e6, 1
         ),
+        "peak_megabytes_by_interval": _list_memory_peaks(host_figures),
         "job_failures": counters["peermean_job_failures_total"],
         "p99_by_group": [
             round(
@@ -120,6 +122,9 @@ def format_report(report: dict[str, Any]) -> str:
     ]
     if report["sessions"] > GROUP_SIZE:
         lines.insert(1, f"== p99 of each {GROUP_SIZE} sessions: {' '.join(map(str, report['p99_by_group']))}")
+        lines.insert(
+            2, f"== Peak MB over the run, in equal intervals: {report['peak_megabytes_by_interval']}"
+        )
     for instance, phases in report["timeline"].items():
         entries = (f"{phase} {_format_times(seconds)}" for phase, seconds in phases.items())
         lines += [f"{instance} enters", f"  {', '.join(entries)}"]
@@ -136,6 +141,15 @@ def format_report(report: dict[str, Any]) -> str:
 def _summarize_latencies(seconds: list[float]) -> dict[str, float]:
     percentiles = np.percentile(seconds or [0.0], [50, 99, 100], method="higher").round(2).tolist()
     return dict(zip(("p50", "p99", "max"), percentiles, strict=True))
+
+
+def _list_memory_peaks(host_figures: list[dict[str, Any]]) -> list[int]:
+    """Return the mean over the hosts of each interval's largest sample, in MB."""
+    peaks = [
+        [max(part, default=0) for part in np.array_split(figures["memory_samples"], MEMORY_INTERVAL_COUNT)]
+        for figures in host_figures
+    ]
+    return [round(value / 1e6) for value in np.mean(peaks, axis=0)]
 
 
 def _format_times(seconds: list[float]) -> str:

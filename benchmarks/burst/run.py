@@ -27,9 +27,8 @@ from peermean.cluster.plan import ClusterPlan
 from peermean.membership.roster import Roster
 from peermean.statistics.results import SessionResult
 
-SUBMISSION_LEAD_SECONDS = 15.0
-ANNOUNCEMENT_LEAD_SECONDS = SUBMISSION_LEAD_SECONDS + 2
-"""A submission that precedes its announcement gets a 404 and is repeated, which would load the nodes."""
+ANNOUNCEMENT_LEAD_SECONDS = 2.0
+"""Before the submissions. An earlier one gets a 404 and is repeated, which would load the nodes."""
 CONCURRENT_DOWNLOADS = 8
 RENDERED_RESULTS_PER_NODE = 40
 """In a longer run, each host's nodes take turns in rendering the results. Every outcome is still compared."""
@@ -175,7 +174,7 @@ class Run:
             await self._rendezvous.gather()
             failed_nodes += await prepare_coordinator_failure(options, self._plan, self._rendezvous)
             submitted_at = await self._synchronize_hosts()
-            lead_seconds = ANNOUNCEMENT_LEAD_SECONDS if options.rate else options.lead
+            lead_seconds = options.open_seconds + ANNOUNCEMENT_LEAD_SECONDS if options.rate else options.lead
             for number, session in enumerate(sessions):
                 session.closed_at = submitted_at + lead_seconds + number * duration_seconds / len(sessions)
                 tasks.create_task(self._drive_session(session, tasks))
@@ -278,9 +277,10 @@ class Run:
 
     async def _drive_session(self, session: BenchmarkSession, tasks: asyncio.TaskGroup) -> None:
         if self._options.rate:
-            await asyncio.sleep(session.closed_at - ANNOUNCEMENT_LEAD_SECONDS - time.time())
+            submits_at = session.closed_at - self._options.open_seconds
+            await asyncio.sleep(submits_at - ANNOUNCEMENT_LEAD_SECONDS - time.time())
             await self._announce(session)
-            await asyncio.sleep(session.closed_at - SUBMISSION_LEAD_SECONDS - time.time())
+            await asyncio.sleep(submits_at - time.time())
             tasks.create_task(self._submit(session))
         await asyncio.sleep(session.closed_at - time.time())
         if session.organizer in self._requests.nodes:
