@@ -5,8 +5,8 @@ closed session of the batch ends an attempt, and its calls begin another with ne
 a certificate is stored, and is registered again after a restart.
 
 One session without a quorum must block no other. So a stalled batch is halved until that session is alone,
-and a stalled dealing yields its mask to a waiting call, at intervals that double. Under overload, a batch that
-keeps losing its oldest call is retried without its older half.
+and a stalled dealing yields its mask to a waiting call, at intervals that double. Under overload, a batch
+that keeps losing its oldest call is retried without its older half.
 """
 
 import itertools
