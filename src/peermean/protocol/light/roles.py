@@ -57,6 +57,7 @@ class NoWitnesses:
 
     def __init__(self) -> None:
         self.check_listeners: list[Callable[[], None]] = []
+        self.joint_restore_listeners: list[Callable[[], None]] = []
 
     def call_when_witnessed(self, slot_number: int, callback: Callable[[], None]) -> None:
         callback()
