@@ -9,13 +9,11 @@ from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame
 from peermean.protocol.core.quorum import Vote
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.instance.endpoint import decode_message
 from peermean.protocol.snapshot.frames import SnapshotReport
-from peermean.protocol.summation.frames import SummationPayloads
+from peermean.protocol.summation.frames import SummationPayloads, SummationUpdate
 from peermean.testing.engine_adapter import find_component_type
 from peermean.testing.history import History
-
-_RecordedMessage = Proposal | Vote
-_decoder: msgspec.msgpack.Decoder[_RecordedMessage] = msgspec.msgpack.Decoder(_RecordedMessage)
 
 
 class FrameRecorder:
@@ -34,13 +32,13 @@ class FrameRecorder:
             frame = decode_frame(data)
             if not isinstance(frame, Direct | Gossip | Relayed):
                 return
-            message = _decoder.decode(frame.body)
+            message = decode_message(frame.body)
         except (ProtocolViolationError, ValueError):
             return
         consensus_id = frame.instance_id[:CONSENSUS_ID_SIZE]
         if isinstance(message, Proposal):
             self._register_proposal(consensus_id, message)
-        elif not isinstance(frame, Relayed) or frame.source == source:
+        elif isinstance(message, Vote) and (not isinstance(frame, Relayed) or frame.source == source):
             self._record_vote(source, consensus_id.hex(), message)
 
     def _register_proposal(self, consensus_id: bytes, proposal: Proposal) -> None:
@@ -68,3 +66,8 @@ class FrameRecorder:
                 kind, step, block = payload.key
                 subject = f"{kind.name} of step {step}, block {block} and share index {payload.share_index}"
                 record(sender, payload.session_id.hex(), subject, blake3(payload.data).digest())
+        elif frame_type is SummationUpdate:
+            for item in msgspec.msgpack.decode(data, type=SummationUpdate).digests:
+                kind, step, block = item.key
+                subject = f"digest of {kind.name} of step {step} and block {block}"
+                record(sender, item.session_id.hex(), subject, item.digest)

@@ -32,10 +32,11 @@ class CheatingEngine(InterceptingCheater):
         send(frame)
         session_id = next(reversed(self.entry.context.sessions), b"")
         slot_id = self.chain.head.context.consensus_id
-        for old_id, new_id in zip(self._latest_ids, (session_id, slot_id), strict=True):
-            if old_id and new_id and old_id != new_id:
+        # A replayed secret can cause a key offer, which passes through here and must start no replay.
+        old_ids, self._latest_ids = self._latest_ids, (session_id or self._latest_ids[0], slot_id)
+        for old_id, new_id in zip(old_ids, self._latest_ids, strict=True):
+            if old_id and old_id != new_id:
                 self._replay_frames(old_id, new_id)
-        self._latest_ids = session_id or self._latest_ids[0], slot_id
         subject_id, data = self._latest_ids[isinstance(frame, InstanceFrame)], encode(frame)
         if subject_id and subject_id in data:
             self._recorded.append((subject_id, data, send))
