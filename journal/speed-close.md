@@ -77,6 +77,7 @@ Shorter view timeouts would have traded this delay for false view changes. So th
 
 - **A backup collector.** Each vote also goes to the next view's coordinator, which publishes a certificate one round trip after its own quorum. A false alarm costs one certificate, and no view.
 - **The neighbors' timeout.** A neighbor that has a manifest ready waits 3 round trips for a proposal that it can accept, and twice as long in each of the next three views. Three such neighbors skip the view.
+  Unless a flood has begun, it first waits for that too. The [review](speed-review.md#honest-coordinators) has the reason, and two attacks on this timeout.
 - The worst that a coordinator can now do is to wait for about 6 round trips, propose one session, and leave both votes to the backup. The strategy `slow` does that, and also forces the flood and sends invalid votes.
 
 **Several stopped coordinators.** With a quarter stopped, four dead coordinators in a row took 2.05 s on a simulated LAN, since each was probed only in its own view. The first four are now probed from the start. Three then take under 0.6 s.
