@@ -150,4 +150,6 @@ A superseded entry names its replacement in its first line.
 | [light-review](light-review.md) | A model attacked the light members' policies, gateways and threshold; every fault is fixed | |
 | [roster-review](roster-review.md) | A model attacked proofs, seeds, the board and older chains; an expelled organizer can still announce in a retired one | |
 | [recovery-review](recovery-review.md) | A model attacked lost sessions, copied keys, light members and rolling exports: 8 fixed faults, and an open one | |
+| [speed-review](speed-review.md) | A model attacked the speed changes: a repeated nonce, three overloads and skipped honest coordinators, but no wrong sum | |
+| [profit-review](profit-review.md) | A model attacked the profit sessions, and measured the price bounds on unused seeds and with lying light members | |
 | [sharded-cheaters](sharded-cheaters.md) | Each strategy against the sharded engine, its defense and its delay; what `observations` may name | |
