@@ -118,12 +118,12 @@ def test_sharings_of_other_entries_or_roles_are_rejected():
         verify_input(build_bit_batch(5, 10)[0], packed, unpacked, b"")
 
 
-def test_member_detects_an_issuer_that_shares_another_mask():
+def test_verifiers_reject_an_input_whose_issuer_shares_another_mask():
     class MisinformedMember(InputDealer):
         def __init__(self, context, batch, witnesses, mask_seed, *arguments):
             super().__init__(context, batch, witnesses, flip_bit(mask_seed), *arguments)
 
-    with pytest.raises(ProtocolViolationError, match="issuer"):
+    with pytest.raises(ProtocolViolationError, match="range proof is invalid"):
         submit_input(Shard(0), Shard(1), *build_bit_batch(5), dealer_class=MisinformedMember)
 
 
