@@ -81,8 +81,14 @@ def test_coordinator_decides_the_inputs_unless_the_voters_derive_them(monkeypatc
 
 
 def test_false_states_spread_unless_the_filter_needs_six_equal_copies(monkeypatch):
-    monkeypatch.setattr(NeighborFilter, "_has_quorum", lambda *_: True)
-    assert list_failed_checks(create_trial("single-lie")) & {"exactness", "accusation", "equivocation"}
+    """One copy suffices if it is a cheater's, as if it had arrived before every honest one."""
+    trial, has_quorum = create_trial("single-lie"), NeighborFilter._has_quorum
+
+    def accept_single_copy(self, peer, digest):
+        return peer in trial.strategies or has_quorum(self, peer, digest)
+
+    monkeypatch.setattr(NeighborFilter, "_has_quorum", accept_single_copy)
+    assert list_failed_checks(trial) & {"exactness", "accusation", "equivocation"}
 
 
 def test_false_shares_shift_the_sum_unless_36_lie_on_one_polynomial(monkeypatch):
