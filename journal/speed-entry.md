@@ -48,7 +48,7 @@ The price is a wasted attempt if an honest issuer is much slower than its owner,
 *Not built:* the owner knows the mask, so with the issuer's seed it could finish the same sharing itself, without a new attempt. Both sharings would then cross its own links, which weakens promise 4 for a hidden link to an honest issuer.
 
 `--strategies stalling-leader,slow,uncancelled-masks,false-receipts,false-offsets,false-lane-masks` forces each slow path. With those six among 48 nodes, three runs had a p99 of 6.8, 10 and 32 s for 40 files at once, and 0.2 to 1.5 s in the rush.
-The worst run had the profiler and a host load near 90, and was not traced.
+The worst run had the profiler and a host load near 90, and was not traced. [Two failed issuers](speed-overload.md#the-slowest-acknowledgements-of-a-burst) take about as long.
 
 ## What each change gains
 
@@ -58,7 +58,7 @@ Milliseconds are per node and burst, from profiles of 40 nodes on a shared host,
 |---|---|---|
 | Kernels that expand, fingerprint and arrange all sessions of a share; each part is hashed once | `accept_share`: 541 to 262 | |
 | Each circuit is analyzed once, not once per distinct batch | 93 to 47 | |
-| AES-GCM with a counter instead of AES-SIV on the channel | Decryption 62 to 18; 133 to 17 us for 140 KB | 12 bytes per frame |
+| AES-GCM with a counter instead of AES-SIV on the channel | Decryption 62 to 18; 133 to 17 us for 140 KB | 12 bytes per frame. The nonce is now [a keyed hash](speed-review.md#fixed), for another 48 us |
 | [One value per sharing](entry.md#decisions), in one copy | Writes per entry: 6,073 to 953. The store: 454 to 252, together with its own changes | A read takes the whole value. A damaged sector loses all sessions of a share, as a damaged record did before |
 | Running sums follow the expected summands, and are rebuilt at a start | Removes 55 reads per session after the manifest, 140 ms per holder on 640 nodes | One read per replaced version, before the close |
 | An inventory names an entry once for all sessions, and hashes only digests | It took 400 ms on 640 nodes, and left the profile's larger items | An entry that a holder has in only some sessions can go unnoticed until a verifier offers it |

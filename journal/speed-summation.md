@@ -105,7 +105,7 @@ A group now takes at least 4 sessions. The 640 nodes have not run that. In the s
 - **At most 3 slots sum at once.** Further manifests wait, and then share one slot and its fixed cost. A slot counts for 10 s, so a session without a quorum blocks no other. Only a test has exercised this.
 - **A joint result splits only once its totals have stopped for 24 round trips.** Before, that time began at the first totals, so a slow burst added up to 39 votes per member, all to one collector. Separate runs now have different collectors.
 - **The entry saturates first.** 12 nodes on 6 shared cores could not take 3 sessions a second, each submitted separately. The benchmark's requests queued until they reached their nodes after the close, and 91 of 120 sessions were refused for lack of inputs.
-  Memory reached 211 MB resident. No sustainable rate has been measured.
+  Memory reached 211 MB resident. See [the causes and the rates](speed-overload.md).
 
 ## Work around the outcome
 
