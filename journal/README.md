@@ -123,6 +123,7 @@ A superseded entry names its replacement in its first line.
 | [speed-summation](speed-summation.md) | Digests in place of most shares, polls at the freeze, a limit on summing slots, and announcements as deltas | |
 | [speed-entry](speed-entry.md) | Why submissions got 503; issuer timeouts, one stored value per sharing, slow uplinks, and why a lone entry cannot reach 190 ms | |
 | [speed-fan-out](speed-fan-out.md) | A node with hundreds of links: shared TLS buffers, standing links, replies without pings, and quiet rounds | |
+| [speed-overload](speed-overload.md) | Why a series of sessions collapsed, the rate that holds, and the slowest acknowledgements of a burst | |
 | [roster-growth](roster-growth.md) | What grows with 10,000 members, 4,000 full members and a year of versions | |
 | [sustained-load](sustained-load.md) | The backlog at 3 sessions a second no longer grows, but p99 is 43 s instead of 20 | In part |
 
