@@ -38,6 +38,9 @@ class HistoryScheduler:
         if rank := verified.find_history_rank(roster):
             summarize = partial(verified.compute_summary, roster, part, self.statistics_listener)
             self._histories.defer_history(record.topic, rank, summarize)
+            if self._has_later_chain():
+                self._histories.write_deferred_history(record.session_id)
+                return
             deadline_seconds = host.get_monotonic_seconds() + MAX_HISTORY_DELAY_SECONDS
             host.call_later(
                 PROPAGATION_SECONDS, partial(self._queue_history, record.session_id, deadline_seconds)
@@ -51,12 +54,17 @@ class HistoryScheduler:
         """Wait for later slots too: a priority orders only this member's jobs, and cores may be shared."""
         host = self._services.host
         has_closed_session = not all(record.is_open for record in self._registry.unfinished.values())
-        if has_closed_session and host.get_monotonic_seconds() < deadline_seconds:
+        is_due = host.get_monotonic_seconds() >= deadline_seconds or self._has_later_chain()
+        if has_closed_session and not is_due:
             host.call_later(PROPAGATION_SECONDS, partial(self._queue_history, session_id, deadline_seconds))
         else:
             write_history = partial(self._histories.write_deferred_history, session_id)
             job = partial(self._run_session_job, session_id, write_history)
             self._services.job_queue.add_job(HISTORY_PRIORITY, job)
+
+    def _has_later_chain(self) -> bool:
+        """Its engine sees only written histories, and would admit sessions with older bands."""
+        return self._services.lineage.find_next_chain_version(self._services.roster.version) is not None
 
     def _resume_history(self, session_id: bytes) -> None:
         record = self._registry.read_required_record(session_id)
