@@ -1,6 +1,6 @@
 # Checking the promises under the burst load
 
-**Superseded in part:** it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last. See [sharded-sweep.md](sharded-sweep.md).
+**Superseded in part:** except for [its last section](#the-sharded-engine-after-the-speed-changes), it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last.
 
 A model that wrote none of the product listed the documented promises and compared them with what the fault load checked.
 
@@ -352,3 +352,48 @@ Each cell has the p99 seconds to the burst's last result, and the excluded share
 - In the first run, the small probes lost 0.58% after the partition and 1.1% during the restart after the power loss, mostly on three machines. In the second they lost at most 0.19% in any wave.
 - In the first run, a quarter paused after it had reported for a slot. The manifest counted it, and the session waited 52 s for its return. The second run had no such stall.
 - A client's record shows no second vote or dealing unless that changes an answer. The copies only dial out, and peers refuse them while the original answers, so fencing itself rests on the simulator.
+
+## The sharded engine after the speed changes
+
+A model that wrote neither the engine nor those changes repeated the check on node processes. It then fixed what it found, and nobody has reviewed those fixes.
+
+| The load lacked | Now |
+|---|---|
+| Roster changes | `--amendments N` changes the policy N times through proposals that every owner approves. Each starts a new chain, and outcomes are verified against their own version |
+| Partitions on one host | `cut-off-fifth` drops all packets for those nodes' peer sockets, from before the close until after it, while their owners keep submitting |
+
+All runs shared a saturated host, so they measure no speed. Each had single kills and pauses, a kill of all nodes, and 100 or 200 lanes.
+
+| Commit | Seed | Nodes; cheaters | `--amendments` | Cut off | Old disks; empty disks; running copies | Sessions; done | Violations |
+|---|---|---|---|---|---|---|---|
+| 4b6462d9 | 102 | 20; 0 | 4 | 4 | 6; 6; 3 | 54; 46 | 0 |
+| 4b6462d9 | 103 | 24; 0 | 0 | 5 | 4; 4; 1 | 72; 62 | 0 |
+| 65f462a0 | 104 | 40; 1 | 7 | 15 | 7; 7; 3 | 120; 41 | 2 `coverage` |
+| a55e3b21 | 105 | 24; 3 | 5 | 3 | 4; 4; 4 | 76; 63 | 0 |
+| a55e3b21 | 104 | 40; 1 | 7 | 15 | 7; 8; 3 | 110; 96 | 1 `protection` |
+
+In the third run, the 40 nodes had under 3 cores when sampled. From the second wave on, few submissions were acknowledged before the close, and one wave had no result.
+No answer was wrong. The last run repeats it on a less loaded host, which suggests that starvation was the cause.
+
+| Promise | Verdict | Evidence |
+|---|---|---|
+| 1. Each input is fully counted or excluded | Held | 308 results follow from one whole submission per counted member, of 10,016 accepted uploads |
+| 2. Results are within their bounds | Held | 16,327 means and 3,103 prices |
+| 3. One result, which never changes | Held in these runs; **violated** after a joint restore | 9,074 results were read twice, and 4,303 certificates verified |
+| 4. An eavesdropper learns nothing | Not checked | A client's record cannot show it |
+| 5. Delayed or refused, never wrong | Held | Every `delayed` had a reason, and all 432 sessions ended |
+| The latest acknowledged request holds | Held in these runs; **violated** after a joint restore | 104 corrections and withdrawals between a backup and its restore |
+| No period or exact data counts twice, also across roster versions | Held | 873 repeats were rejected |
+| `closes_at`, cancellations, `grace_seconds`, the exposure count, and a member's view of its exclusion | Held | Every wave has probes for them |
+| Bands come from the topic's newest result | **Violated** once | Below |
+
+| Finding | Found by | Fix |
+|---|---|---|
+| A session used the bands of the last period but one. A sealed chain had postponed writing the newest history, for up to 15 s, and the next chain's engine reads only written ones | The `protection` check, in the last run | A chain that has a successor writes its histories at once. The load was not repeated afterwards |
+| Restored nodes refused a session whose result a late node had | An earlier review | [Every member confirms the loss](lost-sessions.md#a-result-that-the-quorum-has-forgotten) |
+| After a restore from backups of different ages, a later session stayed open without its acknowledged inputs | A simulator scenario | [Its holders abstain](lost-sessions.md#backups-of-different-ages) |
+
+`check_live_upgrade` passed at 4b6462d9 from each of the four releases, from 0.4.0 with `--amend`, and through all four in turn with `--down`.
+At 65f462a0, none of the 512 errors of `benchmarks.error_injection` broke a promise.
+
+Not covered: amendments that add, remove or rekey members, light members, power losses, and more than 40 nodes.
