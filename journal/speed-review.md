@@ -66,6 +66,11 @@ Every removed line in the tests of the engine, the network, the runtime and the 
 | `benchmarks.fault_sweep`: 100 seeds from 770000 before the fixes, 240 from 771000 after them, and 160 from 773000 with the stricter recorder | No promise broken. One seed failed in the strategy `replay`, as above |
 | Likewise with 40 members and a quarter absent: 24 seeds from 772000, and 18 from 774000 | No failure |
 
+Of 100 further seeds from 775000, **seed 775043 stalls**, without a wrong result. A quarter of 16 members departs before passing its first disk check. Three others then never pass theirs, and 9 voters remain of 11.
+That state is the [known limit of a joint start](model-check.md#limits-that-remain), which the scenario `quarter` means to exclude. The time of the departure was not printed, and the scenario is unchanged. At 54c4eed9 the seed draws other faults, and passes.
+
+The slowest recovery, 27.5 s in seed 773009, includes the view of a coordinator that has lost its disk. It neither proposes nor skips, so its whole doubled timeout passes.
+
 ## Only read
 
 | Change | Why it holds |
