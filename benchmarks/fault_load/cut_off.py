@@ -1,10 +1,11 @@
 """Cuts a local node off from its peers, while its API keeps answering. It needs Linux, and no privileges.
 
 Nodes import this module as their engine's. On `CUT_OFF_SIGNAL`, a node attaches a packet filter to its own
-peer sockets, and to those that it creates later. The kernel then drops every packet for them, and TCP stalls
-in both directions, as in a partition. `RECONNECT_SIGNAL` removes the filters.
+peer sockets, and its new connections time out. The kernel then drops every packet for those sockets, and TCP
+stalls in both directions, as in a partition. `RECONNECT_SIGNAL` ends that.
 """
 
+import asyncio
 import contextlib
 import ctypes
 import os
@@ -13,9 +14,9 @@ import socket
 import struct
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 import psutil
+import uvloop
 
 from peermean.cluster.plan import PORTS_PER_NODE
 from peermean.node.runtime.engine_selection import ENGINE_VARIABLE
@@ -27,7 +28,7 @@ _SO_ATTACH_FILTER, _SO_DETACH_FILTER = 26, 27
 _DROP_INSTRUCTION = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
 """Classic BPF for `return 0`."""
 _DROP_PROGRAM = struct.pack("HP", 1, ctypes.addressof(_DROP_INSTRUCTION))
-_initialize_socket = socket.socket.__init__
+_create_connection = uvloop.Loop.create_connection
 
 
 def enable_cut_offs(first_port: int) -> None:
@@ -52,20 +53,18 @@ def _iterate_peer_sockets() -> Iterator[socket.socket]:
                 yield duplicate
 
 
-def _initialize_filtered_socket(self: socket.socket, *arguments: Any, **options: Any) -> None:
-    _initialize_socket(self, *arguments, **options)
-    if self.family == socket.AF_INET and not self.getsockname()[1]:
-        self.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, _DROP_PROGRAM)
+async def _stall_connection(*_: object, **__: object) -> None:
+    await asyncio.Event().wait()
 
 
 def _cut_off_node(*_: object) -> None:
-    socket.socket.__init__ = _initialize_filtered_socket
+    uvloop.Loop.create_connection = _stall_connection
     for peer_socket in _iterate_peer_sockets():
         peer_socket.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, _DROP_PROGRAM)
 
 
 def _reconnect_node(*_: object) -> None:
-    socket.socket.__init__ = _initialize_socket
+    uvloop.Loop.create_connection = _create_connection
     for peer_socket in _iterate_peer_sockets():
         with contextlib.suppress(FileNotFoundError):  # It has no filter.
             peer_socket.setsockopt(socket.SOL_SOCKET, _SO_DETACH_FILTER, 0)
