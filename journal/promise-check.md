@@ -362,7 +362,8 @@ A model that wrote neither the engine nor those changes repeated the check on no
 | Roster changes | `--amendments N` changes the policy N times through proposals that every owner approves. Each starts a new chain, and outcomes are verified against their own version |
 | Partitions on one host | `cut-off-fifth` drops all packets for those nodes' peer sockets, from before the close until after it, while their owners keep submitting |
 
-All runs shared a saturated host, so they measure no speed. Each had single kills and pauses, a kill of all nodes, and 100 or 200 lanes.
+All runs shared a saturated host, so they measure no speed. Each had single kills and pauses, and 100 or 200 lanes. All but the last had a kill of all nodes.
+Only the last run has whole cut-offs. In the others, a cut-off node dialed out again after about 4 s, which the cut-off's own test exposed.
 
 | Commit | Seed | Nodes; cheaters | `--amendments` | Cut off | Old disks; empty disks; running copies | Sessions; done | Violations |
 |---|---|---|---|---|---|---|---|
@@ -371,9 +372,12 @@ All runs shared a saturated host, so they measure no speed. Each had single kill
 | 65f462a0 | 104 | 40; 1 | 7 | 15 | 7; 7; 3 | 120; 41 | 2 `coverage` |
 | a55e3b21 | 105 | 24; 3 | 5 | 3 | 4; 4; 4 | 76; 63 | 0 |
 | a55e3b21 | 104 | 40; 1 | 7 | 15 | 7; 8; 3 | 110; 96 | 1 `protection` |
+| cba5d0d3 | 104 | 40; 1 | 7 | 15 | 7; 8; 3 | 110; 96 | 1 `exactness`, [open](#open-an-unapplied-constraint) |
+| cba5d0d3 | 106 | 20; 0 | 3 | 11 | 6; 6; 3 | 54; 47 | 0 |
 
 In the third run, the 40 nodes had under 3 cores when sampled. From the second wave on, few submissions were acknowledged before the close, and one wave had no result.
-No answer was wrong. The last run repeats it on a less loaded host, which suggests that starvation was the cause.
+No answer was wrong. Its two repetitions on a less loaded host had results in every wave, which suggests that starvation was the cause.
+The evidence below is that of the first five runs.
 
 | Promise | Verdict | Evidence |
 |---|---|---|
@@ -389,7 +393,7 @@ No answer was wrong. The last run repeats it on a less loaded host, which sugges
 
 | Finding | Found by | Fix |
 |---|---|---|
-| A session used the bands of the last period but one. A sealed chain had postponed writing the newest history, for up to 15 s, and the next chain's engine reads only written ones | The `protection` check, in the last run | A chain that has a successor writes its histories at once. The load was not repeated afterwards |
+| A session used the bands of the last period but one. A sealed chain had postponed writing the newest history, for up to 15 s, and the next chain's engine reads only written ones | The `protection` check, in the fifth run | A chain that has a successor writes its histories at once |
 | Restored nodes refused a session whose result a late node had | An earlier review | [Every member confirms the loss](lost-sessions.md#a-result-that-the-quorum-has-forgotten) |
 | After a restore from backups of different ages, a later session stayed open without its acknowledged inputs | A simulator scenario | [Its holders abstain](lost-sessions.md#backups-of-different-ages) |
 
@@ -397,3 +401,11 @@ No answer was wrong. The last run repeats it on a less loaded host, which sugges
 At 65f462a0, none of the 512 errors of `benchmarks.error_injection` broke a promise.
 
 Not covered: amendments that add, remove or rekey members, light members, power losses, and more than 40 nodes.
+
+### Open: an unapplied constraint
+
+In the sixth run, one result listed a constraint in `unapplied_constraints` and no substitute price. Two of the constraint's three lanes were withheld, and the third got 2,469.86.
+The checker derives substitutes of 880.01 and 24,640.40 from results of two and three periods earlier. With those, the limit of 26,472 is feasible and caps that price at 951.59. Every other figure matches the counted inputs.
+
+The cause is not established. The substitutes may have followed the market and made the constraint infeasible, which is documented, and which the checker allows only for a listed substitute. Or the history has lost those prices.
+The same seed passed this check in the fifth run, which preceded the change to the histories of sealed chains.
