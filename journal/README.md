@@ -118,6 +118,7 @@ A superseded entry names its replacement in its first line.
 | [speed-startup](speed-startup.md) | Six processes compile the kernels at a first start | |
 | [speed-store](speed-store.md) | A log with reused extents replaced SQLite | In part |
 | [speed-sharded](speed-sharded.md) | The first burst on the sharded engine: the summation's collapse, each fix's gain, and the roofline for 1,000 members | In part |
+| [speed-earlier-figures](speed-earlier-figures.md) | The untuned sharded engine, and release 0.3.0 on 1,000 nodes | |
 | [speed-many-machines](speed-many-machines.md) | The questions that one machine could not answer, and their runs on many | |
 | [speed-close](speed-close.md) | From the close to the manifest: certificates to the coordinator, a backup collector, and timeouts under saturation | |
 | [speed-summation](speed-summation.md) | Digests in place of most shares, polls at the freeze, a limit on summing slots, and announcements as deltas | |

@@ -74,3 +74,27 @@ The machines were saturated by the entries. A light entry took about 3,500 tunne
 
 The goals name 1,000 nodes, which have 6 shards instead of 4. Spread closes, a stopped quarter and a slow coordinator have changed since question 3, whose slow coordinator was among the paused nodes and so measured nothing.
 No smaller run has had 1,000 voters decide amendments under load. One session with 100 joins and 100 departures asks that at a tenth of the cost.
+
+[The manual](../docs/performance.md#the-unreleased-version-against-040) has the figures of 27bc1019 on 1,000 nodes. **They are two to four times those of 640.** As a control, the commit of question 2 ran on the same machines.
+
+| p99, s | 40 new topics | 40 with history |
+|---|---|---|
+| 8d54c13d, 640 nodes on 20 other machines | 1.8, 1.9 | 1.5 |
+| 8d54c13d, 1,000 nodes | 3.9 | 3.6, 6.8 |
+| 27bc1019, 1,000 nodes | 4.2 | 2.9, 3.8, 6.3 |
+
+So the later commits are not the cause. While they were busy in the control, 10 of the 32 machines lost over 15% of their time to their hosts, and 3 over 40%. The 20 were not measured for that.
+**Size and machines are not separated:** that needs 640 nodes and release 0.4.0 on the same machines. In both series the last burst was the slowest, which may be state that accumulates.
+
+- Most bursts flooded their snapshot certificates, which is the path of a late coordinator. Members also judged 2.5 to 7 replica groups as failed per burst, against under 1 on 640 nodes.
+- With a quarter stopped, the manifest took 6.5 s.
+- Closes over 10 s took 63 ms per session after the close, and saturated the machines.
+
+With 100 joins and 100 departures among 10,000, at 898c5486, 10 sessions took 8.6 s. The slowest 5% of the closes arrived after 4.5 s, and an amendment took 5.2 s in the median.
+Running members got over 5,000 answers with status 503, and 4 of them reported a light member's own state as locked.
+
+### Open: a mean that failed its check
+
+In that run, one session's first lane had a mean of 1,135.715 over 4,747 contributors, where the benchmark expected 1,135.678. All honest nodes agreed, and the other 9 sessions passed.
+A request that is pending at the close may or may not count, and 371 requests got a 503 at the close. The checker tries only 16 combinations of such requests per session, which would explain it. **That is a guess:** the nodes' data were not kept.
+The checker now says when it has not tried all combinations.

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import multiprocessing
 import os
 from concurrent.futures import ProcessPoolExecutor
@@ -56,6 +57,10 @@ class ResultChecker(ProcessPoolExecutor):
             future = self.submit(_list_failures, market, result, outcome, roster_file, strategies, selected)
             if not (failures := await asyncio.wrap_future(future)):
                 break
+        combination_count = math.prod(map(len, revisions.values()))
+        if failures and combination_count > MAX_COMBINATION_COUNT:
+            limit = f"checked {MAX_COMBINATION_COUNT} of {combination_count} combinations of revisions"
+            return [f"{failure} ({limit})" for failure in failures]
         return failures
 
 

@@ -1,0 +1,86 @@
+# Earlier figures
+
+The sharded engine before its tuning, and release 0.3.0 on 32 machines with Python 3.14. [The manual](../docs/performance.md) has the method and the current figures.
+
+## The untuned sharded engine against 0.4.0
+
+`python -m benchmarks.burst --nodes 100 --runs 40,40,1` on an otherwise idle 32-core AMD EPYC machine, with Python 3.11. The columns were measured in separate series, and a cell lists each run.
+Release 0.4.0 had no rush, and its pauses began after the submissions. So did the unreleased version's new topics (`40:rush-rate=0:pause-from=rush:lead=1:settle=0`).
+
+| | 0.4.0 | Unreleased |
+|---|---|---|
+| Submitters counted | 95 to 97% | 100% |
+| p99, 40 sessions with history, s | 7.1, 7.3, 7.8 | 2.2, 2.4, 2.8 |
+| p99, 40 new topics, s | 8.8, 9.7, 8.7 | 2.4, 2.2, 2.1 |
+| p99, one session, s | 5.8, 5.7, 5.2 | 0.32 |
+| p99, 40 closes over 10 s | | 2.9 |
+| p99, 40 new topics while a quarter stops at the close, s; before closes shared a report | | 3.7 |
+| p99 of an acknowledgement in the rush, at 5 requests a second, s | Local only | 0.4, 0.2, 2.4 |
+| From the first of all 4,000 submissions to the result, without the rush, s | | 25, 29, 25 |
+| CPU, one session; each of 40, ms | 345 to 369; 48 to 60 | 894; 142 to 151 |
+| MB sent, likewise | 0.85; 0.21 to 0.22 | 2.5; 1.1 |
+| Peak MB, 40 sessions | 97 to 103 | 166 to 191 |
+| Busiest node in that burst: CPU-seconds; MB sent; MB written | 2.4 to 3.0; 17 to 19 | 7.4 to 7.7; 88 to 124; 71 to 78 |
+
+Most of the work now happens at the submission. Each of 100 nodes holds 1.3 share indexes, against 0.4 at 1,000 nodes, where nothing has been measured yet. The [journal](speed-sharded.md) has the roofline and the bottlenecks.
+
+On 150 nodes, the two versions alternated three times. Each ran its own benchmark, so only the unreleased one had the rush and pauses during the submissions.
+
+| | 0.4.0 | Unreleased |
+|---|---|---|
+| Submitters counted | 95 to 96% | 100% |
+| p99, 40 sessions with history, s | 7.9, 7.3, 7.6 | 2.5, 4.5, 2.8 |
+| p99, 40 new topics, s | 11.0, 12.3, 9.8 | 4.5, 2.9, 3.1 |
+| p99, one session, s | 5.2, 5.1, 6.1 | 0.45, 0.44, 0.66 |
+| CPU, one session; each of 40 with history, ms | 314 to 342; 57 to 64 | 998 to 1,019; 150 to 158 |
+| MB sent, likewise | 0.85; 0.2 | 2.7; 1.0 |
+| Peak MB, 40 sessions | 92 to 106 | 162 to 230 |
+
+## Release 0.3.0 on 1,000 nodes
+
+That release dealt its inputs after the close. Release 0.4.0 has the same engine, and [is slower](../docs/performance.md#cost-of-release-040).
+
+A cell has the median of three runs, with the worst in parentheses. Goals follow a colon.
+
+| Load | p99, s | CPU, ms | MB sent | Peak MB |
+|---|---|---|---|---|
+| Realistic burst | 5.5 (5.6): 5 | 34 (35): 20 | 0.20 (0.20) | 90 (91): 90 |
+| Calm burst | 4.8 (5.4): 4 | 35 (35): 20 | 0.17 (0.18): 0.25 | 86 (88): 90 |
+| Realistic burst with unknown cheaters | 5.5 (5.6) | 40 (40) | 0.20 (0.21) | 98 (98) |
+| Realistic burst with varying cheaters | 5.7 (5.8) | 41 (42) | 0.21 (0.21) | 97 (98) |
+| 40 price sessions | 6.2 (6.3): 7 | 42 (45) | 0.26 (0.26) | 105 (105) |
+| Their first period | 19.0 (19.2) | 94 (95) | 0.88 (0.89) | 118 (120) |
+| 40 new topics | 7.7 (8.7): 10 | 40 (41) | 0.34 (0.34) | 86 (87) |
+| 40 closes over 10 s | 7.9 (9.3): 5 | 60 (61) | 0.27 (0.28) | 88 (89) |
+| One session | 2.1 (2.5): 1.5 | 206 (240): 120 | 0.72 (0.79) | 44 (44) |
+| One session with 80 ms round trips, except in handshakes | 4.3 (4.4): 3.5 | 281 (285) | 0.72 (0.73) | 44 (45) |
+
+- Those runs counted about 95% of the submitters. Of the live honest members, 26 of the 30 runs counted all, and the worst 99.73%.
+- The CPU of a burst includes archiving earlier sessions, at about 6 ms each. That of one session does not.
+- In the realistic burst, the busiest nodes send 31 MB, receive 28 MB, use 186 links and take 2.5 CPU-seconds.
+- That burst takes about 2.5 s to deal, 1.4 s to await the last entries and agree, 0.9 s to mix and 0.5 s to certify and store. The [journal](speed-realistic-burst.md) has the roofline.
+- Three sessions a second [saturate](sustained-load.md) these machines. Over 10 minutes p99 was 43 s, where the goal is 20, memory reached 260 MB, and 98.6% of the live members were counted.
+- With 20 Mbit/s uplinks and a quarter of the members accepting no connections, a burst takes 12 s and counts every live member. The next session takes 1.8 s, and the one after it the usual 1.1 s
+  (`python -m benchmarks.slow_uplinks`: 128 simulated members, no cheaters).
+
+The realistic burst with an outage:
+
+| What stops | p99, s | Live members counted |
+|---|---|---|
+| The coordinator | 5.9 (6.2) | 100% |
+| One machine | 5.9 (6.4) | 100% |
+| 30% of the nodes, 3 s before the close, without other pauses; one run | 7.5 | 99.7% |
+| A further quarter of the nodes, 0.8 s after the close | 10.8 (11.5) | 100% (99.6%) |
+
+Sessions without cheaters, on the same 32 machines, with one run each:
+
+| | 1,000 nodes | 4,000 nodes | Ratio; the goal is 1.2 |
+|---|---|---|---|
+| One session: CPU, ms | 212 | 317 | 1.5 |
+| One session: MB sent | 0.70 | 1.05 | 1.5 |
+| 10 sessions: CPU, ms | 53 | 68 | 1.3 |
+| 10 sessions: MB sent | 0.29 | 0.40 | 1.4 |
+
+![Latency, CPU and bytes against nodes, lanes and concurrent sessions](../docs/performance.png)
+
+`benchmarks/plot_scaling.py` draws the plot from `benchmarks/scaling.jsonl`. Only its runs of 40 sessions have cheaters. Those with 200 and 20,000 lanes predate the current encoding.
