@@ -66,6 +66,7 @@ def check_all_are_counted(cluster, seed):
 def test_silent_links_are_reported_and_replaced(tmp_path):
     with run_relayed_cluster(tmp_path) as (cluster, relays):
         node = cluster.nodes[4]
+        check_all_are_counted(cluster, seed=2)  # A ready node may still be dialing two of its neighbors.
         for relay in relays:
             relay.silences_new_connections = True
             relay.silence_connections()
