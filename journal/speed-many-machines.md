@@ -98,3 +98,8 @@ Running members got over 5,000 answers with status 503, and 4 of them reported a
 In that run, one session's first lane had a mean of 1,135.715 over 4,747 contributors, where the benchmark expected 1,135.678. All honest nodes agreed, and the other 9 sessions passed.
 A request that is pending at the close may or may not count, and 371 requests got a 503 at the close. The checker tries only 16 combinations of such requests per session, which would explain it. **That is a guess:** the nodes' data were not kept.
 The checker now says when it has not tried all combinations.
+
+## Question 6: is it the size, the machines or accumulated state that slows 1,000 nodes?
+
+One machine cannot hold 6 separate shards, and has no uneven hosts. So 1,000 nodes run four bursts with the profiler, while each machine samples its own busy and stolen time four times a second.
+640 nodes then run on 20 of the same machines.
