@@ -5,9 +5,9 @@ The sharded engine before its tuning, and release 0.3.0 on 32 machines with Pyth
 ## The untuned sharded engine against 0.4.0
 
 `python -m benchmarks.burst --nodes 100 --runs 40,40,1` on an otherwise idle 32-core AMD EPYC machine, with Python 3.11. The columns were measured in separate series, and a cell lists each run.
-Release 0.4.0 had no rush, and its pauses began after the submissions. So did the unreleased version's new topics (`40:rush-rate=0:pause-from=rush:lead=1:settle=0`).
+Release 0.4.0 had no rush, and its pauses began after the submissions. So did the sharded engine's new topics (`40:rush-rate=0:pause-from=rush:lead=1:settle=0`).
 
-| | 0.4.0 | Unreleased |
+| | 0.4.0 | Sharded |
 |---|---|---|
 | Submitters counted | 95 to 97% | 100% |
 | p99, 40 sessions with history, s | 7.1, 7.3, 7.8 | 2.2, 2.4, 2.8 |
@@ -24,9 +24,9 @@ Release 0.4.0 had no rush, and its pauses began after the submissions. So did th
 
 Most of the work now happens at the submission. Each of 100 nodes holds 1.3 share indexes, against 0.4 at 1,000 nodes, where nothing has been measured yet. The [journal](speed-sharded.md) has the roofline and the bottlenecks.
 
-On 150 nodes, the two versions alternated three times. Each ran its own benchmark, so only the unreleased one had the rush and pauses during the submissions.
+On 150 nodes, the two versions alternated three times. Each ran its own benchmark, so only the sharded engine had the rush and pauses during the submissions.
 
-| | 0.4.0 | Unreleased |
+| | 0.4.0 | Sharded |
 |---|---|---|
 | Submitters counted | 95 to 96% | 100% |
 | p99, 40 sessions with history, s | 7.9, 7.3, 7.6 | 2.5, 4.5, 2.8 |
