@@ -104,7 +104,17 @@ The aim was 16,000 lines in `protocol/`, with one table of transitions for a ses
 | Fetching | `KeyedFetcher` for the small values of the shards, and `Downloader` for large replies, whose three callers choose the sources. `Fetcher` had one user left, and is gone |
 | Queries to neighbors | Not unified. Those of `node/lookups` run only on node processes |
 | Old formats | Their decoders and formulas are in `frozen`. The flags `is_outdated` and `is_half_opened` remain in 12 modules of `protocol` |
-| Conversions | Those of the engine run once. `node/owner/consent.py` and the standing exports still convert when they read |
+| Conversions | Those of the engine run once. Three paths of the node still read what an earlier release left; see below |
+
+**Why the last three paths are no migrations.** Each looked like a conversion, and a migration would have lost something.
+
+| Path | Why it stays |
+|---|---|
+| A period's format is approved by the topic's latest submission | It also restores the approval after a withdrawal from an earlier session of that format |
+| A withdrawal without its own key is found among the period's sessions | It writes nothing, and also finds one whose key was lost to damage. A migration would miss the sessions of a roster version that is installed later |
+| Rows that 0.4.0 held back are submitted | That happens once per session, and needs the neighbors' endorsement, which a migration at the start lacks |
+
+The two flags stay too. Inventories spread both to members that have lost their disks, and `is_half_opened` keeps a session from being opened twice, so they are protocol state.
 
 **The deleted engine left little.** vulture, a search for parameters with one value, and the coverage of 13 simulated tests found under 200 lines: the `Fetcher`, withdrawals from the outbox, the package of phases, and a subclass.
 Splitting five files by their jobs cost more than that, in imports and constructors. Splitting the histories, and removing the `Fetcher`, each left the traces of 12 fault simulations unchanged.

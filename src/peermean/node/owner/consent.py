@@ -80,7 +80,9 @@ class ConsentStore(FirstRangeStore):
     def check_period_format(self, spec: SessionSpec, get_spec: Callable[[str], SessionSpec]) -> None:
         """A period that selects rows or a file must have an approved format, so a day is not a month."""
         key = _get_period_format_key(spec)
-        if not self._is_approved(key):  # Releases before 0.4.0 recorded only the latest session.
+        if not self._is_approved(key):
+            # The latest submission also approves its format. The key lacks that after a withdrawal from
+            # the session that had set it, and in a store of a release before 0.4.0.
             latest_id = self._store.read(_get_topic_prefix(spec) + _LATEST_SESSION_NAME)
             with contextlib.suppress(NotFoundError):
                 latest = get_spec((latest_id or b"").decode())
@@ -94,7 +96,7 @@ class ConsentStore(FirstRangeStore):
 
     def _find_withdrawal(self, spec: SessionSpec) -> str | None:
         stored = self._store.read(_get_withdrawal_key(spec))
-        if stored is None:  # Releases before 0.4.0 recorded a withdrawal only with its session.
+        if stored is None:  # The key may be lost to damage, and releases before 0.4.0 did not write it.
             return self._find_withdrawn_session(normalize_session_name(spec.topic, spec.period))
         return None if stored == _REVOKED else stored.decode()
 
