@@ -5,6 +5,7 @@ stream elements, hashed bytes and field products alone, each at the bulk rate th
 """
 
 import argparse
+import itertools
 import os
 import statistics
 import time
@@ -62,8 +63,9 @@ def measure_unit_costs():
     key, signer, length = ExchangeKey(SEED), SigningKey(SEED), 2**16
     signed, vector, challenge = signer.sign(SEED), expand_seed(SEED, length), Challenge(SEED, length)
     data = vector.tobytes()
+    peer_keys = itertools.cycle((key.public_key, ExchangeKey(data[:32]).public_key))  # A repeat is cached.
     return Operations(
-        measure_milliseconds(lambda: key.compute_shared_secret(key.public_key)),
+        measure_milliseconds(lambda: key.compute_shared_secret(next(peer_keys))),
         measure_milliseconds(lambda: signer.verify_key.verify(signed)),
         measure_milliseconds(lambda: expand_seed(SEED, length)) / length,
         measure_milliseconds(lambda: blake3(data).digest()) / len(data),

@@ -26,12 +26,17 @@ class ExchangeKey:
         self._secret = secret
         self._private_key = X25519PrivateKey.from_private_bytes(secret)
         self.public_key = self._private_key.public_key().public_bytes_raw()
+        self._last_secrets: dict[bytes, bytes] = {}
+        """The last result, by peer key. A holder of several share indexes needs it once for each."""
 
     def compute_shared_secret(self, peer_key: bytes) -> bytes:
-        try:
-            return self._private_key.exchange(X25519PublicKey.from_public_bytes(peer_key))
-        except ValueError as error:
-            raise ProtocolViolationError("an exchange key has a wrong length or a small order") from error
+        if peer_key not in self._last_secrets:
+            try:
+                secret = self._private_key.exchange(X25519PublicKey.from_public_bytes(peer_key))
+            except ValueError as error:
+                raise ProtocolViolationError("an exchange key has a wrong length or a small order") from error
+            self._last_secrets = {peer_key: secret}
+        return self._last_secrets[peer_key]
 
     def prove_shared_secret(self, peer_key: bytes, possession_proof: bytes, digest: bytes) -> bytes:
         """Disclose the secret shared with a one-time key, with a Chaum-Pedersen proof of equal logarithms.
