@@ -63,18 +63,23 @@ def check_all_are_counted(cluster, seed):
     assert len(finish_session(clients, *open_session(clients, seed)).counted) == MEMBER_COUNT
 
 
+def wait_until_linked(cluster):
+    """A neighbor is `up` only once a frame has arrived from it."""
+    for client in (node.create_client() for node in cluster.nodes):
+        wait_until(lambda client=client: set(client.get_node().neighbors.values()) == {"up"})
+
+
 def test_silent_links_are_reported_and_replaced(tmp_path):
     with run_relayed_cluster(tmp_path) as (cluster, relays):
         node = cluster.nodes[4]
-        check_all_are_counted(cluster, seed=2)  # A ready node may still be dialing two of its neighbors.
+        wait_until_linked(cluster)  # A ready node may still be dialing two of its neighbors.
         for relay in relays:
             relay.silences_new_connections = True
             relay.silence_connections()
         wait_until(lambda: set(node.neighbors) <= set(list_findings(node, "silent-link")))
         for relay in relays:
             relay.silences_new_connections = False
-        for client in (item.create_client() for item in cluster.nodes):
-            wait_until(lambda client=client: set(client.get_node().neighbors.values()) == {"up"})
+        wait_until_linked(cluster)
         check_all_are_counted(cluster, seed=1)
         wait_until(lambda: not list_findings(node, "silent-link"))
 

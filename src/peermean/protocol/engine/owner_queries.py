@@ -130,11 +130,8 @@ class OwnerQueries:
 
     def get_neighbor_health(self) -> dict[int, str]:
         """Return `up`, `late` or `down` for each neighbor."""
-        states = {peer: self._services.failure_detector.peers[peer] for peer in self._services.neighbors}
-        return {
-            peer: "down" if state.is_down else "late" if state.is_suspected else "up"
-            for peer, state in states.items()
-        }
+        states = self._services.failure_detector.peers
+        return {peer: states[peer].health for peer in self._services.neighbors}
 
     def holds_input(self, session_id: str, member: int) -> bool:
         """Return whether this member, as a holder, has registered an input of `member`."""

@@ -43,6 +43,12 @@ class PeerState:
     probed_at_seconds: float | None = None
     """When the unanswered probe was sent."""
 
+    @property
+    def health(self) -> str:
+        if self.is_down:
+            return "down"
+        return "up" if self.is_connected and not self.is_suspected else "late"
+
 
 class FailureDetector:
     def __init__(

@@ -9,7 +9,7 @@ const ADVICE = "Only a persistent absence needs action: too many nodes that stay
 
 const HEALTH_DESCRIPTIONS = {
   up: "Reachable.",
-  late: "Answered late recently; this node recomputes its messages instead of waiting.",
+  late: "Its answer is overdue, or its link is being opened.",
   down: "Unreachable. Run peermean doctor for the cause.",
 };
 
