@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import signal
 import time
 import tracemalloc
 from functools import partial
@@ -9,7 +10,7 @@ from functools import partial
 import psutil
 import pytest
 
-from peermean.errors import LimitExceededError
+from peermean.errors import LimitExceededError, UnavailableError
 from peermean.files.costs.submissions import parse_file_for_encoded_spec
 from peermean.files.options import ReadOptions
 from peermean.node.workers.uploads import run_worker
@@ -60,10 +61,22 @@ def test_worker_refuses_a_workbook_that_exhausts_its_memory():
         asyncio.run(run_worker(call, max_memory_bytes=64 * 2**20))
 
 
-def test_worker_is_killed_at_its_timeout():
+def test_worker_is_killed_at_its_limit_of_cpu_time():
     children = set(psutil.Process().children())
-    with pytest.raises(LimitExceededError, match=r"more than 0\.1 s"):
-        asyncio.run(run_worker(partial(time.sleep, 600), timeout_seconds=0.1))
+    with pytest.raises(LimitExceededError, match=r"more than 0\.1 s of CPU time"):
+        asyncio.run(run_worker(partial(sum, range(10**15)), max_cpu_seconds=0.1))
+    assert set(psutil.Process().children()) <= children
+
+
+def test_waiting_does_not_count_toward_the_limit_of_cpu_time():
+    assert asyncio.run(run_worker(partial(time.sleep, 2), max_cpu_seconds=1)) is None
+
+
+@pytest.mark.parametrize("call", [partial(time.sleep, 600), partial(signal.raise_signal, signal.SIGSTOP)])
+def test_worker_without_cpu_time_is_killed_at_its_timeout_and_allows_a_retry(call):
+    children = set(psutil.Process().children())
+    with pytest.raises(UnavailableError, match="has not finished in 2 s"):
+        asyncio.run(run_worker(call, timeout_seconds=2))
     assert set(psutil.Process().children()) <= children
 
 

@@ -127,7 +127,7 @@ def test_infeasible_constraints_of_a_cheating_organizer_end_with_withheld_prices
 
 
 def test_constraints_beyond_the_solver_limits_are_rejected_at_the_announcement(monkeypatch):
-    monkeypatch.setattr(solver_worker, "FEASIBILITY_TIMEOUT_SECONDS", 3)
+    monkeypatch.setattr(solver_worker, "FEASIBILITY_CPU_SECONDS", 3)
     generator, names = random.Random(1), [f"L{index}" for index in range(30_000)]
     constraints = [
         {"terms": dict.fromkeys(generator.sample(names, 4), 1), "max": 9000} for _ in range(25_000)

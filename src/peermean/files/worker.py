@@ -9,6 +9,7 @@ import importlib
 import os
 import pickle
 import resource
+import signal
 import sys
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
@@ -18,7 +19,7 @@ import psutil
 from peermean.errors import LimitExceededError, PeermeanError
 
 MAX_MEMORY_BYTES = 512 * 2**20
-MAX_DURATION_SECONDS = 100
+MAX_CPU_SECONDS = 100
 LIMIT_HINT = "remove the rows, columns and worksheets that are not needed, or save the file as CSV"
 _NICENESS = 10
 
@@ -29,6 +30,7 @@ class WorkerRequest(NamedTuple):
     call: Callable[[], object]
     module_names: Sequence[str]
     max_memory_bytes: int
+    max_cpu_seconds: float
 
 
 def _lower_limit(kind: int, value: int) -> None:
@@ -40,8 +42,8 @@ def _lower_limit(kind: int, value: int) -> None:
 def main() -> None:
     os.nice(_NICENESS)
     _lower_limit(resource.RLIMIT_CORE, 0)  # A core dump would contain the costs.
-    _lower_limit(resource.RLIMIT_CPU, MAX_DURATION_SECONDS)  # Ends the worker of a node that was killed.
     request: WorkerRequest = pickle.load(sys.stdin.buffer)
+    signal.setitimer(signal.ITIMER_PROF, request.max_cpu_seconds)  # SIGPROF also ends a native call.
     for name in request.module_names:
         importlib.import_module(name)
     # Built in advance, because the handler of a MemoryError cannot allocate.

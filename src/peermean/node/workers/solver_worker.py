@@ -6,15 +6,16 @@ from collections.abc import Callable
 from functools import partial
 
 from peermean.errors import InvalidInputError, LimitExceededError, PeermeanError, UnavailableError
-from peermean.files.worker import MAX_DURATION_SECONDS, MAX_MEMORY_BYTES
+from peermean.files.worker import MAX_CPU_SECONDS, MAX_MEMORY_BYTES
 from peermean.node.workers.uploads import WorkerInterruptedError, run_worker
 from peermean.statistics.pricing.constraints import PriceConstraints
 from peermean.statistics.spec import SessionSpec
 
-FEASIBILITY_TIMEOUT_SECONDS = 0.3 * MAX_DURATION_SECONDS
+FEASIBILITY_CPU_SECONDS = 0.3 * MAX_CPU_SECONDS
 """The prices take somewhat longer than this check, and another member's machine may be slower."""
 RETRY_DELAYS_SECONDS = (0.5, 2, 8, 30, 60)
 """After an interrupted solve. They end, because the kernel may kill every solver for lack of memory."""
+_INTERRUPTION_MESSAGE = "the price solver's process did not start, was killed, or got too little CPU time"
 _MODULE_NAMES = ("peermean.statistics.pricing.solver",)
 
 logger = logging.getLogger(__name__)
@@ -45,14 +46,14 @@ class SolverWorker:
                 has_solution = await run_worker(
                     partial(_check_constraints, constraints),
                     _MODULE_NAMES,
-                    timeout_seconds=FEASIBILITY_TIMEOUT_SECONDS,
+                    max_cpu_seconds=FEASIBILITY_CPU_SECONDS,
                 )
         except WorkerInterruptedError as error:
-            raise UnavailableError("the solver's process did not start or was killed; retry") from error
+            raise UnavailableError(f"{_INTERRUPTION_MESSAGE}; retry") from error
         except PeermeanError as error:
             raise LimitExceededError(
                 f"the solver found no prices for {constraints.row_count} constraints and couplings on "
-                f"{len(constraints.lanes)} lanes within {FEASIBILITY_TIMEOUT_SECONDS:g} s and "
+                f"{len(constraints.lanes)} lanes within {FEASIBILITY_CPU_SECONDS:g} s of CPU time and "
                 f"{MAX_MEMORY_BYTES // 2**20} MiB; link fewer lanes, or split the catalog"
             ) from error
         if not has_solution:
@@ -69,7 +70,7 @@ class SolverWorker:
                 async with self._lock:
                     solution = await run_worker(solve, _MODULE_NAMES)
             except WorkerInterruptedError:
-                logger.warning("the price solver's process did not start or was killed")
+                logger.warning(_INTERRUPTION_MESSAGE)
                 continue
             except PeermeanError:
                 logger.warning("the price solver failed, or exceeded its time or memory limit")

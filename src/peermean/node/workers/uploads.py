@@ -27,13 +27,15 @@ from peermean.files.costs.submissions import (
 )
 from peermean.files.options import ReadOptions
 from peermean.files.readers.workbooks import is_workbook
-from peermean.files.worker import LIMIT_HINT, MAX_DURATION_SECONDS, MAX_MEMORY_BYTES, WorkerRequest
+from peermean.files.worker import LIMIT_HINT, MAX_CPU_SECONDS, MAX_MEMORY_BYTES, WorkerRequest
 from peermean.statistics.spec import FloatArray, SessionSpec, encode_spec
 from peermean.storage.store import Store
 
 MAX_INLINE_BYTES = 100_000
 MAX_THREAD_BYTES = 256 * 1024
 MAX_PLAIN_THREAD_BYTES = 2 * 2**20
+WORKER_TIMEOUT_SECONDS = 140
+"""In wall time. It is below the client's default timeout, so that the client gets the error."""
 _TIMEOUT_STEP_COUNT = 20
 """A pause of the node, however long, takes one such step of a worker's time."""
 
@@ -41,7 +43,7 @@ T = TypeVar("T")
 
 
 class WorkerInterruptedError(UnavailableError):
-    """A worker did not start, or was killed from outside. Its call may succeed in another."""
+    """A worker did not start, was killed, or got too little CPU time. Its call may succeed in another."""
 
 
 class UploadParser(SavedOptionStore):
@@ -83,10 +85,11 @@ async def run_worker(
     call: Callable[[], T],
     module_names: Sequence[str] = (),
     max_memory_bytes: int = MAX_MEMORY_BYTES,
-    timeout_seconds: float = MAX_DURATION_SECONDS,
+    max_cpu_seconds: float = MAX_CPU_SECONDS,
+    timeout_seconds: float = WORKER_TIMEOUT_SECONDS,
 ) -> T:
     """Run the picklable `call` in a new process, and return its result or raise its PeermeanError."""
-    request = pickle.dumps(WorkerRequest(call, module_names, max_memory_bytes))
+    request = pickle.dumps(WorkerRequest(call, module_names, max_memory_bytes, max_cpu_seconds))
     try:
         process = await asyncio.create_subprocess_exec(
             *(sys.executable, "-P", "-m", "peermean.files.worker"),
@@ -104,13 +107,20 @@ async def run_worker(
             if task.done():
                 break
         else:
-            raise LimitExceededError(f"reading the file takes more than {timeout_seconds:g} s; {LIMIT_HINT}")
+            raise WorkerInterruptedError(
+                f"the process that reads the file has not finished in {timeout_seconds:g} s, "
+                "because the node's host is overloaded; retry"
+            )
         output, _ = task.result()
     finally:
         task.cancel()
         with contextlib.suppress(ProcessLookupError):
             process.kill()
         await process.wait()
+    if process.returncode == -signal.SIGPROF:
+        raise LimitExceededError(
+            f"reading the file takes more than {max_cpu_seconds:g} s of CPU time; {LIMIT_HINT}"
+        )
     if process.returncode != 0:
         is_killed = process.returncode in (-signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT, -signal.SIGHUP)
         error_class = WorkerInterruptedError if is_killed else UnavailableError
