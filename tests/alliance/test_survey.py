@@ -104,6 +104,8 @@ def test_report_advises_suspension_only_for_a_node_that_stays_off(tmp_path):
             for seed in range(2, 6):
                 finish_session(clients, *open_session(clients, seed))
         wait_until(lambda: paused.create_client().get_health().status == "ready")
+        members = clients[1].get_report().members
+        assert [member.name for member in members if member.is_persistently_absent] == [gone.name]
         output = run_command("node", "report", "--config", observer.config_file)
         assert [line.split()[0] for line in output.splitlines() if "suspension" in line] == [gone.name]
 

@@ -1,9 +1,24 @@
 """Which members the participation report names, and what it advises."""
 
+import asyncio
+from collections import namedtuple
 from types import SimpleNamespace
 
+import msgspec
+
 from peermean.alliance.advice import MIN_DELAY_COUNT, advise_on_member
-from peermean.node.http.participation import Participation, sample_latest_days, summarize_participation
+from peermean.node.http.participation import (
+    PERSISTENT_ABSENCE_DAY_COUNT,
+    Participation,
+    build_participation_report,
+    sample_latest_days,
+    summarize_participation,
+)
+from peermean.protocol.sessions.outcome import compute_result, verify_outcome
+from peermean.testing.checked_network import CheckedNetwork
+from tests.protocol.engine.support import MEMBER, MEMBER_COUNT, MEMBERS, OTHERS, drop_frames
+
+Row = namedtuple("Row", ["id", "status", "finished_at"])
 
 ABSENT = "absent, or omitted by coordinator a"
 INVALID = "invalid contribution, reported by a, b, c"
@@ -43,3 +58,41 @@ def test_advice_needs_proof_a_node_that_stays_off_or_repeated_delays():
 
     assert list_advised_names({"gone": "unreachable"}) == ["liar", "gone", "staller"]
     assert list_advised_names({"gone": "ready"}) == ["liar", "staller"]
+
+
+def create_session_service(network, session_ids):
+    """Return the methods of member 0 that the report reads. Each session has finished on another day."""
+    roster, owner = network.roster, network.get_engine(0).owner
+    rows = [Row(bytes.fromhex(key), "done", 86_400 * day) for day, key in enumerate(session_ids)]
+
+    async def render_result(session_id):
+        outcome = verify_outcome(roster, owner.get_outcome(session_id))
+        return msgspec.json.encode(compute_result(roster, outcome.encoded))
+
+    return SimpleNamespace(
+        find_finished_rows=lambda limit: rows,
+        render_result=render_result,
+        get_session=owner.get_status,
+        get_outcome=owner.get_outcome,
+        get_roster=lambda _: roster,
+    )
+
+
+def test_member_without_inputs_or_certified_votes_is_persistently_absent_only_if_it_is_not_ready():
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    drop_frames(network, "Vote", MEMBER)  # As if each vote arrived after the quorum.
+    session_ids = [network.open_session(OTHERS) for _ in range(PERSISTENT_ABSENCE_DAY_COUNT)]
+    for session_id in session_ids:
+        network.close_session(session_id)
+        network.simulation.wait_until_final(session_id, MEMBERS)
+    service, name = create_session_service(network, session_ids), network.roster.members[MEMBER].name
+
+    def list_persistent_names(is_ready):
+        async def is_member_ready(_):
+            return is_ready
+
+        report = asyncio.run(build_participation_report(service, len(session_ids), {}, is_member_ready))
+        return [member.name for member in report.members if member.is_persistently_absent]
+
+    assert list_persistent_names(is_ready=False) == [name]
+    assert list_persistent_names(is_ready=True) == []

@@ -21,7 +21,7 @@ class Advice(NamedTuple):
 def advise_on_members(
     config_file: Path, records: Sequence[MemberRecord], timeout_seconds: float
 ) -> list[Advice]:
-    """Probe the persistently absent members, because a node that runs but submits nothing harms nobody."""
+    """Probe the persistently absent members, so that the advice names their state."""
     states: dict[str, MemberState] = {}
     if names := {record.name for record in records if record.is_persistently_absent}:
         directory = MemberDirectory(config_file)

@@ -56,7 +56,7 @@ from peermean.node.http.requests import (
     decompress_body,
     estimate_arrival_time,
 )
-from peermean.node.monitoring.linked_members import list_linked_members
+from peermean.node.monitoring.linked_members import is_member_ready, list_linked_members
 from peermean.node.node import SOFTWARE_VERSION, Node
 from peermean.node.owner.inputs import InputRequest
 from peermean.node.owner.invitations import InvitationService
@@ -140,7 +140,9 @@ class _Handlers:
     async def get_report(self, request: web.Request) -> web.Response:
         session_count = _parse_query(request, ReportQuery).sessions
         delays = self._node.delays.count_delays()
-        return _encode_response(await build_participation_report(self._sessions, session_count, delays))
+        is_ready = partial(is_member_ready, self._node.engines, self._node.clock)
+        report = await build_participation_report(self._sessions, session_count, delays, is_ready)
+        return _encode_response(report)
 
     async def get_exposure(self, request: web.Request) -> web.Response:
         return _encode_response(self._sessions.build_exposure_report())

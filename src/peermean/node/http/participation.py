@@ -2,14 +2,17 @@
 
 A member is absent from a result that has neither its input nor its signature. That alone harms nobody: no
 step waits for it, and a certificate needs only a quorum. A node that stays off shrinks every quorum's margin,
-so an absence is persistent only if it spans the latest closes of several days. The results of releases up to
-0.4.0 name their absent members themselves. Light members are in neither list.
+so an absence is persistent only if it spans the latest closes of several days, and the member is not ready
+now. The results of releases up to 0.4.0 name their absent members themselves. Light members are in neither
+list.
 """
 
+import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from peermean.api.documents import MemberRecord, ParticipationReport, SessionInfo
 from peermean.node.owner.sessions import SessionService
@@ -40,7 +43,10 @@ class Participation(msgspec.Struct, frozen=True):
 
 
 async def build_participation_report(
-    sessions: SessionService, session_count: int, delays: Mapping[str, Mapping[str, int]]
+    sessions: SessionService,
+    session_count: int,
+    delays: Mapping[str, Mapping[str, int]],
+    is_member_ready: Callable[[str], Awaitable[bool]],
 ) -> ParticipationReport:
     """Cover the `session_count` sessions that finished last. Persistence may need earlier ones."""
     rows = sessions.find_finished_rows(limit=max(session_count, MAX_SCANNED_SESSION_COUNT))
@@ -50,12 +56,19 @@ async def build_participation_report(
         for row in {*covered_rows, *sampled_rows}
         if row.status == "done"
     }
-    return summarize_participation(
+    report = summarize_participation(
         [sessions.get_session(row.id.hex()) for row in covered_rows],
         [results[row.id] for row in covered_rows if row.id in results],
         [results[row.id] for row in sampled_rows],
         delays,
     )
+
+    async def confirm_absence(record: MemberRecord) -> MemberRecord:
+        is_absent = record.is_persistently_absent and not await is_member_ready(record.name)
+        return replace(record, is_persistently_absent=is_absent)
+
+    records = await asyncio.gather(*map(confirm_absence, report.members))
+    return replace(report, members=sorted(records, key=_get_sort_key))
 
 
 def sample_latest_days(rows: Sequence[SessionRow]) -> list[SessionRow]:

@@ -1,4 +1,7 @@
-"""The members that `peermean alliance status` cannot probe: outbound-only ones, and possibly this one."""
+"""What members tell this node about themselves over its links.
+
+`peermean alliance status` needs that for outbound-only members, and possibly for this one.
+"""
 
 import asyncio
 import time
@@ -33,3 +36,10 @@ async def list_linked_members(engines: "EngineGroup", clock: "ClockMonitor") -> 
     names = [member.name for member in members if member.address is None]
     others = [] if engines.own_name in names else await asyncio.gather(*map(ask_member, names))
     return [describe_response(engines.own_name, own_status, 0.0), *others]
+
+
+async def is_member_ready(engines: "EngineGroup", clock: "ClockMonitor", name: str) -> bool:
+    """Return whether member `name` says that it is ready, and has the same newest roster as this node."""
+    own_status = decode_probe_response(engines.transport.encode_probe_response())
+    response = own_status if name == engines.own_name else await clock.request_status(name)
+    return response is not None and response.is_ready and response.roster == own_status.roster
