@@ -61,7 +61,15 @@ The history now also has each lane's optimum without constraints, which every me
 | The median ratio of each free optimum to its expected value, in protected sessions with the same objective | Chosen. It needs 10 lanes and half of those with a recent price, so that an organizer cannot select them. The next session corrects its error |
 
 A move under 10% is ignored, so a calm market's substitute is a price that a result shows. A price under the same binding constraints does not follow the market, because the limit does not.
-This adds 29 bytes per lane to a price topic's history. The fault checker expects the last published price, or one that has moved as some other lane has. After a change of the constraints it takes the listed one, since no result has the free optima.
+This adds 29 bytes per lane to a price topic's history.
+
+## The fault checker
+
+For a while the checker accepted any listed substitute after a change of the constraints, and any move that some other lane had made, since no result has the free optima.
+An unapplied constraint lists no substitute, so there it assumed the last published price, and reported one correct result as wrong.
+
+It now replays the rule over the topic's results, with the free optima from each outcome's opened sums, and expects one value per lane. Only concurrent sessions leave a choice.
+It checks exact sessions. It knows a lane by its name alone, so if about half of the ranges change during a move of the market, it can count that move where a node does not.
 
 ## Limits
 

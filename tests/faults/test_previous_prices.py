@@ -2,14 +2,21 @@
 
 import json
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from peermean.statistics.spec import decode_spec
+from peermean.protocol.sessions.contributions import OpenedSession
+from peermean.statistics.catalog import LaneSpec
+from peermean.statistics.protected.substitutes import SubstituteRule
+from peermean.statistics.spec import Constraint, Objective, decode_spec
+from peermean.statistics.submission import Submission
 from peermean.testing.history import History
 from peermean.testing.lane_checks import PublishedLanes
 from peermean.testing.previous_prices import find_previous_prices
+from peermean.testing.reference import extract_rows
+from peermean.testing.simulator import Simulation
 from tests.faults.test_history import ROSTER
 
 SPEC = decode_spec(
@@ -86,23 +93,16 @@ def test_only_the_last_prices_of_merged_histories_are_accepted(history_id, subst
     )
 
 
-@pytest.mark.parametrize(
-    ("first_spec", "later_mode", "substitute", "expected_price"),
-    [
-        (SPEC, "protected", 2000, 2000),
-        (SPEC, "protected", 2500, 1000),
-        (SPEC, "protected", 1500, 1000),
-        (SPEC, "exact", 2000, 1000),
-        (replace(SPEC, objective=replace(SPEC.objective, constraints=())), "exact", 1500, 1500),
-    ],
-)
-def test_substitute_may_follow_the_market_or_undo_other_constraints(
-    first_spec, later_mode, substitute, expected_price
-):
+@pytest.mark.parametrize("later_mode", ["protected", "exact"])
+@pytest.mark.parametrize("substitute", [1500, 1900, 2000, 2100, 2500])
+def test_substitute_follows_only_the_median_move_of_a_protected_session(later_mode, substitute):
+    names = ["B", *(f"lane {index}" for index in range(11))]
+    spec = replace(SPEC, lanes=[LaneSpec(name, 100, 5000) for name in names], mode=later_mode)
+    spec = replace(spec, objective=Objective("quadratic"))
     history = History(ROSTER, {})
-    for session_id, earlier_id, spec, prices in [
-        ("first", None, first_spec, {"A": 1000, "B": 1000, "C": 1000}),
-        ("later", "first", replace(SPEC, mode=later_mode), {"A": 1900, "C": 2100}),
+    for session_id, earlier_id, prices in [
+        ("first", None, dict.fromkeys(names, 1000)),
+        ("later", "first", dict(zip(names[1:], range(1900, 2101, 20), strict=True))),
     ]:
         lanes = [{"lane": name, "price": price} for name, price in prices.items()]
         earlier = {"id": session_id, "topic": "prices", "history_session": earlier_id, "lanes": lanes}
@@ -111,4 +111,84 @@ def test_substitute_may_follow_the_market_or_undo_other_constraints(
     history.record_session("last", SPEC)
     protections = {"substitute_prices": {"B": substitute}}
     result = {"id": "last", "topic": "prices", "history_session": "later", "protections": protections}
+    expected_price = 2000 if later_mode == "protected" else 1000
     assert find_previous_prices(history, SPEC, result)[1] == expected_price * SPEC.scale
+
+
+class SimulatedTopic:
+    """Runs sessions of 12 members, and records their results and outcomes."""
+
+    def __init__(self, seed):
+        self.simulation = Simulation(12, seed=seed)
+        self.history = History(self.simulation.roster, {})
+
+    def run_session(self, spec, costs, is_served):
+        """Return the result, the checker's substitutes, and the failed checks if `spec` is exact."""
+        simulation, spec = self.simulation, replace(spec, period=str(len(self.history.sessions)))
+        session_id = simulation.announce(spec)
+        offsets = len(self.history.sessions) + np.arange(12)
+        submissions = [
+            Submission(is_served, (spec.scale * (costs + item)).astype(np.int64)) for item in offsets
+        ]
+        for member, submission in enumerate(submissions):
+            simulation.submit(member, session_id, submission, allow_repeat=spec.mode == "exact")
+        simulation.run_for(1)
+        simulation.close(session_id)
+        simulation.wait_until_final(session_id, range(12))
+        body = msgspec.json.encode(simulation.get_result(0, session_id))
+        self.history.record_session(session_id, spec)
+        self.history.record_result(0, session_id, body)
+        self.history.record_outcome(session_id, simulation.nodes[0].engine.owner.get_outcome(session_id))
+        result = json.loads(body)
+        substitutes = find_previous_prices(self.history, spec, result)
+        published = PublishedLanes(simulation.roster, spec, result["lanes"], substitutes)
+        failures = published.check_exactness(np.vstack(list(map(extract_rows, submissions))))
+        return result, substitutes, [check for check, _ in failures] if spec.mode == "exact" else []
+
+
+def run_changed_budget(budget):
+    """The first budget of 3,000 halves both prices. Lane B is then withheld, and its optimum is 3,005.5."""
+    topic, costs = SimulatedTopic(seed=1), np.array([3000, 3000])
+    topic.run_session(SPEC, costs, np.array([True, True]))
+    objective = Objective("quadratic", constraints=(Constraint({"A": 1, "B": 1}, max=budget),))
+    return topic.run_session(replace(SPEC, objective=objective), costs, np.array([True, False]))
+
+
+def test_constraint_that_the_free_optimum_makes_infeasible_may_be_unapplied():
+    result, substitutes, failed_checks = run_changed_budget(2900)
+    assert result["protections"]["unapplied_constraints"] == ["constraints[0]"]
+    assert substitutes[1] == pytest.approx(3005.5 * SPEC.scale)
+    assert failed_checks == []
+
+
+@pytest.mark.parametrize(("factor", "budget"), [(1, 5000), (1.01, 5000), (1.6, 4500)])
+def test_wrong_substitute_after_a_change_of_constraints_is_reported(monkeypatch, factor, budget):
+    """The last one makes the budget infeasible, so the result lists no substitute."""
+    compute_substitutes = SubstituteRule.compute_substitutes
+    monkeypatch.setattr(
+        SubstituteRule, "compute_substitutes", lambda *items: factor * compute_substitutes(*items)
+    )
+    assert run_changed_budget(budget)[2] == ([] if factor == 1 else ["exactness"])
+
+
+def test_replay_gives_the_substitutes_of_a_random_topic():
+    """The market, the budget, the mode and the ranges of two lanes change between the sessions."""
+    topic, generator = SimulatedTopic(seed=2), np.random.default_rng(2)
+    costs, compared_count = generator.uniform(1500, 2500, 20), 0
+    for _ in range(10):
+        costs = costs * generator.choice([0.8, 1, 1.25])
+        maximums = np.append(generator.choice([1500, 20_000], 2, p=[0.2, 0.8]), [20_000] * 18)
+        lanes = [LaneSpec(f"L{index}", 100, maximum) for index, maximum in enumerate(maximums.tolist())]
+        budget = Constraint({item.lane: 1 for item in lanes[:6]}, max=int(generator.choice([8000, 14_000])))
+        spec = replace(SPEC, lanes=lanes, objective=Objective("quadratic", constraints=(budget,)))
+        spec = replace(spec, mode=str(generator.choice(["exact", "protected"], p=[0.25, 0.75])))
+        is_served = np.append(generator.random(6) < 0.55, [True] * 14)
+        result, substitutes, failed_checks = topic.run_session(
+            spec, np.minimum(costs, maximums - 30), is_served
+        )
+        opened = OpenedSession(topic.simulation.roster, topic.history.sessions[result["id"]].outcome)
+        expected = opened.layout.previous_prices[~is_served]
+        assert substitutes[~is_served] == pytest.approx(expected, nan_ok=True)
+        assert failed_checks == []
+        compared_count += np.isfinite(expected).sum()
+    assert compared_count >= 10

@@ -144,6 +144,9 @@ class Layout(ABC):
         multipliers = decode_solution(self._constraints, prices).farkas_multipliers if prices else None
         return self._read_cost(total, opened_groups).get_problem(multipliers).constraints
 
+    def read_prices(self, total: FieldVector, opened_groups: BooleanArray, prices: bytes) -> PublishedPrices:
+        return self._describe_prices(self._read_cost(total, opened_groups), prices)
+
     def read_binding_constraints(
         self, total: FieldVector, opened_groups: BooleanArray, prices: bytes
     ) -> list[str]:
@@ -287,9 +290,6 @@ class ExactLayout(Layout):
         )
         reasons = np.where(totals.is_published, self._list_solver_failures(prices), reasons)
         return LaneColumns(counts, totals.is_published, columns, reasons.tolist())
-
-    def read_prices(self, total: FieldVector, opened_groups: BooleanArray, prices: bytes) -> PublishedPrices:
-        return self._describe_prices(self._read_cost(total, opened_groups), prices)
 
     def read_weighted_centers(self, total: FieldVector, opened_groups: BooleanArray) -> FloatArray:
         """Return each lane's weighted mean, or else the minimizer of its summed cost, or NaN."""

@@ -1,91 +1,199 @@
-"""Derives the prices at which withheld lanes must enter constraints from the topic's recorded results."""
+"""Derives the prices at which withheld lanes must enter constraints, by replaying the topic's results.
 
+It restates the rule of `statistics.protected.substitutes` without that code, and reads no stored history.
+No result shows the optima without constraints, so those come from the opened sums in each outcome.
+"""
+
+import math
+import statistics
+from dataclasses import dataclass, replace
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
 
-from peermean.statistics.pricing.constraints import PriceConstraints
-from peermean.statistics.spec import FloatArray, SessionSpec
+from peermean.membership.roster import Roster
+from peermean.protocol.sessions.contributions import OpenedSession
+from peermean.statistics.spec import FloatArray, Objective, SessionSpec
 from peermean.testing.history import History
 
 Result = dict[str, Any]
-MIN_MARKET_MOVE = 0.1
+MIN_CONSTRAINT_EFFECT, RANGE_END_DISTANCE, MIN_MARKET_MOVE = 0.02, 0.05, 0.1
+MIN_COMPARED_COUNT, MIN_COMPARED_SHARE, RECENT_AGE = 10, 0.5, 12
+FACTOR_TOLERANCE = 1e-5
+"""A history stores the market's factor in single precision."""
+
+
+@dataclass(frozen=True)
+class LastPrice:
+    """The `price` that `session_id` published `age` sessions ago, and the lane's last known `free_price`."""
+
+    session_id: str
+    price: float
+    free_price: float
+    objective: object
+    is_at_range_end: bool
+    market_factor: float = 1.0
+    age: int = 0
+
+
+LastPrices = dict[str, list[LastPrice]]
+"""By lane name. Concurrent sessions give a lane several, of which the first has precedence."""
 
 
 def find_previous_prices(history: History, spec: SessionSpec, result: Result) -> FloatArray:
-    """Return each lane's substitute in fixed-point units, or NaN if no ancestor of `result` has its price.
+    """Return the substitute of each constrained lane without a price in fixed-point units, or else NaN.
 
-    It is the last published price. Where the record allows several values, it is the nearest to the one that
-    `result` lists: concurrent sessions have no order, and no result has its optima without constraints.
-
-    | Since the price was published                     | The substitute can also be                    |
-    |---------------------------------------------------|-----------------------------------------------|
-    | The constraints or the linked ranges have changed | Any price, because the earlier ones moved it  |
-    | Later protected sessions have other prices        | Scaled by 10% or more, as some other lane was |
+    Concurrent sessions have no order, so of their prices the one counts that the session has used.
     """
-    prices, constraints = np.full(spec.lane_count, np.nan), PriceConstraints(spec)
-    results = {
-        item["id"]: item
-        for session in history.sessions.values()
-        for item in session.list_results()
-        if item["topic"] == result["topic"]
-    } | {result["id"]: result}
-    parent_ids = {
-        session_id: results.keys()
-        & {item.get("history_session"), *history.sessions[session_id].concurrent_ids}
-        for session_id, item in results.items()
-    }
-    ancestors = sorted(_find_ancestor_ids(parent_ids, result["id"]))
-    published = {session_id: _read_prices(results[session_id]) for session_id in ancestors}
-    earlier_ids = {session_id: _find_ancestor_ids(parent_ids, session_id) for session_id in ancestors}
-    substitutes = result.get("protections", {}).get("substitute_prices", {})
-    for index in constraints.lanes.tolist():
-        name = spec.lane_names[index]
-        session_ids = [session_id for session_id in ancestors if name in published[session_id]]
-        outdated_ids = {item for session_id in session_ids for item in earlier_ids[session_id]}
-        listed_price, candidates = substitutes.get(name), []
-        for session_id in (item for item in session_ids if item not in outdated_ids):
-            candidates.append(published[session_id][name])
-            later_prices = [
-                published[item]
-                for item in ancestors
-                if session_id in earlier_ids[item] and history.sessions[item].spec.mode == "protected"
-            ]
-            if listed_price is not None and (
-                _describe_conditions(history.sessions[session_id].spec) != _describe_conditions(spec)
-                or _follows_market(listed_price, candidates[-1], published[session_id], later_prices)
-            ):
-                candidates.append(listed_price)
-        if candidates:
-            scaled = np.array(candidates) * spec.scale
-            limited = np.clip(scaled, constraints.min_prices[index], constraints.max_prices[index])
-            prices[index] = scaled[np.abs(limited - (listed_price or 0) * spec.scale).argmin()]
+    prices = np.full(spec.lane_count, np.nan)
+    published_names = {lane["lane"] for lane in result.get("lanes", ()) if lane.get("price") is not None}
+    if not (names := _list_constrained_lanes(spec) - published_names):
+        return prices
+    last_prices, used_prices = _TopicReplay(history, result).merge_parents(result["id"]), {}
+    if outcome := (session := history.sessions[result["id"]]).outcome:
+        used_prices = _read_used_substitutes(session.roster or history.roster, outcome)
+    used_prices = result.get("protections", {}).get("substitute_prices", {}) | used_prices
+    for name in names & last_prices.keys():
+        candidates = [_compute_substitute(history, spec, name, item) for item in last_prices[name]]
+        used_price = used_prices.get(name, math.nan)
+        is_allowed = np.isclose(candidates, used_price, FACTOR_TOLERANCE, 0, equal_nan=True).any()
+        prices[spec.lane_indexes[name]] = (used_price if is_allowed else candidates[0]) * spec.scale
     return prices
 
 
-def _describe_conditions(spec: SessionSpec) -> object:
-    lanes, objective = PriceConstraints(spec).lanes.tolist(), spec.objective
-    ranges = {spec.lane_names[lane]: tuple(spec.bounds[:, lane] / spec.scale) for lane in lanes}
-    return objective and (objective.constraints, objective.couplings, ranges)
+class _TopicReplay:
+    """Replays the ancestors of `result`, through `history_session` and `concurrent_ids`."""
+
+    def __init__(self, history: History, result: Result) -> None:
+        self._history = history
+        self._results = {
+            session_id: item
+            for session_id, session in history.sessions.items()
+            if session.spec.topic == result["topic"]
+            for item in session.list_results()[:1]
+            if item["topic"] == result["topic"]
+        } | {result["id"]: result}
+        self._last_prices: dict[str, LastPrices] = {}
+        self._ancestor_ids = {session_id: self._find_ancestor_ids(session_id) for session_id in self._results}
+        for session_id in sorted(
+            self._ancestor_ids[result["id"]], key=lambda item: len(self._ancestor_ids[item])
+        ):
+            self._last_prices[session_id] = self._apply_result(session_id, self.merge_parents(session_id))
+
+    def merge_parents(self, session_id: str) -> LastPrices:
+        """Return the last prices before `session_id`, without those that a descendant has replaced."""
+        merged: LastPrices = {}
+        for parent_id in self._list_parent_ids(session_id):
+            added_age = max(self._count_generations(session_id) - self._count_generations(parent_id), 1)
+            for name, items in self._last_prices.get(parent_id, {}).items():
+                merged.setdefault(name, []).extend(replace(item, age=item.age + added_age) for item in items)
+        for name, items in merged.items():
+            outdated_ids = set[str]().union(*(self._ancestor_ids[item.session_id] for item in items))
+            current = dict.fromkeys(item for item in items if item.session_id not in outdated_ids)
+            merged[name] = sorted(current, key=lambda item: item.age)
+        return {name: items for name, items in merged.items() if items}
+
+    def _apply_result(self, session_id: str, last_prices: LastPrices) -> LastPrices:
+        session = self._history.sessions[session_id]
+        spec, lanes = session.spec, self._results[session_id]["lanes"]
+        prices = free_prices = {
+            lane["lane"]: lane["price"] for lane in lanes if lane.get("price") is not None
+        }
+        if prices and session.outcome and _list_constrained_lanes(spec):
+            free_prices = _read_free_prices(session.roster or self._history.roster, session.outcome)
+        objective, ratios, updates = _describe_objective(spec), [], {}
+        for name, price in prices.items():
+            minimum, maximum = ends = spec.bounds[:, spec.lane_indexes[name]] / spec.scale
+            free_price = min(max(free_prices[name], minimum), maximum)
+            is_at_minimum, is_at_maximum = np.abs(free_price - ends) <= RANGE_END_DISTANCE * np.abs(ends)
+            updates[name] = LastPrice(
+                session_id, price, free_price, objective, is_at_minimum or is_at_maximum
+            )
+            for last in last_prices.get(name, [])[:1]:
+                expected = last.free_price * last.market_factor
+                is_at_end = last.is_at_range_end or updates[name].is_at_range_end
+                if last.objective == objective and not is_at_end and min(expected, free_price) > 0:
+                    ratios.append(free_price / expected)
+                if (is_at_minimum and expected < minimum) or (is_at_maximum and expected > maximum):
+                    # The range has cut the optimum, so the earlier one stays and follows the market.
+                    last_prices[name] = [replace(last, session_id=session_id, price=price, age=0)]
+                    del updates[name]
+        recent_count = sum(items[0].age <= RECENT_AGE for items in last_prices.values())
+        min_count = max(MIN_COMPARED_COUNT, MIN_COMPARED_SHARE * recent_count)
+        move = statistics.median(ratios) if spec.mode == "protected" and len(ratios) >= min_count else 1.0
+        return {
+            name: [replace(item, market_factor=item.market_factor * move) for item in items]
+            for name, items in last_prices.items()
+        } | {name: [item] for name, item in updates.items()}
+
+    def _list_parent_ids(self, session_id: str) -> list[str]:
+        concurrent_ids = self._history.sessions[session_id].concurrent_ids
+        parent_ids = self._results[session_id].get("history_session"), *concurrent_ids
+        return [item for item in parent_ids if item is not None and item in self._results]
+
+    def _find_ancestor_ids(self, session_id: str) -> set[str]:
+        ancestor_ids: set[str] = set()
+        pending_ids = {session_id}
+        while (
+            pending_ids := {item for child in pending_ids for item in self._list_parent_ids(child)}
+            - ancestor_ids
+        ):
+            ancestor_ids |= pending_ids
+        return ancestor_ids
+
+    def _count_generations(self, session_id: str) -> int:
+        """Return the number of `history_session` links that lead to `session_id`."""
+        visited_ids = set()
+        while session_id in self._results and session_id not in visited_ids:
+            visited_ids.add(session_id)
+            session_id = self._results[session_id].get("history_session") or ""
+        return len(visited_ids) - 1
 
 
-def _follows_market(
-    substitute: float, price: float, prices: dict[str, float], later_prices: list[dict[str, float]]
-) -> bool:
-    """`price` is one of `prices`, which `later_prices` have followed."""
-    ratios = [item[name] / prices[name] for item in later_prices for name in item if prices.get(name)]
-    if not (price and ratios):
-        return False
-    return abs(substitute / price - 1) >= MIN_MARKET_MOVE and min(ratios) <= substitute / price <= max(ratios)
+def _compute_substitute(history: History, spec: SessionSpec, name: str, last: LastPrice) -> float:
+    """Return NaN if the lane's `default_price` takes precedence."""
+    is_same = _describe_constraints(history.sessions[last.session_id].spec) == _describe_constraints(spec)
+    if (
+        last.is_at_range_end
+        and not is_same
+        and not np.isnan(spec.catalog.default_prices[spec.lane_indexes[name]])
+    ):
+        return math.nan
+    factor = last.market_factor if abs(last.market_factor - 1) >= MIN_MARKET_MOVE else 1.0
+    if abs(last.price - last.free_price) <= MIN_CONSTRAINT_EFFECT * abs(last.free_price):
+        return last.price * factor
+    return last.price if is_same else last.free_price * factor
 
 
-def _find_ancestor_ids(parent_ids: dict[str, set[str]], session_id: str) -> set[str]:
-    ancestor_ids: set[str] = set()
-    pending_ids = {session_id}
-    while pending_ids := {item for child in pending_ids for item in parent_ids[child]} - ancestor_ids:
-        ancestor_ids |= pending_ids
-    return ancestor_ids
+def _list_constrained_lanes(spec: SessionSpec) -> set[str]:
+    objective = spec.objective or Objective("quadratic")
+    names = {name for item in objective.constraints for name in item.terms}
+    return names | {name for item in objective.couplings for name in (item.lane, *item.terms)}
 
 
-def _read_prices(result: Result) -> dict[str, float]:
-    return {lane["lane"]: lane["price"] for lane in result["lanes"] if lane.get("price") is not None}
+def _describe_constraints(spec: SessionSpec) -> object:
+    objective, bounds = spec.objective or Objective("quadratic"), spec.bounds / spec.scale
+    ranges = {name: tuple(bounds[:, spec.lane_indexes[name]]) for name in _list_constrained_lanes(spec)}
+    return objective.constraints, objective.couplings, ranges
+
+
+def _describe_objective(spec: SessionSpec) -> object:
+    objective = spec.objective or Objective("quadratic")
+    return spec.mode, objective.type, objective.below_cost_penalty, spec.needs_volumes
+
+
+@lru_cache(maxsize=64)
+def _read_free_prices(roster: Roster, outcome: bytes) -> dict[str, float]:
+    opened = OpenedSession(roster, outcome)
+    totals, spec = opened.part.totals, opened.spec
+    prices = opened.layout.read_prices(totals.total, totals.opened_groups, b"").free_prices
+    return dict(zip(spec.lane_names, (prices / spec.scale).tolist(), strict=True))
+
+
+def _read_used_substitutes(roster: Roster, outcome: bytes) -> dict[str, float]:
+    """A result lists only the substitutes of its applied constraints, and its outcome has all."""
+    opened = OpenedSession(roster, outcome)
+    if (prices := opened.layout.previous_prices) is None:
+        return {}
+    return dict(zip(opened.spec.lane_names, (prices / opened.spec.scale).tolist(), strict=True))
