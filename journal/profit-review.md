@@ -20,6 +20,26 @@ Each repair below has a test, except the dry run's headings. Those of all but th
 The first measurement has 16 members on half of 1,000 lanes, and three seeds. Two simpler repairs were rejected unbuilt. Refusing constraints removes a feature.
 Answering 0 on a lane at its constraint keeps it there, and a minimum often binds only at the start, which has a quarter of the linked costs.
 
+### Colluders in a later pass's turnout
+
+Any full member counted toward a pass's minimum, which was three quarters of a first pass that needs only a quarter. So 19% of the members could isolate one answer, where isolating an input takes 25%.
+
+| Repair | Gain by itself |
+|---|---|
+| The specification names the first pass's full members, and the chain drops all others. Names hold across roster versions | Outsiders neither fill a pass nor steer it. The review had expected this to close the gap, but colluders can join the first pass too |
+| A later pass needs no fewer inputs than the first did | Closes the gap. After a first pass with under a third of the members, it tolerates fewer absences than a quarter |
+
+Scaling each member's noise for a quarter of colluders was not built. At full turnout it raises the summed noise by 22%, and at the lowest one member would have to add all of it.
+
+### An organizer whose node is down
+
+| Option | Verdict |
+|---|---|
+| Another member announces the next pass | Only organizers can announce, and most rosters have one. Catch-up and its limits are per organizer |
+| Announce all passes in advance, each with `closes_at` | Their terms depend on the first result, so an organizer that is down at that close still blocks them |
+| Each node reports `stopped` after a timeout | The chain has no time. A pass that finishes near the timeout would give the nodes different final prices, and a long outage would end every session |
+| **A status `stalled` that is not final, with the prices so far** | Chosen. Waits end, the prices can be exported, and a returning organizer continues |
+
 ## What held
 
 - The exemption from `allow_exact`: the only path to an input compares the organizer and the whole derived specification. The noise is fresh in each session.
@@ -29,11 +49,10 @@ Answering 0 on a lane at its constraint keeps it there, and a minimum often bind
 
 ## What remains
 
-- **Colluders count toward a pass's turnout** even if they were not in the first pass. If `c` of its `m` members collude, the hidden noise falls to `0.75 * sqrt(1 - c / m)` caps.
-  A first pass needs a quarter of the full members, so 19% of them can fill a later one, where isolating a member in the first takes 25%. Honest nodes also answer within the 2 s of grace. A list of eligible members in the specification would close the gap, but must span roster versions.
+- **Colluders of the first pass know their share of the noise.** If `c` of a pass's `m` members collude, the hidden noise falls to `0.75 * sqrt(1 - c / m)` caps, and `c` can be a third of `m` at full turnout.
 - **Two results for one pass** need colluders for half of the first pass's number, since the chain counts an honest member once. A node that has applied the later one first keeps it until it restarts.
 - **Roster versions have no common order.** A result overrides refusals in another version, so that a late cancellation under an old version cannot change a finished session. A cheating organizer can thus resume a stopped one.
-- A session whose organizer's node stays down is `running` for good. A member can withdraw only while a pass is open.
+- A session whose organizer's node stays down is `stalled` for good. A member can withdraw only while a pass is open.
 - Profit sessions have not run with over 100 members on node processes, where the turnout poll samples.
 
 ## Price bounds on unused seeds

@@ -9,7 +9,7 @@ from peermean.decoding import ProtocolViolationError
 from peermean.errors import ConflictError, LimitExceededError, UnavailableError
 from peermean.membership.identity import Identity
 from peermean.membership.roster import create_local_roster
-from peermean.protocol.chain.slot import LIGHT_PASS_REASON
+from peermean.protocol.chain.slot import LATER_PASS_REASON
 from peermean.protocol.core.frames import Finished, Probe, encode
 from peermean.protocol.delivery.fragments import MAX_ASSEMBLED_BYTES
 from peermean.protocol.delivery.tunnel import QUEUE_TIMEOUT_SECONDS, Tunneled
@@ -188,8 +188,8 @@ def test_light_inputs_meet_no_minimum_of_turnout():
     assert "light members do not count" in reason
 
 
-def test_later_pass_counts_no_light_input(monkeypatch):
-    """Only a cheating light member sends one. The patch stands for that, and for the nodes' own answers."""
+def open_later_pass(monkeypatch, network, members):
+    """All full members send an input. The patch stands for the cheaters, and for the nodes' own answers."""
     save_submission = SubmissionStore.save_submission
 
     def save_to_any_session(self, record, spec, *arguments, **options):
@@ -197,12 +197,35 @@ def test_later_pass_counts_no_light_input(monkeypatch):
 
     monkeypatch.setattr(SubmissionStore, "save_submission", save_to_any_session)
     later_pass = {"first_session": "0" * 64, "previous_session": "0" * 64, "number": 2, "min_input_count": 9}
+    later_pass["members"] = [network.roster.all_members[member].name for member in members]
+    return network.open_session("1", FULL, later_pass=later_pass, **EXACT)
+
+
+def test_later_pass_counts_only_the_members_of_the_first(monkeypatch):
     network = create_network()
-    session_id = network.open_session("1", FULL, later_pass=later_pass, **EXACT)
+    session_id = open_later_pass(monkeypatch, network, FULL[:9])
+    assert network.finish_session(session_id) == FULL[:9]
+    check_means(network, session_id, FULL[:9])
+    reasons = network.get_result(0, session_id).excluded
+    assert {reasons[member.name] for member in network.roster.members[9:]} == {LATER_PASS_REASON}
+
+
+def test_colluders_cannot_fill_the_turnout_of_a_later_pass(monkeypatch):
+    network = create_network()
+    session_id = open_later_pass(monkeypatch, network, FULL[:8])
+    assert network.finish_session(session_id) == []
+    reason = network.nodes[0].engine.owner.get_status(session_id).reason
+    assert reason.startswith("too few inputs: 8 of the required 9; 4 more")
+    assert reason.endswith("were not counted in the first pass")
+
+
+def test_later_pass_counts_no_light_input(monkeypatch):
+    network = create_network()
+    session_id = open_later_pass(monkeypatch, network, [*FULL, *network.light_members])
     network.submit_light_inputs(session_id, network.light_members)
     assert network.finish_session(session_id) == FULL
     check_means(network, session_id, FULL)
-    assert set(network.get_result(0, session_id).excluded.values()) == {LIGHT_PASS_REASON}
+    assert set(network.get_result(0, session_id).excluded.values()) == {LATER_PASS_REASON}
 
 
 def test_bounds_of_a_result_allow_for_the_counted_light_liars():

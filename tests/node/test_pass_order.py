@@ -8,9 +8,10 @@ import pytest
 
 from peermean.api.documents import SessionInfo
 from peermean.membership.identity import Identity
+from peermean.membership.policy import Policy, SessionPolicy
 from peermean.membership.roster import create_local_roster
-from peermean.node.passes.progress import ProgressReader
-from peermean.protocol.chain.refusals import CANCELLATION_REASON
+from peermean.node.passes.progress import Progress, ProgressReader
+from peermean.protocol.chain.refusals import CANCELLATION_REASON, compute_min_input_count
 from peermean.protocol.core.slots import compute_consensus_id
 from peermean.protocol.sessions.outcome import Outcome
 from peermean.statistics.catalog import LaneSpec
@@ -29,7 +30,7 @@ SPEC = SessionSpec(
 FIRST_ID = "0" * 64
 FIRST_LANES = [LaneResult("A-B", 12, starting_price=2000.0, starting_weight=1200.0)]
 FIRST_RESULT = SessionResult(FIRST_ID, "profit", "1", NAMES, {}, FIRST_LANES)
-PASS_SPEC = PriceSearch.from_first_pass(SPEC, FIRST_RESULT).create_pass_spec()
+PASS_SPEC = PriceSearch.from_first_pass(SPEC, FIRST_RESULT, NAMES, 1).create_pass_spec()
 
 
 def create_attempt(slot_number, state, roster_version=1):
@@ -103,6 +104,22 @@ def test_every_order_of_arrival_gives_one_report(attempts, status, result_index)
     assert report.status == status
     expected_ids = [] if result_index is None else [attempts[result_index].id]
     assert [item.session for item in report.passes[1:]] == expected_ids
+
+
+def test_later_pass_needs_as_many_inputs_as_the_first():
+    """Otherwise 7 colluders of 40 members could isolate an answer, where the first pass takes 9."""
+    names = [f"member-{index:04}" for index in range(40)]
+    roster = create_local_roster(
+        [Identity.from_seed(name, bytes([index]) * 32) for index, name in enumerate(names)],
+        [f"127.0.0.1:{9000 + index}" for index in range(40)],
+        Policy(sessions=SessionPolicy()),
+    )
+    assert compute_min_input_count(roster, SPEC) == 10
+    for first_count, expected_count in ((10, 10), (13, 10), (20, 15)):
+        result = SessionResult(FIRST_ID, "profit", "1", names[:first_count], {}, FIRST_LANES)
+        pass_spec = Progress.from_first_pass(SPEC, result, roster).next_spec
+        assert compute_min_input_count(roster, pass_spec) == expected_count
+        assert pass_spec.later_pass.members == tuple(names[:first_count])
 
 
 def test_node_that_fetches_a_later_cancellation_first_catches_up():

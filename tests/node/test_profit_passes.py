@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -19,7 +20,7 @@ from peermean.api.documents import SessionListQuery
 from peermean.cli.common import ExitCode
 from peermean.cluster.plan import create_plan
 from peermean.cluster.processes import create_cluster
-from peermean.errors import ConflictError, InvalidInputError
+from peermean.errors import ConflictError, InvalidInputError, UnavailableError
 from peermean.files.options import ReadOptions
 from peermean.membership.policy import Policy, SessionPolicy
 from peermean.statistics.catalog import LaneSpec
@@ -178,11 +179,15 @@ def test_pass_that_differs_from_the_derived_one_is_not_answered(clients):
         client.submit_fleet(session_id, market.create_fleet(index))
     with pytest.raises(InvalidInputError, match="no header row"):
         clients[1].submit_file(session_id, b"lane,cost,volume\nM00-M01,1000,3")
-    search = PriceSearch(spec, (session_id,), MEMBER_COUNT, *[np.zeros(0)] * 3, (np.zeros(0),))
+    names = tuple(client.get_node().name for client in clients)
+    search = PriceSearch(spec, (session_id,), MEMBER_COUNT, names, 9, *[np.zeros(0)] * 3, (np.zeros(0),))
     forged_id = clients[0].create_session(replace(search.create_pass_spec(), noise=0.0))
     clients[0].close_session(session_id)
     first_pass = clients[1].wait_for_result(session_id, TIMEOUT_SECONDS)
-    assert PriceSearch.from_first_pass(spec, first_pass).create_pass_spec() == search.create_pass_spec()
+    assert (
+        PriceSearch.from_first_pass(spec, first_pass, names, 5).create_pass_spec()
+        == search.create_pass_spec()
+    )
     wait_until(lambda: all(client.get_prices(session_id).passes for client in clients))
     assert all(client.get_prices(session_id).current_session != forged_id for client in clients)
     assert not any(client.wait_for_announcement(forged_id).has_input for client in clients)
@@ -249,6 +254,38 @@ def test_pending_answer_is_not_submitted_again(cluster, clients):
                 other.send_signal(signal.SIGCONT)
     report = clients[-1].wait_for_prices(session_id, TIMEOUT_SECONDS, lambda loads: 0.0)
     assert node.name in report.passes[1].counted
+
+
+def test_session_is_stalled_while_its_organizer_is_down(cluster, clients, tmp_path):
+    """The organizer fails during a pass of one session, and before the first result of another."""
+    session_id, market = open_session(clients, seed=8, function_count=4, pass_count=2, pass_seconds=1.5)
+    spec = replace(
+        market.create_spec("2027-01", Objective("profit", pass_count=2, pass_seconds=1.5)), topic="late"
+    )
+    wait_for_pass(clients[1], session_id, 2)
+    late_id = clients[0].create_session(replace(spec, closes_at=time.time() + 25))
+    stop_node(cluster.nodes[0], signal.SIGKILL)
+
+    def submit_fleet(member):
+        clients[member].wait_for_announcement(late_id, TIMEOUT_SECONDS)
+        clients[member].submit_fleet(late_id, market.create_fleet(member))
+
+    with ThreadPoolExecutor(MEMBER_COUNT) as executor:
+        list(executor.map(submit_fleet, range(1, MEMBER_COUNT)))
+    for stalled_id, action in ((session_id, "close"), (late_id, "announce")):
+        with pytest.raises(UnavailableError, match=f"stalled: .* {cluster.nodes[0].name} {action} pass 2"):
+            clients[1].wait_for_prices(stalled_id, 90)
+        report = clients[1].get_prices(stalled_id)
+        assert (report.status, report.is_final, len(report.lanes)) == ("stalled", False, LANE_COUNT)
+        assert all(lane.price == lane.starting_price for lane in report.lanes)
+    arguments = "session", "prices", late_id, "--config", cluster.nodes[1].config_file
+    assert "is stalled" in run_command(*arguments, "--wait", expected_code=ExitCode.UNAVAILABLE)
+    run_command(*arguments, "-o", tmp_path / "prices.csv")
+    assert len((tmp_path / "prices.csv").read_text().splitlines()) == 1 + LANE_COUNT
+
+    cluster.start()
+    wait_until(lambda: clients[1].get_prices(late_id).status == "done")
+    wait_until(lambda: clients[1].get_prices(session_id).status != "stalled")
 
 
 def test_standing_file_answers_only_on_the_approved_lanes(tmp_path):

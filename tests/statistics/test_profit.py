@@ -31,7 +31,8 @@ def create_search(spec=SPEC, member_count=20):
         LaneResult("B-A", 17, starting_price=3000.0, starting_weight=1700.0),
         LaneResult("A-C", 2, starting_price=None, starting_weight=None),
     ]
-    return PriceSearch.from_first_pass(spec, SessionResult("0" * 64, "", "", [""] * member_count, {}, lanes))
+    names = [f"member-{index}" for index in range(member_count)]
+    return PriceSearch.from_first_pass(spec, SessionResult("0" * 64, "", "", names, {}, lanes), names, 1)
 
 
 def apply_sums(search, caps, member_count=20):
@@ -198,6 +199,10 @@ def test_default_policy_allows_a_later_pass_but_no_other_exact_session():
         (
             {"later_pass": replace(create_search().create_pass_spec().later_pass, first_session="x")},
             "session ids",
+        ),
+        (
+            {"later_pass": replace(create_search().create_pass_spec().later_pass, members=())},
+            "number of members",
         ),
     ],
 )

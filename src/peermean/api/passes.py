@@ -29,13 +29,14 @@ class PricedLane(msgspec.Struct, frozen=True, gc=False):
 
 
 class PriceReport(msgspec.Struct, frozen=True):
-    """The passes of a profit session. `lanes` is empty until the status is `done` or `stopped`.
+    """The passes of a profit session. `lanes` is empty unless the status is `done`, `stopped` or `stalled`.
 
-    `stopped` means that fewer than `pass_count` passes have finished, for `reason`.
+    `stopped` means that fewer than `pass_count` passes have finished, for `reason`. So does `stalled`, but
+    the passes continue if the organizer's node returns.
     """
 
     id: str
-    status: Literal["open", "running", "done", "stopped", "refused"]
+    status: Literal["open", "running", "stalled", "done", "stopped", "refused"]
     reason: str | None
     pass_count: int
     passes: list[PassSummary] = []
@@ -45,7 +46,7 @@ class PriceReport(msgspec.Struct, frozen=True):
 
     @property
     def is_final(self) -> bool:
-        return self.status not in ("open", "running")
+        return self.status in ("done", "stopped", "refused")
 
 
 class PassQuestion(msgspec.Struct, frozen=True):

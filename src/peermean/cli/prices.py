@@ -54,13 +54,13 @@ def show_prices(
         )
     else:
         (print_json if as_json else _print_report)(report)
-    if report.status == "stopped":
+    if report.status in ("stopped", "stalled"):
         warning = f"warning: only {len(report.passes)} of {report.pass_count} passes ran; {report.reason}"
         print(escape_text(warning), file=sys.stderr)
 
 
 def _export_report(report: PriceReport, file_format: str) -> bytes:
-    if not report.is_final:
+    if not report.lanes:
         raise ConflictError(
             f"session {report.id} is {report.status}, and has no final prices yet; add --wait"
         )

@@ -373,18 +373,27 @@ class Client(Connection):
     def wait_for_prices(
         self, session_id: str, timeout_seconds: float = math.inf, linked_cost: "LinkedCost | None" = None
     ) -> PriceReport:
-        """Return the final `get_prices`, or raise SessionRefusedError. `linked_cost` answers the passes."""
+        """Return the final `get_prices`. `linked_cost` answers the passes.
+
+        Raise SessionRefusedError, or UnavailableError if the session is `stalled`.
+        """
         start_seconds = time.monotonic()
         check_not_refused(self.wait_until_final(session_id, timeout_seconds))
 
-        def get_final_report() -> PriceReport:
-            if (report := self.get_prices(session_id)).is_final:
+        def poll_report() -> PriceReport:
+            if (report := self.get_prices(session_id)).is_final or report.status == "stalled":
                 return report
             if linked_cost is not None and report.current_session:
                 self._answer_pass(session_id, linked_cost)
             raise UnavailableError(f"{len(report.passes)} of {report.pass_count} passes have finished")
 
-        return retry_requests(get_final_report, session_id, timeout_seconds, start_seconds)
+        report = retry_requests(poll_report, session_id, timeout_seconds, start_seconds)
+        if not report.is_final:
+            raise UnavailableError(
+                f"session {session_id} is stalled: {report.reason}; its report has the prices after "
+                f"{len(report.passes)} of {report.pass_count} passes"
+            )
+        return report
 
     def get_node(self, own_costs: bool = False) -> NodeInfo:
         """Return the node's state. Only with `own_costs` do its warnings quote this member's files."""

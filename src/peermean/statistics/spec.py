@@ -83,12 +83,16 @@ class Objective(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=T
 
 
 class LaterPass(Struct, frozen=True, forbid_unknown_fields=True):
-    """Marks a session as pass `number` of the profit session `first_session`. Nodes derive such sessions."""
+    """Marks a session as pass `number` of the profit session `first_session`. Nodes derive such sessions.
+
+    The chain counts only `members`, the full members of the first pass. Names hold across roster versions.
+    """
 
     first_session: str
     previous_session: str
     number: int
     min_input_count: int
+    members: tuple[str, ...]
 
 
 class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, dict=True):

@@ -276,6 +276,9 @@ def _check_later_pass(later_pass: LaterPass) -> None:
         raise InvalidInputError("first_session and previous_session of later_pass must be session ids")
     _check_interval("the number of later_pass", later_pass.number, 2, MAX_PASS_COUNT)
     _check_interval("min_input_count of later_pass", later_pass.min_input_count, 1, MAX_MEMBER_COUNT)
+    _check_interval("the number of members of later_pass", len(later_pass.members), 1, MAX_MEMBER_COUNT)
+    for name in later_pass.members:
+        _check_name("a member of later_pass", name)
 
 
 def _check_linear_terms(spec: SessionSpec, objective: Objective) -> None:

@@ -28,8 +28,9 @@ def run_passes(
     topic, generator = Topic(len(fleets) + len(lies), seed=seed), np.random.default_rng(seed)
     liars = [partial(_create_first_lie, directions) for directions in lies]
     lanes = topic.run_session(spec, [fleet.create_submission(spec) for fleet in fleets], liars).lanes
-    result = SessionResult("", spec.topic, spec.period, [""] * topic.member_count, {}, lanes)
-    search = PriceSearch.from_first_pass(spec, result)
+    names = [f"member-{index}" for index in range(topic.member_count)]
+    result = SessionResult("", spec.topic, spec.period, names, {}, lanes)
+    search = PriceSearch.from_first_pass(spec, result, names, first_min_count=1)
     while not search.is_complete:
         pass_spec, members = (
             search.create_pass_spec(),

@@ -37,10 +37,12 @@ class TurnoutPoll:
             raise ConflictError(f"session {session_id} is {session.status}, so it has no turnout to estimate")
         roster = self._sessions.get_roster(session_id)
         names = [member.name for member in roster.members]
+        if later_pass := self._sessions.get_spec(session_id).later_pass:
+            names = sorted(set(names).intersection(later_pass.members))
         # One sample per session, so that successive estimates differ only by new submissions.
         sample = random.Random(session.id).sample(names, min(len(names), MAX_SAMPLE_SIZE))
         replies = await asyncio.gather(*(self._poll_member(roster, name, session.id) for name in sample))
-        scale = len(names) / len(sample)
+        scale = len(names) / max(len(sample), 1)
         return Turnout(
             member_count=len(names),
             sample_size=len(sample),

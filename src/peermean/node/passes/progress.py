@@ -1,12 +1,14 @@
 """Derives the state of a profit session from the stored sessions, so a restart loses nothing."""
 
 import asyncio
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import lru_cache
 from itertools import takewhile
 from typing import Self
 
 import numpy as np
+from msgspec.structs import replace as replace_fields
 
 from peermean.api.documents import SessionInfo
 from peermean.api.passes import PassSummary, PricedLane, PriceReport
@@ -14,7 +16,7 @@ from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError
 from peermean.membership.roster import Roster
 from peermean.node.owner.sessions import SessionService
-from peermean.protocol.chain.refusals import CANCELLATION_REASON
+from peermean.protocol.chain.refusals import CANCELLATION_REASON, compute_min_input_count
 from peermean.protocol.core.slots import find_slot_number
 from peermean.protocol.sessions.outcome import Outcome, decode_outcome
 from peermean.statistics.names import normalize_session_name
@@ -31,14 +33,10 @@ _CACHE_SIZE, _IDENTITY_CACHE_SIZE = 64, 1024
 
 @dataclass(frozen=True)
 class Progress:
-    """The finished passes, and `current`, the unfinished session of the next one.
-
-    `full_member_count` is the number of the first pass's members that can answer, because they have a node.
-    """
+    """The finished passes, and `current`, the unfinished session of the next one."""
 
     search: PriceSearch
     first_lanes: list[LaneResult]
-    full_member_count: int
     passes: tuple[PassSummary, ...]
     next_spec: SessionSpec
     next_digest: bytes
@@ -48,9 +46,12 @@ class Progress:
 
     @classmethod
     def from_first_pass(cls, spec: SessionSpec, result: SessionResult, roster: Roster) -> Self:
-        search, summary = PriceSearch.from_first_pass(spec, result), PassSummary(1, result.id, result.counted)
-        full_member_count = sum(roster.find_index(name) is not None for name in result.counted)
-        return cls(search, result.lanes, full_member_count, (summary,), *_derive_next_pass(search))
+        full_members = [name for name in result.counted if roster.find_index(name) is not None]
+        search = PriceSearch.from_first_pass(
+            spec, result, full_members, compute_min_input_count(roster, spec)
+        )
+        summary = PassSummary(1, result.id, result.counted)
+        return cls(search, result.lanes, (summary,), *_derive_next_pass(search))
 
     @property
     def is_final(self) -> bool:
@@ -66,16 +67,17 @@ class Progress:
         passes, (spec, digest) = (*self.passes, summary), _derive_next_pass(search)
         return replace(self, search=search, passes=passes, next_spec=spec, next_digest=digest, current=None)
 
-    def build_report(self) -> PriceReport:
-        return PriceReport(
+    def build_report(self, stall_reason: str | None = None) -> PriceReport:
+        report = PriceReport(
             self.passes[0].session,
             "done" if self.search.is_complete else "stopped" if self.stop_reason else "running",
             self.stop_reason,
             self.search.objective.pass_count,
             list(self.passes),
             self.current.id if self.current else None,
-            self._list_lanes() if self.is_final else [],
+            self._list_lanes() if self.is_final or stall_reason else [],
         )
+        return replace_fields(report, status="stalled", reason=stall_reason) if stall_reason else report
 
     def _list_lanes(self) -> list[PricedLane]:
         compute_prices = self.search.compute_pass_prices
@@ -93,9 +95,11 @@ class ProgressReader:
         self._cache: dict[str, Progress] = {}
         self._compute_identity = lru_cache(_IDENTITY_CACHE_SIZE)(self._read_identity)
 
-    async def read_report(self, session_id: str) -> PriceReport:
+    async def read_report(
+        self, session_id: str, describe_stall: Callable[[Progress], str | None] = lambda progress: None
+    ) -> PriceReport:
         if progress := await self.read_progress(session_id):
-            return progress.build_report()
+            return progress.build_report(None if progress.is_final else describe_stall(progress))
         session, objective = (
             self._sessions.get_session(session_id),
             self._sessions.get_spec(session_id).objective,
@@ -137,7 +141,7 @@ class ProgressReader:
         order decides among the finished ones. Two roster versions have no common order, and a result in one
         overrides the refusals in another.
         """
-        if progress.full_member_count < progress.search.min_input_count:
+        if len(progress.search.full_members) < progress.search.min_input_count:
             return replace(progress, stop_reason=LIGHT_MEMBERS_REASON)
         spec, expected = progress.next_spec, (organizer, progress.next_digest)
         query = SessionFilter(normalized_name=normalize_session_name(spec.topic, spec.period))

@@ -18,7 +18,7 @@ from peermean.membership.identity import Identity
 from peermean.node.owner.sessions import SessionService
 from peermean.node.owner.turnout import TurnoutPoll
 from peermean.node.passes.answers import PassAnswerer
-from peermean.node.passes.progress import ProgressReader
+from peermean.node.passes.progress import Progress, ProgressReader
 from peermean.node.runtime.engines import EngineGroup
 from peermean.node.runtime.guarded_tasks import run_guarded
 from peermean.storage.store import Store
@@ -26,6 +26,8 @@ from peermean.storage.store import Store
 POLL_SECONDS = 0.5
 MAX_WAIT_FACTOR = 10
 """A pass with too few answers closes, and is refused, after this many times `pass_seconds`."""
+STALL_SLACK_SECONDS = 30.0
+"""A session is `stalled` once the organizer's next step has taken this much longer than the longest pass."""
 _KEY_PREFIX = "node/profit-sessions/"
 
 logger = logging.getLogger(__name__)
@@ -56,10 +58,11 @@ class PassRunner:
         self._open_passes: dict[str, tuple[str, float]] = {}
         """Each open pass's first session, and the monotonic time at which this process first saw it."""
         self._tasks: dict[str, asyncio.Task[None]] = {}
+        self._start_seconds = time.monotonic()
         engines.status_listeners.append(self._handle_status_change)
 
     async def read_report(self, session_id: str) -> PriceReport:
-        report = await self._progress.read_report(session_id)
+        report = await self._progress.read_report(session_id, self._describe_stall)
         if not report.is_final:
             self._handle_status_change(report.id)
         return report
@@ -81,6 +84,33 @@ class PassRunner:
         finally:
             for task in self._tasks.values():
                 task.cancel()
+
+    def _describe_stall(self, progress: Progress) -> str | None:
+        """Return the organizer's overdue step. Time before this process started does not count.
+
+        Only an organizer can announce or close a session, and no chain has a time. So the nodes cannot agree
+        on a stop, and the passes continue if the organizer's node returns.
+        """
+        now_seconds = time.monotonic()
+        if (current := progress.current) is None:
+            sessions = map(self._sessions.get_session, (progress.passes[-1].session, *progress.refused_ids))
+            finished_at = max(session.finished_at or 0.0 for session in sessions)
+            action, idle_seconds = (
+                "announce",
+                min(time.time() - finished_at, now_seconds - self._start_seconds),
+            )
+        elif current.status == "open" and current.id in self._open_passes:
+            action, idle_seconds = "close", now_seconds - self._open_passes[current.id][1]
+        else:
+            return None
+        timeout_seconds = MAX_WAIT_FACTOR * progress.search.objective.pass_seconds + STALL_SLACK_SECONDS
+        if idle_seconds < timeout_seconds:
+            return None
+        organizer = self._sessions.get_organizer(progress.passes[0].session)
+        return (
+            f"this node has not seen the organizer {organizer} {action} pass {len(progress.passes) + 1} "
+            f"within {timeout_seconds:g} s"
+        )
 
     def _handle_status_change(self, session_id: str) -> None:
         self._changed_ids.add(session_id)
@@ -138,6 +168,6 @@ class PassRunner:
             search, start_seconds = progress.search, self._open_passes[pass_id][1]
             turnout = await self._turnout.estimate_turnout(pass_id)
             wait_factor = (time.monotonic() - start_seconds) / search.objective.pass_seconds
-            required_count = progress.full_member_count if wait_factor < 1 else search.min_input_count
+            required_count = len(search.full_members) if wait_factor < 1 else search.min_input_count
             if turnout.submitted_count >= required_count or wait_factor >= MAX_WAIT_FACTOR:
                 await self._sessions.close_session(pass_id)

@@ -15,7 +15,7 @@ import numpy as np
 from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.chain.parts import PartLoader
 from peermean.protocol.chain.pipeline import Pipeline, SessionManifest
-from peermean.protocol.chain.refusals import compute_min_input_count
+from peermean.protocol.chain.refusals import compute_min_input_count, find_eligible_members
 from peermean.protocol.chain.transitions import (
     SESSION_TRANSITIONS,
     SessionEvent,
@@ -26,7 +26,7 @@ from peermean.protocol.chain.values import Admission, SlotValue
 from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.participant import Participant
-from peermean.protocol.core.quorum import decode_bitmap
+from peermean.protocol.core.quorum import MemberMask, decode_bitmap
 from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import (
     ANSWER_ROUND_TRIPS,
@@ -56,7 +56,8 @@ class SessionTerms(NamedTuple):
     min_input_count: int
     needs_price_agreement: bool
     grace_seconds: float
-    is_later_pass: bool
+    is_eligible: MemberMask | None
+    """The only members that a later pass of a profit session counts. None in any other session."""
 
 
 @dataclass
@@ -252,7 +253,7 @@ class AdmittedSessions:
             min_input_count,
             spec.objective is not None and session.layout.needs_price_agreement,
             min(spec.grace_seconds, INPUT_CALL_SECONDS),
-            spec.later_pass is not None,
+            find_eligible_members(self._services.roster, spec),
         )
         if admission.requester is not None:
             record = self._registry.unfinished[session_id]

@@ -2,8 +2,11 @@
 
 import math
 
+import numpy as np
+
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import Close
+from peermean.protocol.core.quorum import MemberMask
 from peermean.statistics.spec import SessionSpec
 
 CANCELLATION_REASON = "cancelled by its organizer"
@@ -29,3 +32,17 @@ def compute_min_input_count(roster: Roster, spec: SessionSpec) -> int:
         math.ceil(MIN_HISTORY_INPUT_RATIO * history_count * is_protected),
         spec.later_pass.min_input_count if spec.later_pass else 0,
     )
+
+
+def find_eligible_members(roster: Roster, spec: SessionSpec) -> MemberMask | None:
+    """Return the members that may count in a later pass, or None if `spec` is no such pass.
+
+    No other honest member answers, so other inputs would only fill the turnout with noise that is not secret.
+    """
+    if spec.later_pass is None:
+        return None
+    is_eligible = np.zeros(roster.total_member_count, bool)
+    is_eligible[[index for index in map(roster.find_index, spec.later_pass.members) if index is not None]] = (
+        True
+    )
+    return is_eligible

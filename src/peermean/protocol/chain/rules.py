@@ -25,7 +25,7 @@ from peermean.decoding import ProtocolViolationError
 from peermean.membership.amendments import DecidedChange
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.admission import AdmissionRequests, OpenSessions
-from peermean.protocol.chain.admitted_sessions import AdmittedSessions
+from peermean.protocol.chain.admitted_sessions import AdmittedSessions, SessionTerms
 from peermean.protocol.chain.amendment_rules import AmendmentRules, decode_expelled
 from peermean.protocol.chain.counted_members import CountedMembers
 from peermean.protocol.chain.eligibility import Eligibility
@@ -338,15 +338,15 @@ class SlotRules:
             has_input, allows_repeat = decode_members(self._roster, session_id, certificates)
             allows_repeat &= terms.is_exact
             dropped = has_input & ((was_counted & ~allows_repeat) | is_expelled)
-            if terms.is_later_pass:  # No honest light member answers one.
-                dropped[self._roster.member_count :] = has_input[self._roster.member_count :]
+            if terms.is_eligible is not None:
+                dropped |= has_input & ~terms.is_eligible
             counted = has_input & ~dropped
             # Light members are cheap to add, so an organizer could isolate one honest input with them.
             count, dropped_count = (
                 int(np.count_nonzero(mask[: self._roster.member_count])) for mask in (counted, dropped)
             )
             if count < terms.min_input_count:
-                refusals[session_id] = _describe_shortfall(count, terms.min_input_count, dropped_count)
+                refusals[session_id] = _describe_shortfall(count, terms, dropped_count)
                 if counted[self._roster.member_count :].any():
                     refusals[session_id] += "; light members do not count toward that minimum"
             else:
@@ -361,10 +361,12 @@ class SlotRules:
         return openings, refusals, consents
 
 
-def _describe_shortfall(input_count: int, min_input_count: int, dropped_count: int) -> str:
-    reason = f"too few inputs: {input_count} of the required {min_input_count}"
+def _describe_shortfall(input_count: int, terms: SessionTerms, dropped_count: int) -> str:
+    reason = f"too few inputs: {input_count} of the required {terms.min_input_count}"
     if dropped_count:
         reason += (
             f"; {dropped_count} more are of members that are expelled, or counted for this period already"
         )
+        if terms.is_eligible is not None:
+            reason += ", or were not counted in the first pass"
     return reason

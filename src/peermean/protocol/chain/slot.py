@@ -16,7 +16,7 @@ from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain.admitted_sessions import AdmittedSessions
 from peermean.protocol.chain.agreement import AgendaAgreement
 from peermean.protocol.chain.amendment_rules import decode_expelled
-from peermean.protocol.chain.refusals import HALF_OPENED_REASON
+from peermean.protocol.chain.refusals import HALF_OPENED_REASON, find_eligible_members
 from peermean.protocol.chain.result_run import PricedResultRun, ResultCallback, ResultRun
 from peermean.protocol.chain.rules import SlotRules
 from peermean.protocol.chain.values import Opening, SlotValue
@@ -37,7 +37,7 @@ from peermean.statistics.versions import FORMAT_VERSION
 
 EXPELLED_REASON = "a later roster version has expelled it"
 REPEAT_REASON = "an earlier session with this topic and period has counted it"
-LIGHT_PASS_REASON = "a light member cannot answer a later pass"
+LATER_PASS_REASON = "a later pass counts only the full members that the first pass has counted"
 
 
 @dataclass(frozen=True)
@@ -192,10 +192,11 @@ class Slot(Endpoint):
             opening.counted, member_count
         )
         is_expelled = decode_expelled(value.agenda.roster_items, member_count)
+        is_eligible = find_eligible_members(self.context.roster, spec)
 
         def describe_exclusion(member: int) -> str:
-            if spec.later_pass is not None and self.context.roster.is_light(member):
-                return LIGHT_PASS_REASON
+            if is_eligible is not None and not is_eligible[member]:
+                return LATER_PASS_REASON
             return EXPELLED_REASON if is_expelled[member] else REPEAT_REASON
 
         exclusions = tuple(

@@ -14,6 +14,7 @@ Final prices are derived anew at each reading, so a released constant or formula
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Self
 
@@ -46,19 +47,28 @@ _GRACE_SECONDS = 2.0
 class PriceSearch:
     """`iterates` has the unconstrained prices after each finished pass, and NaN on a withheld lane.
 
-    `bounds` has each lane's lowest and highest price under its range and its constraints.
+    `bounds` has each lane's lowest and highest price under its range and its constraints. Of the first pass's
+    `member_count` members, `full_members` have a node and can answer. A later pass needs `min_input_count`.
     """
 
     spec: SessionSpec
     session_ids: tuple[str, ...]
     member_count: int
+    full_members: tuple[str, ...]
+    min_input_count: int
     counts: FloatArray
     weights: FloatArray
     bounds: FloatArray
     iterates: tuple[FloatArray, ...]
 
     @classmethod
-    def from_first_pass(cls, spec: SessionSpec, result: SessionResult) -> Self:
+    def from_first_pass(
+        cls, spec: SessionSpec, result: SessionResult, full_members: Sequence[str], first_min_count: int
+    ) -> Self:
+        """`first_min_count` is the number of inputs that the first pass needed.
+
+        No later pass needs fewer, so colluders isolate a member there no more easily than in the first.
+        """
         prices, weights, counts = (
             np.array([getattr(lane, name) for lane in result.lanes], np.float64)
             for name in ("starting_price", "starting_weight", "count")
@@ -66,15 +76,14 @@ class PriceSearch:
         prices, constraints = np.clip(prices, *spec.bounds / spec.scale), PriceConstraints(spec)
         bounds = np.stack([constraints.min_prices, constraints.max_prices]) / spec.scale
         counts[np.isnan(prices)] = np.nan
-        return cls(spec, (result.id,), len(result.counted), counts, weights, bounds, (prices,))
+        member_count = len(result.counted)
+        min_input_count = max(math.ceil(MIN_TURNOUT * member_count), first_min_count)
+        turnout = member_count, tuple(full_members), min_input_count
+        return cls(spec, (result.id,), *turnout, counts, weights, bounds, (prices,))
 
     @property
     def objective(self) -> Objective:
         return self.spec.objective or Objective("profit")
-
-    @property
-    def min_input_count(self) -> int:
-        return math.ceil(MIN_TURNOUT * self.member_count)
 
     @property
     def is_complete(self) -> bool:
@@ -104,7 +113,9 @@ class PriceSearch:
             noise=min(NOISE_CAPS * math.sqrt(3 / min_input_count) / 2, 1.0),
             mode="exact",
             grace_seconds=_GRACE_SECONDS,
-            later_pass=LaterPass(self.session_ids[0], self.session_ids[-1], number, min_input_count),
+            later_pass=LaterPass(
+                self.session_ids[0], self.session_ids[-1], number, min_input_count, self.full_members
+            ),
         )
 
     def apply_pass(self, result: SessionResult) -> Self:

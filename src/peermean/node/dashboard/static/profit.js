@@ -56,14 +56,16 @@ export async function createProfitCards(session, spec) {
   async function showReport() {
     const report = await requestJson(`/sessions/${session.id}/prices`);
     const isRunning = report.status === "running";
+    const isStalled = report.status === "stalled";
+    const summary = isStalled ? "The passes are stalled, and the prices are not final" : "The passes stopped early";
     replaceChildren(
       container,
       isRunning && createMessage("info", "Later passes are running. Keep your node on until they end."),
-      report.reason && createMessage("warning", `The passes stopped early: ${report.reason}.`),
+      report.reason && createMessage("warning", `${summary}: ${report.reason}.`),
       !isRunning && createPricesCard(report, spec.decimals),
       createPassesCard(report),
     );
-    if (isRunning) scheduleUpdate();
+    if (isRunning || isStalled) scheduleUpdate();
   }
   function scheduleUpdate() {
     setTimeout(() => container.isConnected && showReport().catch(scheduleUpdate), POLL_MILLISECONDS);
