@@ -136,7 +136,7 @@ def main() -> None:
     plan = create_benchmark_plan(options)
     with (
         tempfile.TemporaryDirectory(dir=options.directory) as directory,
-        ResultChecker(plan) as checker,
+        ResultChecker(options.failure_directory) as checker,
         LightMembers(plan, options, Path(directory).absolute()) as light,
     ):
         signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))

@@ -10,6 +10,7 @@ import itertools
 import multiprocessing
 import random
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -49,7 +50,9 @@ class LightMembers(ProcessPoolExecutor):
         """Per request of an honest member."""
         self.has_batches: bool = options.light_batches
         self._batches: dict[int, tuple[dict[str, bytes], asyncio.Task[dict[str, tuple[int, Any]]]]] = {}
-        """Per member, the files of the current loop iteration, and the task that submits them."""
+        """Per member, the files that await its next request, and the task that submits them."""
+        self._locks: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
+        """A member's state admits one process, so a second request would only occupy a worker."""
         self._plan = plan
         self._host_index = options.host_index
         self._directory = directory
@@ -83,7 +86,8 @@ class LightMembers(ProcessPoolExecutor):
             files[session_id] = body
             status, reply = (await task)[session_id]
         else:
-            status, reply = await self._run_request(member, Client.submit_file, session_id, body)
+            async with self._locks[member]:
+                status, reply = await self._run_request(member, Client.submit_file, session_id, body)
         if status == HTTPStatus.OK:
             return status, ""
         message = reply.replace(self._plan.get_any_name(member), "NAME")
@@ -94,8 +98,9 @@ class LightMembers(ProcessPoolExecutor):
         return (await self._run_request(member, Client.get_result, session_id))[1]
 
     async def _submit_batch(self, member: int) -> dict[str, tuple[int, Any]]:
-        files, _ = self._batches.pop(member)
-        status, reply = await self._run_request(member, _submit_files, files)
+        async with self._locks[member]:
+            files, _ = self._batches.pop(member)
+            status, reply = await self._run_request(member, _submit_files, files)
         failures = reply if status == HTTPStatus.OK else {}
         return {session_id: failures.get(session_id, (status, reply)) for session_id in files}
 

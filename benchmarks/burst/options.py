@@ -33,6 +33,7 @@ def parse_options(description: str) -> argparse.Namespace:
     add("--seed", type=int, default=1)
     add("--idle-seconds", type=float, default=30.0, help="after the last run, to measure the idle CPU time")
     add("--directory", type=Path, help="parent of the nodes' temporary directory")
+    add("--failure-directory", type=Path, default=Path("build"), help="for the inputs of failed checks")
     return parser.parse_args()
 
 

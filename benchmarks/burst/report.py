@@ -90,6 +90,10 @@ def build_report(host_figures: list[dict[str, Any]], node_count: int) -> dict[st
             for start in range(0, len(latencies), GROUP_SIZE)
         ],
         "session_medians": [round(float(np.median(values)), 1) for values in latencies],
+        "close_request_seconds": [
+            [round(seconds, 2) for part in parts for seconds in part["close_request_seconds"]]
+            for parts in sessions
+        ],
         "busiest_node": {name: _describe_busiest(list_rows("nodes"), name) for name in NODE_FIGURES},
         "roles": _describe_roles(list_rows("nodes")),
         "light": _describe_light_members([figures["light"] for figures in host_figures]),

@@ -14,7 +14,7 @@ import msgspec
 import psutil
 
 from benchmarks.burst.api import NodeRequests, read_cpu_seconds
-from benchmarks.burst.checks import ResultChecker, compute_outcome_digest
+from benchmarks.burst.checks import ResultCheck, ResultChecker, compute_outcome_digest
 from benchmarks.burst.faults import choose_failed_nodes, plan_failures, prepare_coordinator_failure
 from benchmarks.burst.pauses import Pause, apply_pauses, find_paused_nodes, plan_pauses
 from benchmarks.burst.submissions import RushRequest, Submissions, plan_light_rush, plan_rush
@@ -69,7 +69,8 @@ class Run:
         """The honest ones of this host, before the run's changes."""
         self._light_result_seconds: list[float] = []
         self._revisions: list[dict[int, list[int]]] = []
-        """Per session, those of the members of all hosts."""
+        self._request_counts: list[dict[int, int]] = []
+        """Both are per session, for the members of all hosts."""
         self._download_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
         self._announcement_locks = [asyncio.Lock() for _ in range(plan.organizer_count)]
 
@@ -263,14 +264,14 @@ class Run:
     async def _gather_revisions(self) -> None:
         """Leave out the members that have sent only revision 0, which is the checker's default."""
         rows = [
-            (number, member, sorted(revisions))
+            (number, member, sorted(session.revisions[member]), request_count)
             for number, session in enumerate(self._sessions)
-            for member, revisions in session.revisions.items()
-            if revisions != {0}
+            for member, request_count in session.request_counts.items()
+            if request_count > 1 and session.revisions.get(member)
         ]
-        self._revisions = [{} for _ in self._sessions]
-        for number, member, revisions in itertools.chain(*await self._rendezvous.gather(rows)):
-            self._revisions[number][member] = revisions
+        self._revisions, self._request_counts = ([{} for _ in self._sessions] for _ in range(2))
+        for number, member, revisions, count in itertools.chain(*await self._rendezvous.gather(rows)):
+            self._revisions[number][member], self._request_counts[number][member] = revisions, count
 
     def _list_submitters(self) -> list[int]:
         return [index for index in self._requests.nodes if self._strategies.get(index) != "silent"]
@@ -284,9 +285,11 @@ class Run:
             tasks.create_task(self._submit(session))
         await asyncio.sleep(session.closed_at - time.time())
         if session.organizer in self._requests.nodes:
+            session.close_request_seconds.append(time.time() - session.closed_at)
             await self._requests.request_json(
                 session.organizer, "POST", f"/v1/sessions/{session.session_id}/close"
             )
+            session.close_request_seconds.append(time.time() - session.closed_at)
 
     async def _measure_close(self) -> dict[str, Any]:
         await asyncio.sleep(self._sessions[0].closed_at - 0.1 - time.time())
@@ -383,14 +386,17 @@ class Run:
                 path = f"/v1/roster?version={statuses[done_nodes[0]]['roster_version']}"
                 roster_file = await self._requests.request_bytes(done_nodes[0], "GET", path)
                 failures += await self._compare_light_result(result)
-                failures += await checker.list_failures(
+                check = ResultCheck(
+                    self._plan,
                     session.market,
                     result,
                     min(outcomes),
                     roster_file,
                     self._strategies | self._light.strategies,
                     self._revisions[number],
+                    self._request_counts[number],
                 )
+                failures += await checker.list_failures(check)
                 pass_count = result.protections.pass_count
         light_submitters = (session.submitters & self._light_members) - self._turnover.list_expelled(True)
         submitters = session.submitters.intersection(statuses) | light_submitters
@@ -398,9 +404,15 @@ class Run:
             failures.append(f"the expelled members {expelled} are counted")
         if uncounted := sorted(submitters - counted):
             failures.append(f"the acknowledged inputs of members {uncounted} are not counted")
+        refused_members = {
+            item for item in {*statuses, *self._light_members} if not session.revisions.get(item)
+        }
+        if unexpected := sorted(counted & refused_members):
+            failures.append(f"members {unexpected} are counted without an acknowledged or pending request")
         live_submitters = submitters.intersection(live_nodes) | light_submitters
         return {
             "latencies": [statuses[index]["finished_at"] - session.closed_at for index in live_nodes],
+            "close_request_seconds": session.close_request_seconds,
             "outcome_digests": list(set(map(compute_outcome_digest, outcomes))),
             "result_digests": [hashlib.sha256(body).hexdigest() for body in bodies],
             "refusals": Counter(

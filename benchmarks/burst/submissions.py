@@ -80,14 +80,12 @@ class Submissions:
         """A request is repeated after each 503."""
         self._requests = requests
         self._locks: defaultdict[tuple[int, str], asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._request_counts: Counter[tuple[int, str]] = Counter()
 
     async def submit_file(self, session: BenchmarkSession, member: int, is_rush: bool = False) -> None:
         """Send the member's next revision, after its previous one has been answered."""
-        key = member, session.session_id
-        async with self._locks[key]:
-            revision = self._request_counts[key]
-            self._request_counts[key] += 1
+        async with self._locks[member, session.session_id]:
+            revision = session.request_counts[member]
+            session.request_counts[member] += 1
             body, sent_at = revise_market(session.market, revision).get_csv(member), time.time()
             while (status := await self._put_input(session, member, body)) == 503:
                 session.revisions[member].add(revision)  # A pending request may count.

@@ -46,10 +46,14 @@ class BenchmarkSession:
     organizer: int
     session_id: str
     closed_at: float = 0.0
+    close_request_seconds: list[float] = field(default_factory=list)
+    """On the organizer's host, from `closed_at` until the close request is sent, and until it is answered."""
     submitters: set[int] = field(default_factory=set)
     """The local members with an acknowledged request."""
     revisions: defaultdict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
     """Per local member, those that may count: the last acknowledged one, and later pending ones."""
+    request_counts: Counter[int] = field(default_factory=Counter)
+    """Per local member, the number of revisions that it has sent."""
 
 
 class _TopicKey(NamedTuple):
