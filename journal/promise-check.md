@@ -200,5 +200,212 @@ The second run was of commit 6e8040c and the third of 926cd00; the next section 
 allowed three. Commit 0504d0b then changed when batches are sealed, and no run followed it.
 
 The third run's first two waves had the same faults as the first run's. Healthy members lost to the pause of half fell from 9.2% to 0.74%, but recovery took 47 and 41 s instead of 24 and 24.
+The cause is not established. In between came the retry for omitted entries, objections to omissions, and more time between batches under load; the first wave also ran in six batches instead of four.
+
+## The two runs before release 0.2.0
+
+Both runs used 32 virtual machines of 8 cores, which also ran the clients, and `--nodes 1000 --open-seconds 22`. Their traffic goes through tunnels, and their speed varies.
+
+| Run | Further options | Done | Refused | Results compared | Certificates verified | Violations |
+|---|---|---|---|---|---|---|
+| A | `--seed 30 --waves 4 --wave-seconds 75 --cheating-waves 0 --mass-faults none,kill-all,pause-half,none` | 168 | 8 | 378,808 | 9,904 | 0 |
+| B | `--seed 29 --waves 3 --wave-seconds 55 --mass-faults pause-tenth,pause-half,kill-fifth` | 129 | 6 | 273,638 | 7,155 | 0 |
+
+Each refusal was a planned one, for too few inputs or a cancellation. Every input of a member that only paused for 1 s was counted. The table counts acknowledged inputs of
+honest members, without those of members that had a further fault of their own, such as one of the continuous pauses. Seconds are accurate to about 2.
+
+| Run | Mass fault | Excluded, of the members without a fault | Counted, of those that it hit | Seconds from its end to the last result on the last node |
+|---|---|---|---|---|
+| A | None, in the topics' first period | 0.10% | | |
+| A | All killed | | 99.9% | 34 |
+| A | Half paused | 0.24% | 99.8% | 32 |
+| A | A 50:50 partition | | 99.8% | 26 |
+| B | A tenth paused, in the topics' first period | 0.10% | 100% | 47 |
+| B | Half paused, and an organizer's machine loses power | 0.74% | 93.6% | 41 |
+| B | A fifth killed, a one-way partition, and the cheating organizer | 0.17% | 99.8% | 70 |
+
+The goal of 15 s is missed in every wave, and that of 0.5% excluded in one.
+
+## The chain of slots and one-pass sessions
+
+A further model repeated the check for release 0.3.0.
+
+| The check could not see | Now |
+|---|---|
+| Periods in which lanes change, rise or are new | Each wave is one period of the burst benchmark's workload. 13 small probe sessions close 2 s later |
+| A cheating proposer or coordinator: at a random index among 1,000, it almost never leads | Such cheaters get the index that leads an early slot |
+| A stale input, unless a backup happened to precede a correction | After each backup, the owner corrects or withdraws 8 inputs |
+| `closes_at` without the organizer, and inputs after it | The `schedule` and `deadline` checks |
+| A long grace period | The `grace` check, with 30 s |
+| The exposure count, also across lost disks | The `exposure` check |
+| A member's own view of its exclusion | The `explanation` check |
+
+As a control, 24 processes ran with five planted bugs. Keeping stale inputs gave 6 `membership` and 3 `exactness` violations, closing 25 s late 6 `deadline` and 2 `schedule`,
+never deferring 7 `grace`, never charging 14 `exposure`, and omitting the reason 285 `explanation`.
+
+### Findings
+
+| Finding | Run | Outcome |
+|---|---|---|
+| After all nodes were killed 1 s into a dealing, no session finished in the remaining 240 s. The retry slot went through 16 views with live coordinators | 0fa5b60, 1,000 nodes | Not seen since 1568561. The cause is inferred: the coordinator's deadline grew with each awaited member, and exceeded the view timeout. Only the members whose own timer expires double that timeout, so it hardly grew |
+| Up to a quarter of the healthy members were "online, but had no certified contribution" in retry slots, also within their grace period | 0fa5b60, 48 nodes on an overloaded host. 2.4%, and one `grace` violation, on 1,000 | Attributed to members that became guests on a mere suspicion, which 1568561 ended |
+| The coordinator of a retry waited 7.6 s after 90% had their entries | 1568561, 1,000 nodes | Shortened in ee8af4c |
+| A session with exactly 5 inputs was refused after 106 s, because each of its five attempts lacked a submitter | 46da9cb, 48 nodes | As documented, but the `refusal` check is stricter. Neither was changed |
+| After a mass restart, a grace period of 30 s ended after 14 s: a member that had never answered its neighbors' new processes counted as down forever | 40 nodes | Changed in ddb46fa, after the last run |
+| 2 to 5% of the fresh files for exact sessions of 100 lanes count as repeated data, mostly of a protected session's file | All | Unchanged. The report counts them |
+
+### The run of commit d6f1724
+
+It used 32 virtual machines of 8 cores, which also ran the clients. Their speed varies, and the nodes logged consensus events. The options were `--nodes 1000 --seed 41 --wave-seconds 72
+--mass-faults none,none,pause-half,kill-all,none,none,pause-quarter --cheating-waves 1 --organizer-strategy forking-organizer
+--leader-strategies equivocating-proposer,stalling-proposer,forging-coordinator,isolating-coordinator`. It had 25 cheaters and, besides the mass faults, 1,394 pauses, 119 kills, 57 old disks and 59 empty ones.
+
+| Promise | Verdict | Evidence |
+|---|---|---|
+| 1. Each input is fully counted or excluded | Held | All 359 results follow from one whole submission per counted member, of 360,050 accepted uploads |
+| 2. Results are within their bounds | Held | 568,347 means, 57,810 prices and 700 medians; 3,353 lanes withheld |
+| 3. One result, which never changes | Held | 1,113,875 reads, 413,832 of them after a restart, and 29,072 certificates |
+| 4. An eavesdropper learns nothing | Not checked | A client's record cannot show it |
+| 5. Delayed or refused, never wrong | Held | Every `delayed` had a reason. The 16 refusals were for too few inputs by design, or cancellations |
+| Every session ends | Held | All 375, on every honest node |
+| Acknowledged inputs are durable, and no backup revives an earlier one | Held | 116 corrections and 173 withdrawals between a backup and its restore |
+| No period or exact data counts twice | Held | 12,967 repeats rejected |
+| `closes_at` needs no organizer, and no later input is accepted | Held | 7 sessions |
+| A member sees whether it was counted, and why not | Held | Every final status |
+| A member that is back within the grace period is counted | **Violated** | 15 of 6,667 inputs. It is excluded if it is late, or gets no certified entry, in the last attempt. Of the 10 that the check printed, 8 were on one machine |
+| The exposure count survives a lost disk | **Violated** | 3 replies of one member. Lost uses are charged to the topic's next upload. That was a wrong file, and its correction started at 1 instead of 3 |
+
+The check also reported one `error`: at the timeout, a node that was still answering had 7 results left to read for the second time.
+
+Seconds are until a member has the last result of the burst, for the members without a later fault. The last two columns are shares of acknowledged inputs.
+
+| Mass fault | Seconds from | Median | p99 | Maximum | Excluded, of the members without a fault | Of those hit only by the mass fault |
+|---|---|---|---|---|---|---|
+| None; new topics, cheating leaders and organizer | The close | 17.5 | 17.9 | 18.5 | 0.27% | |
+| None | The close | 9.0 | 9.7 | 10.8 | 0.12% | |
+| Half paused for 12 s | Its end | 13.9 | 14.8 | 16.1 | 0.74% | 0.52% |
+| All killed | Nine tenths of the processes exist | 16.9 | 17.5 | 20.8 | | 2.6% |
+| A 50:50 partition for 12 s | Its end | 16.1 | 17.7 | 19.2 | | 0.63% |
+| Power loss on all machines | Nine tenths of the processes exist | 18.2 | 21.4 | 22.9 | | 5.5% |
+| A quarter paused throughout | The close | 15.6 | 16.0 | 18.3 | 4.5% | All |
+
+- The target of a normal burst plus 6 s is met only for the pause. After the pause, the kill and the power loss, a failed slot was followed by a whole retry with ring masks.
+- The target of 0.5% excluded is missed after every mass fault. After the power loss, over half of the members that were too late were on two machines. The default grace period is 0, so nobody waits for a slow restart.
+- With a quarter paused, 33 healthy members on many machines were "online, but had no certified contribution", where the simulator loses 0.1%. A small session 24 s later lost 4. The cause is not established.
+
+### Wrong guesses
+
+- One `exactness` violation was the check's own. With all nodes down at `closes_at`, 23 unanswered late uploads gave 2^23 possible sets of inputs, beyond its search. A late upload is now never a possible input, and the same record passes.
+- With waves 60 s apart, the next wave's uploads saturated the processors during a recovery. So did clients that read every result again after a restart.
+- The simulator did not reproduce the stall, on 120 or 1,000 members. It ran without processing costs.
+- A power loss ended the command that collected the second run on 1,000 nodes, so only its first two waves have a record.
+
+## Guests in any attempt, fencing and the exposure of a lane
+
+A further model repeated the check after those mechanisms and the folded encodings had been added.
+
+| The check could not see | Now |
+|---|---|
+| A correction or withdrawal that races the dealing, or follows a restart during it | A third of each session's correcting members send one at the close, and again from each new process |
+| Two processes with one key | In each wave, 0.3% of the members also run from a copy of their directory, for up to 13 s around the close |
+| One lane that evades the budget in changing catalogs | One more probe per wave. Their catalogs share a single lane |
+| Any logged error from before the power loss, which discarded the logs. That was five of seven waves, probably in the run above too | The logs are read every second |
+
+The folded encodings needed no change: each figure of a burst is already recomputed from the members' unfolded levels. The additions draw from the seed last, so all earlier sessions and faults are the same.
+
+### The runs of commits 8e5daa2 and b29208a
+
+Both had the machines, options and seed of [the run above](#the-run-of-commit-d6f1724), and traced consensus events. The partition lasted from 309.5 to 322 s, and the power was off from 381 to 393 s.
+Besides the mass faults, each had 25 cheaters, 1,386 pauses, 117 kills, 57 old disks, 59 empty ones and 18 running copies. The evidence is that of the second run.
+
+| Promise | 8e5daa2 | b29208a | Evidence |
+|---|---|---|---|
+| 1. Each input is fully counted or excluded | Held | Held | 367 results, from 368,222 accepted uploads |
+| 2. Results are within their bounds | Held | Held | 573,516 means, 58,097 prices and 700 medians; 884 lanes withheld |
+| 3. One result, which never changes | Held | Held | 1,143,297 reads and 29,714 certificates |
+| 4. An eavesdropper learns nothing | Not checked | Not checked | A client's record cannot show it |
+| 5. Delayed or refused, never wrong | Held | Held | 15 refusals, for too few inputs by design or a cancellation |
+| Every session ends | Held | Held | All 382 |
+| Acknowledged inputs, corrections and withdrawals hold | Held | Held | 284 revisions between a backup and its restore, and 215 that raced a close |
+| No period or exact data counts twice | Held | Held | 12,964 repeats rejected |
+| No input after `closes_at`, and a member sees its exclusion | Held | Held | 7 scheduled sessions; every final status |
+| The exposure count survives a lost disk | **Violated** in 5 replies | Held | Three nodes accepted an upload before they had fetched the topic's outcomes. Fixed in 4124dcb |
+| A member that is back within the grace period is counted | **Violated** once | **Violated** once | One of 6,628 inputs. The member restarted 3 s before the close with 3 neighbors paused, and could not check its disk. That is now a documented limit, and the check still reports it |
+
+The second run also reported one `schedule` violation, which the driver caused. After the power loss it launched the stopped organizer and killed it within a second, and the check took that for its return.
+All nodes had been off at `closes_at`. The organizer closed the session in that second, so only the other six show a close without it. Neither the driver nor the check was changed.
+
+Each cell has the p99 seconds to the burst's last result, and the excluded share of the inputs of live members without another fault. A restart ends when nine tenths of the processes exist, 6 to 13 s after it begins.
+
+| Mass fault | 8e5daa2 | b29208a |
+|---|---|---|
+| None; new topics, cheating leaders and organizer | 19.7; 0 | 20.1; 0 |
+| None | 7.7; 0 | 9.8; 0 |
+| Half paused | 10.2; 0 | 10.0; 0 |
+| All killed | 12.0; 0.499% | 12.2; 0.498% |
+| A 50:50 partition | 11.2; 0 | 11.0; 0 |
+| Power loss | 15.2; 0.26% | 17.6; 0.89% |
+| A quarter paused throughout | 11.9; 0 | 14.0; 0 |
+
+- The power loss misses a normal burst plus 6 s in both runs, by 1.5 and 1.8 s, and 0.5% excluded in the second. Five of those seven members were late on one machine.
+- After the kill, four members were excluded. In the first run, each had 3 neighbors down and could not check its disk in time.
+- In the first run, the small probes lost 0.58% after the partition and 1.1% during the restart after the power loss, mostly on three machines. In the second they lost at most 0.19% in any wave.
+- In the first run, a quarter paused after it had reported for a slot. The manifest counted it, and the session waited 52 s for its return. The second run had no such stall.
+- A client's record shows no second vote or dealing unless that changes an answer. The copies only dial out, and peers refuse them while the original answers, so fencing itself rests on the simulator.
+
+## The sharded engine after the speed changes
+
+A model that wrote neither the engine nor those changes repeated the check on node processes. It then fixed what it found, and nobody has reviewed those fixes.
+
+| The load lacked | Now |
+|---|---|
+| Roster changes | `--amendments N` changes the policy N times through proposals that every owner approves. Each starts a new chain, and outcomes are verified against their own version |
+| Partitions on one host | `cut-off-fifth` drops all packets for those nodes' peer sockets, from before the close until after it, while their owners keep submitting |
+
+All runs shared a saturated host, so they measure no speed. Each had single kills and pauses, and 100 or 200 lanes. All but the last had a kill of all nodes.
+Only the last run has whole cut-offs. In the others, a cut-off node dialed out again after about 4 s, which the cut-off's own test exposed.
+
+| Commit | Seed | Nodes; cheaters | `--amendments` | Cut off | Old disks; empty disks; running copies | Sessions; done | Violations |
+|---|---|---|---|---|---|---|---|
+| 4b6462d9 | 102 | 20; 0 | 4 | 4 | 6; 6; 3 | 54; 46 | 0 |
+| 4b6462d9 | 103 | 24; 0 | 0 | 5 | 4; 4; 1 | 72; 62 | 0 |
+| 65f462a0 | 104 | 40; 1 | 7 | 15 | 7; 7; 3 | 120; 41 | 2 `coverage` |
+| a55e3b21 | 105 | 24; 3 | 5 | 3 | 4; 4; 4 | 76; 63 | 0 |
+| a55e3b21 | 104 | 40; 1 | 7 | 15 | 7; 8; 3 | 110; 96 | 1 `protection` |
+| cba5d0d3 | 104 | 40; 1 | 7 | 15 | 7; 8; 3 | 110; 96 | 1 `exactness`, [a false alarm](#an-unapplied-constraint) |
+| cba5d0d3 | 106 | 20; 0 | 3 | 11 | 6; 6; 3 | 54; 47 | 0 |
+
+In the third run, the 40 nodes had under 3 cores when sampled. From the second wave on, few submissions were acknowledged before the close, and one wave had no result.
+No answer was wrong. Its two repetitions on a less loaded host had results in every wave, which suggests that starvation was the cause.
+The evidence below is that of the first five runs.
+
+| Promise | Verdict | Evidence |
+|---|---|---|
+| 1. Each input is fully counted or excluded | Held | 308 results follow from one whole submission per counted member, of 10,016 accepted uploads |
+| 2. Results are within their bounds | Held | 16,327 means and 3,103 prices |
+| 3. One result, which never changes | Held in these runs; **violated** after a joint restore | 9,074 results were read twice, and 4,303 certificates verified |
+| 4. An eavesdropper learns nothing | Not checked | A client's record cannot show it |
+| 5. Delayed or refused, never wrong | Held | Every `delayed` had a reason, and all 432 sessions ended |
+| The latest acknowledged request holds | Held in these runs; **violated** after a joint restore | 104 corrections and withdrawals between a backup and its restore |
+| No period or exact data counts twice, also across roster versions | Held | 873 repeats were rejected |
+| `closes_at`, cancellations, `grace_seconds`, the exposure count, and a member's view of its exclusion | Held | Every wave has probes for them |
+| Bands come from the topic's newest result | **Violated** once | Below |
+
+| Finding | Found by | Fix |
+|---|---|---|
+| A session used the bands of the last period but one. A sealed chain had postponed writing the newest history, for up to 15 s, and the next chain's engine reads only written ones | The `protection` check, in the fifth run | A chain that has a successor writes its histories at once |
+| Restored nodes refused a session whose result a late node had | An earlier review | [Every member confirms the loss](lost-sessions.md#a-result-that-the-quorum-has-forgotten) |
+| After a restore from backups of different ages, a later session stayed open without its acknowledged inputs | A simulator scenario | [Its holders abstain](lost-sessions.md#backups-of-different-ages) |
+
+`check_live_upgrade` passed at 4b6462d9 from each of the four releases, from 0.4.0 with `--amend`, and through all four in turn with `--down`.
+At 65f462a0, none of the 512 errors of `benchmarks.error_injection` broke a promise.
+
+Not covered: amendments that add, remove or rekey members, light members, power losses, and more than 40 nodes.
+
+### An unapplied constraint
+
+In the sixth run, one result listed a constraint in `unapplied_constraints` and no substitute price. Two of the constraint's three lanes were withheld, and the third got 2,469.86.
+The checker derives substitutes of 880.01 and 24,640.40 from results of two and three periods earlier. With those, the limit of 26,472 is feasible and caps that price at 951.59. Every other figure matches the counted inputs.
+
 The stored outcome shows that the history was intact. The constraints had changed, so the second substitute was that lane's optimum without the earlier ones, 26,355.84, as documented.
 With 880.01 and the third lane's minimum of 612, the limit is then infeasible, and the result is right. The checker learns such an optimum only from a listed substitute, so it can still report this case falsely.

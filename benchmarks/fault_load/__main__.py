@@ -25,7 +25,7 @@ from benchmarks.fault_load.check import find_violations
 from benchmarks.fault_load.cut_off import enable_cut_offs
 from benchmarks.fault_load.faults import CUT_OFF, MASS_FAULT_SHARES
 from benchmarks.fault_load.host import run_host
-from benchmarks.fault_load.record import Start, read_records
+from benchmarks.fault_load.record import Start, align_times, read_records
 from benchmarks.fault_load.replay import Replay
 from benchmarks.fault_load.report import build_report
 from benchmarks.fault_load.settings import Settings
@@ -77,7 +77,7 @@ def parse_options() -> argparse.Namespace:
         nargs="+",
         default=(),
         metavar="START:END:HOSTS",
-        help="check: seconds after --start-at, and the comma-separated indexes of the isolated hosts",
+        help="check: seconds after the first --start-at, and the comma-separated indexes of isolated hosts",
     )
     settings = parser.add_argument_group("settings, for local and start")
     for name, default in msgspec.structs.asdict(Settings()).items():
@@ -98,7 +98,9 @@ def parse_partition(text: str) -> Partition:
 
 def start_nodes(options: argparse.Namespace) -> None:
     settings = msgspec.convert(options, Settings, from_attributes=True)
-    cluster = create_cluster(options.directory, settings.plan, options.host_index)
+    cluster = create_cluster(
+        options.directory, settings.get_host_plan(options.host_index), options.host_index
+    )
     save_document(settings, options.directory / SETTINGS_FILE_NAME)
     if options.lost_disk:
         for node in cluster.nodes:
@@ -122,6 +124,7 @@ def check_records(options: argparse.Namespace) -> bool:
     records = read_records(options.record_directory)
     if not records:
         sys.exit(f"directory {options.record_directory} holds no record")
+    align_times(records)
     replay = Replay(records, options.lost_hosts, options.processes)
     availability = Availability(replay, options.partitions)
     for name, value in build_report(replay, availability).items():

@@ -84,6 +84,15 @@ class HostContext:
         self.outcome_ids: set[str] = set()
         self.closed_ids: set[str] = set()
         self._result_digests: dict[str, set[str]] = {}
+        for event in recorder.earlier_events:  # Their bodies are most of a record, so none is repeated.
+            match event:
+                case record.Outcome(session_id):
+                    self.outcome_ids.add(session_id)
+                case record.Result(_, session_id, digest):
+                    self._result_digests.setdefault(session_id, set()).add(digest)
+                case record.RosterFile(document):
+                    roster = verify_document(document)
+                    self.rosters[roster.roster_id] = roster
 
     def add_session(self, session_id: str, document: bytes) -> None:
         if session_id not in self.sessions:

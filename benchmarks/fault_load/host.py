@@ -209,7 +209,7 @@ async def run_host(
     cluster: Cluster, start: record.Start, record_directory: Path, timeout_seconds: float
 ) -> None:
     """Read each honest node's answers, then all again. Stop `timeout_seconds` after the last fault."""
-    settings, plan = start.settings, start.settings.plan
+    settings, plan = start.settings, start.settings.get_host_plan(start.host_index)
     nodes = dict(zip(plan.get_indexes(start.host_index), cluster.nodes, strict=True))
     faults, launcher = plan_faults(settings, plan), Launcher(cluster)
     http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout())
@@ -243,9 +243,9 @@ async def run_host(
 async def _poll_logs(drivers: Collection[NodeDriver]) -> None:
     """A power loss discards the nodes' logs, so their errors are recorded during the run."""
     while True:
+        await asyncio.sleep(LOG_POLL_SECONDS)  # `apply_faults` first notes which errors a copy explains.
         for driver in drivers:
             driver.record_log_errors()
-        await asyncio.sleep(LOG_POLL_SECONDS)
 
 
 async def _wait_for_answers(drivers: Collection[NodeDriver]) -> None:

@@ -179,9 +179,9 @@ class Recorder:
 
     def __init__(self, directory: Path, start: Start) -> None:
         directory.mkdir(parents=True, exist_ok=True)
-        earlier_events = read_records(directory).get(start.host_index)
-        if earlier_events:
-            start = earlier_events[0]
+        self.earlier_events = read_records(directory).get(start.host_index, [])
+        if self.earlier_events:
+            start = self.earlier_events[0]
         self._start_unix_seconds = start.start_unix_seconds
         self._file = gzip.GzipFile(directory / f"host-{start.host_index}-{time.time_ns()}.jsonl.gz", "xb", 6)
         self.write_event(start)
@@ -206,6 +206,17 @@ def read_records(directory: Path) -> dict[int, list[Event]]:
         if events := _DECODER.decode_lines(lines.rpartition(b"\n")[0]):
             records[events[0].host_index] += events
     return dict(records)
+
+
+def align_times(records: dict[int, list[Event]]) -> None:
+    """Count every event's `seconds` from the earliest `start_unix_seconds` of all hosts."""
+    origin_seconds = min(events[0].start_unix_seconds for events in records.values())
+    for events in records.values():
+        offset_seconds = events[0].start_unix_seconds - origin_seconds
+        for event in events:
+            event.seconds = round(event.seconds + offset_seconds, 1)
+            if isinstance(event, Start):
+                event.start_unix_seconds = origin_seconds
 
 
 def compute_result_digest(body: bytes) -> str:

@@ -71,6 +71,15 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         _place_cheating_leaders(plan, self.leader_strategies)
         return plan
 
+    def get_host_plan(self, host_index: int) -> ClusterPlan:
+        """Hosts with different loopback addresses share a machine, so each binds its APIs to its own."""
+        host = self.hosts[host_index]
+        if not host.startswith("127."):
+            return self.plan
+        plan = msgspec.structs.replace(self.plan, api_host=host)
+        plan.strategies.update(self.plan.strategies)  # The cheating leaders are not among its fields.
+        return plan
+
     def get_close_seconds(self, wave: int) -> float:
         """Like all times of a run, it counts from the first announcement."""
         return wave * self.wave_seconds + self.open_seconds

@@ -203,6 +203,30 @@ def test_final_read_covers_every_result_on_every_member(records):
         assert final_reads == earlier_reads != set()
 
 
+def test_restarted_client_records_no_body_twice(records):
+    bodies = [event.body for event in select_events(records[1], record.ResultBody)]
+    assert len(bodies) == len(set(bodies)) > 0
+
+
+def test_times_of_all_hosts_count_from_the_earliest_start():
+    records = {
+        0: [record.Start(Settings(), 0, 102.0), record.End(seconds=5.0)],
+        1: [record.Start(Settings(), 1, 100.0), record.End(seconds=5.0)],
+    }
+    record.align_times(records)
+    assert [(start.start_unix_seconds, end.seconds) for start, end in records.values()] == [
+        (100, 7),
+        (100, 5),
+    ]
+
+
+def test_loopback_hosts_have_distinct_apis_and_the_same_cheaters():
+    settings = Settings(hosts=("127.0.0.2", "127.0.0.3"))
+    plans = [settings.get_host_plan(index) for index in (0, 1)]
+    assert plans[0].get_api_url(0) != plans[1].get_api_url(1)
+    assert plans[0].strategies == plans[1].strategies == settings.plan.strategies
+
+
 def test_wrong_mean_on_every_member_is_reported(records):
     events, digests = records[0] + records[1], {}
     for event in select_events(events, record.ResultBody):

@@ -158,21 +158,24 @@ def _check_result(history: History, session_id: str, result: dict[str, Any]) -> 
     previous_prices = find_previous_prices(history, session.spec, result)
     lanes = PublishedLanes(history.roster, session.spec, result["lanes"], previous_prices)
     yield from lanes.check_threshold()
+    opened = None
+    if session.outcome is not None and history.identities:
+        opened = OpenedSession(session.roster or history.roster, session.outcome)
+        # This precedes the searches, whose cost doubles with each member that has two candidates.
+        yield from _check_reports(history, session, opened, candidates)
     if is_exact_session(session.spec):
         failures = list(_check_figures(history, lanes, candidates))
         yield from failures
         if failures or not (session.spec.needs_curves or session.report_digests):
             return
-    if session.outcome is None or not history.identities:
+    if opened is None:
         yield "exactness", "the record lacks the outcome or the keys, so the figures cannot be checked"
         return
-    opened = OpenedSession(session.roster or history.roster, session.outcome)
     if _list_ancestors(history, result):
         yield from check_band_origin(opened, history.roster, _iterate_merged_ancestors(history, result))
         sources = _list_possible_sources(history, result)
         if not all(is_usable_history(history.roster, item) for item in sources):
             yield from check_band_sources(opened, history.roster, sources)
-    yield from _check_reports(history, session, opened, candidates)
     yield from _check_contributions(history, opened, result["lanes"], lanes, candidates)
 
 
