@@ -1,6 +1,7 @@
 # Detecting a lost or old disk
 
 **Superseded in part:** the epochs of [fencing.md](fencing.md) replaced the step of the counter at each start.
+After a start of everybody, this check tolerates less absence than a running alliance does. [No check by the neighbors can reach a quarter](bugs/joint-start-absence.md).
 
 ## Problem
 

@@ -90,4 +90,4 @@ A restart begins a session's grace period anew, so there a session with 20 s of 
 
 - Promise 4, on eavesdroppers. The sweep checks only that each session is opened once, and that a lane below the threshold has no figure.
 - Running copies, replaced keys, amendments, light members and upgrades.
-- Restarts while a quarter has departed, and cheaters together with that quarter.
+- Restarts while a quarter has departed, and cheaters together with that quarter. A departure before the first disk checks [can stall a run](bugs/joint-start-absence.md) until the quarter returns, which the summary counts.

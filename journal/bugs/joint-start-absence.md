@@ -8,6 +8,19 @@
   The same two runs let it acknowledge a correction after the first has had the earlier input counted.
   The sets of two runs must therefore share 3 members, so one needs 6 of 8. Asking that of every vote instead would lower the tolerated absence at all times.
 
+**The bound.** With a share `a` absent, the share of the members that pass such a check is `(1 - a) P(at least 6 of 8 are up)`, and the quorum is 62.6%. That gives 63.8% at `a` = 20%, and 50.9% at a quarter.
+Each further group that may witness a vote must pass the disk too, which only lowers it. Release 0.4.0 witnessed its votes at 5 of the 8 neighbors, so no design can tolerate over 20% at the first start after the upgrade.
+
+Later starts could use one larger group of `g` witnesses, of which `g / 4` may cheat. The same two runs show that its thresholds must add up to `1.25 g + 1`. Mean shares of voters, computed, against the same 62.6%:
+
+| Witnesses, and so frames and commits per vote | 8 | 16 | 24 | 32 | 64 |
+|---|---|---|---|---|---|
+| Thresholds of a vote and of a check | 5, 6 | 10, 11 | 15, 16 | 20, 21 | 40, 41 |
+| After a joint start, with 25% absent | 50.9% | 60.8% | 65.9% | 69.0% | 73.6% |
+| While running, with 30% absent | 56.4% | 57.7% | 59.3% | 60.7% | 64.6% |
+
+Of these, only 64 has both means above the quorum, and its margin at 30% is too small for 95% of the sessions.
+
 | Option | Tolerated after a start, at 1,000 members | Verdict |
 |---|---|---|
 | Larger groups of witnesses | 24% to 28% | The running tolerance falls from 33% to 27 or 29%; see [fencing.md](../fencing.md#a-start-of-everybody) |
@@ -28,6 +41,9 @@ So a safe design with a quarter exists, but none of these also finishes 95% with
 Acting on a partial check after a timeout was rejected again: with all `B` cheaters, one old disk could then give two decisions.
 Nothing is lost meanwhile. The session is `delayed`, says that the node has reached too few members since its start, and continues when enough return.
 
+In an alliance of up to about 20, every member could witness every vote, at up to 2.4 times the frames. That was not built, because it helps no larger alliance, and a holder's and an input's checks would need the same change.
+
+- **In the fault sweep,** a quarter can depart within the first round trip, as in seed 775043. If the run then stalls, and a member's first check needs a departed witness, the quarter returns and every session must end. The summary counts those runs.
 - **What operators can do.** Restart nodes in turn, and suspend absent members in the amendment that starts the version.
 - **Test.** Open: `test_session_and_correction_complete_after_a_joint_start_with_a_quarter_absent` in `tests/faults/test_absence_limits.py`.
 

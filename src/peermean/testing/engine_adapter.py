@@ -17,6 +17,7 @@ from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_rotation_see
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.endpoint import MESSAGE_TYPES, decode_message
+from peermean.protocol.liveness.witness import compute_thresholds
 from peermean.testing.history import History
 
 LARGE_ALLIANCE_THRESHOLDS = {
@@ -80,6 +81,16 @@ def list_consensus_ids(engine: Engine) -> list[bytes]:
 
 def has_unverified_disk(engine: Engine) -> bool:
     return engine.services.rollback_detector.loss_cause == "unverified-disk"
+
+
+def lacks_witnesses(engine: Engine, absent_members: set[int]) -> bool:
+    """Return whether a disk check of `engine` is incomplete, and needs one of `absent_members`."""
+    return any(
+        not detector.is_checked
+        and len(set(detector.witnesses) - absent_members)
+        < compute_thresholds(engine.services.roster, len(detector.witnesses)).read_count
+        for detector in engine.services.vote_witnesses.detectors
+    )
 
 
 def get_slot_leader(roster: Roster, slot_number: int, role: str) -> int:

@@ -105,6 +105,13 @@ class FaultInjector:
         simulation.call_later(fault.start_seconds, start_fault)
         self.end_seconds = max(self.end_seconds, simulation.now_seconds + fault.end_seconds)
 
+    def restart_departed_members(self) -> None:
+        members, self.departed_members = sorted(self.departed_members), set()
+        for member in members:
+            self._simulation.nodes[member].restarts_after_abort = True
+        self._restart_crashed(members)
+        self.end_seconds = max(self.end_seconds, self._simulation.now_seconds)
+
     def _handle_write(self, member: int, key: str) -> None:
         if not self.pending_incidents:
             return

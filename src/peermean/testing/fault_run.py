@@ -5,6 +5,8 @@ Transient faults and incidents hit any number of members. The seed selects a wor
 - `coalition`: cheaters and members that damage their disks or depart are together at most F per neighborhood.
 - `cheaters`: a maximal such set cheats, in half of the runs with one strategy.
 - `quarter`: a random quarter departs. Nobody restarts, because a disk check needs 6 of 8 neighbors.
+  If the quarter departs before the first disk checks, these can stall the run for the same reason
+  (journal/bugs/joint-start-absence.md). The quarter then returns, and `STALLED_START_COUNTER` counts the run.
 
 Once the faults have stopped, every remaining honest member must get every outcome.
 """
@@ -28,7 +30,12 @@ from peermean.testing.cheaters import (
     ORGANIZER_STRATEGIES,
     STRATEGIES,
 )
-from peermean.testing.engine_adapter import get_slot_leader, has_unverified_disk, use_large_alliance_paths
+from peermean.testing.engine_adapter import (
+    get_slot_leader,
+    has_unverified_disk,
+    lacks_witnesses,
+    use_large_alliance_paths,
+)
 from peermean.testing.fault_injector import FaultInjector, list_record_kinds
 from peermean.testing.fault_schedule import (
     DISK_FAULT_KINDS,
@@ -60,6 +67,7 @@ RESTARTING_FAULT_KINDS = ("crash", "crash in commit", "restart after commit")
 DEPARTURE_PROBABILITY = 0.3
 PROGRESS_TIMEOUT_SECONDS = 300.0
 ABSENCE_SECONDS = 20.0
+STALLED_START_COUNTER = "runs that stalled in a joint start"
 _FRAME_HEADER = struct.Struct("<dHH")
 
 
@@ -156,10 +164,14 @@ class FaultRun:
             self._schedule_faults(record_kinds)
             self.workload.start_sessions(self._close_times)
             self._wait_for_recovery()
+            if has_stalled_start := self._has_stalled_start():
+                self.injector.restart_departed_members()
+                self._wait_for_recovery()
         violations = self.network.find_violations(self._list_remaining_members())
         if self._is_announcement_pending():
             violations.append(Violation("progress", "", "an organizer did not accept an announcement"))
         counters = self._count_events()
+        counters[STALLED_START_COUNTER] = int(has_stalled_start)
         if self._options.excess_disk_count:
             counters["runs without progress"] = int(not self._is_finished())
             violations = [violation for violation in violations if violation.check != "progress"]
@@ -249,6 +261,12 @@ class FaultRun:
             if quiet_seconds >= POLL_SECONDS and self._is_finished():
                 return
             simulation.run_for(POLL_SECONDS)
+
+    def _has_stalled_start(self) -> bool:
+        if self.scenario != "quarter" or self._is_finished():
+            return False
+        engines = (self.simulation.nodes[member].engine for member in self._list_remaining_members())
+        return any(lacks_witnesses(engine, self.injector.departed_members) for engine in engines)
 
     def _record_unverified_disk(self, engine: Engine) -> None:
         """With more than F lost witnesses, a member cannot check its disk, and treats it as an old one."""
