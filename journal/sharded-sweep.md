@@ -79,6 +79,7 @@ No seed had a wrong sum, lost an acknowledged request or counted a member twice.
 | 11 | A proposal is not witnessed. A coordinator that lost its disk proposed again in the same view, and `observations` named it | [Mostly fixed](bugs/restored-coordinator-named.md). Votes are witnessed, so no value is decided twice |
 
 The harness had no answer for an outcome that is being fetched again, and one cheater sent an encrypted frame in plain. The checker took a submission for withdrawn if it had started between two overlapping withdrawals.
+It also reported a lost input if a submission's answer arrived after the owner had started a withdrawal (seed 2100073). That submission is now treated like one that was answered before the withdrawal.
 
 `benchmarks.fuzz_frames` now mutates and generates the components' frames too, also inside the encrypted channel: 75,294 frames in 16 runs raised only violations.
 

@@ -313,3 +313,14 @@ def test_withdrawal_does_not_cover_a_submission_that_starts_before_its_answer():
     history.record_submission(8, SESSION_ID, OTHER_MARKET.get_submission(8)).response = "accepted"
     history.record_withdrawal(8, SESSION_ID, is_acknowledged=True, attempt_count=1)
     assert check_result(history, create_result(counted=range(8))) == ["request"]
+
+
+@pytest.mark.parametrize(("precedes_withdrawal", "expected"), [(True, []), (False, ["durability"])])
+def test_pending_withdrawal_hides_only_an_input_that_started_before_it(precedes_withdrawal, expected):
+    history = create_history(pending=[8])
+    history.record_withdrawal(8, SESSION_ID, is_acknowledged=False)
+    if not precedes_withdrawal:
+        history.record_submission(8, SESSION_ID, MARKET.get_submission(8))
+    history.sessions[SESSION_ID].attempts[8][-1].response = "accepted"
+    history.record_status(8, SESSION_ID, "open", None, has_input=False)
+    assert check_result(history, create_result()) == expected

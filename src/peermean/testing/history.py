@@ -264,4 +264,4 @@ class History:
 
 
 def _get_accepting_generations(session: SessionHistory, member: int) -> set[int]:
-    return {item.disk_generation for item in session.attempts[member] if item.response == "accepted"}
+    return {item.disk_generation for item in session.attempts[member] if item.is_binding}
