@@ -103,3 +103,13 @@ The checker now says when it has not tried all combinations.
 
 One machine cannot hold 6 separate shards, and has no uneven hosts. So 1,000 nodes run four bursts with the profiler, while each machine samples its own busy and stolen time four times a second.
 640 nodes then run on 20 of the same machines.
+
+At 004ae503, one series each. Every acknowledged input was counted, and every check passed.
+
+| | Stolen share of the machines' busy time | p99 of 40 new topics, s | Of three bursts with history |
+|---|---|---|---|
+| 1,000 nodes | 16% on one, 1 to 7% on the others | 3.0 | 2.1, 3.3, 2.6 |
+| 640 nodes | 35 and 36% on two, 1 to 4% on the others | 2.5 | 5.6, 3.6, 2.8 |
+
+**It is the machines.** The smaller alliance was no faster, and neither series slowed with each burst, so the guess of accumulating state was wrong. One machine is 3% of the nodes, so the slowest one sets the p99.
+A node spends 290 to 350 ms between the close and its totals, which is 1.3 s at 4 nodes per core. The 1,000 took 0.78 s for one session, 4.6 s for spread closes and 4.0 s with a quarter stopped.
