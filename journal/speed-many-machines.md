@@ -113,3 +113,8 @@ At 004ae503, one series each. Every acknowledged input was counted, and every ch
 
 **It is the machines.** The smaller alliance was no faster, and neither series slowed with each burst, so the guess of accumulating state was wrong. One machine is 3% of the nodes, so the slowest one sets the p99.
 A node spends 290 to 350 ms between the close and its totals, which is 1.3 s at 4 nodes per core. The 1,000 took 0.78 s for one session, 4.6 s for spread closes and 4.0 s with a quarter stopped.
+
+## Question 7: do the promises hold on 1,000 nodes through partitions and power losses?
+
+One machine can neither drop unsynced writes nor hold shards that do not overlap. `benchmarks.fault_load` runs four waves on the 32 machines.
+One machine loses power during the submissions, 5 are cut off, half are cut off across a close, and last all lose power during the submissions.
