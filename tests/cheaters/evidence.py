@@ -42,9 +42,9 @@ COUNTERS = {
     "equivocating-versions": "fetched_table_row",
     "false-reports": "fetched_table",
     "stalling-leader": "entry_failed_issuers",
-    "stalling-coordinator": "flooded_certificates",
-    "censoring-coordinator": "flooded_certificates",
-    "slow": "flooded_certificates",
+    "stalling-coordinator": "late_certificate_deliveries",
+    "censoring-coordinator": "late_certificate_deliveries",
+    "slow": "late_certificate_deliveries",
     "false-load": "peers_suspected",
     "request-flood": "bytes_FetchReply",
 }

@@ -1,6 +1,7 @@
 """What a close costs without a fault, and with a coordinator or a proposer that stops or stalls."""
 
 from collections import Counter
+from functools import partial
 
 import pytest
 
@@ -13,6 +14,8 @@ from peermean.testing.resources import CostModel, Resources
 from tests.protocol.engine.support import get_frame_name
 
 MEMBER_COUNT = 12
+LARGE_MEMBER_COUNT = 90
+"""Most of them hold only some shards."""
 
 
 @pytest.fixture
@@ -50,13 +53,14 @@ def close_until_decided(network, session_ids):
     return simulation.now_seconds - started_at_seconds, slots
 
 
-def test_certificates_are_neither_flooded_nor_queried_without_a_fault(network):
+def test_certificates_are_neither_late_nor_queried_without_a_fault(network):
     session_ids, counts = admit_sessions(network, 3), count_frames(network)
     seconds, slots = close_until_decided(network, session_ids)
     network.simulation.run_for(2)
     assert seconds < 0.1
     assert len(slots) == 1
-    assert counts["CertificateNotice"] == counts["CertificateQuery"] == counts["SkipNotice"] == 0
+    assert counts["CertificateQuery"] == counts["SkipNotice"] == 0
+    assert network.count_events("late_certificate_deliveries") == 0
 
 
 @pytest.mark.parametrize("fail_after_seconds", [0, 0.01, 0.02, 0.03, 0.04])
@@ -114,13 +118,48 @@ def test_burst_does_not_wait_for_the_timeout_of_two_stopped_proposers(network):
     assert close_until_decided(network, session_ids)[0] < 0.55
 
 
-def test_silent_coordinator_that_answers_probes_is_skipped_after_the_flood(network):
-    session_ids, counts = admit_sessions(network, 2), count_frames(network)
+@pytest.mark.parametrize("member_count", [MEMBER_COUNT, LARGE_MEMBER_COUNT])
+def test_silent_coordinator_that_answers_probes_is_skipped_after_the_late_delivery(member_count):
+    network = CheckedNetwork(member_count, seed=7)
+    session_ids = admit_sessions(network, 2)
     network.get_engine(get_coordinator(network)).chain.head.agreement.build_value = lambda: None
     seconds, (slot,) = close_until_decided(network, session_ids)
     assert seconds < 0.9
     assert slot.agreement.consensus.clock.view == 1
-    assert counts["CertificateNotice"] > 0
+    assert network.count_events("late_certificate_deliveries") > 0
+
+
+def test_late_proposal_adds_no_delivery_beyond_the_shards_and_the_neighbors_of_the_coordinator():
+    network = CheckedNetwork(LARGE_MEMBER_COUNT, seed=7)
+    session_ids, coordinator = admit_sessions(network), get_coordinator(network)
+    agreement, recipients = network.get_engine(coordinator).chain.head.agreement, set()
+    proposer = agreement.consensus.proposer
+    proposer.send_proposal = lambda proposal: agreement.context.call_later(
+        0.4, partial(proposer.publish, proposal)
+    )
+
+    def record_recipient(source, destination, data):
+        frame, shards = network.get_engine(0).decode_frame(data), network.roster.shard_assignment.shards
+        if isinstance(frame, CertificateDelivery) and not agreement.proposed_views:
+            recipients.update({destination} - shards[frame.certificate.shard_index].share_indexes.keys())
+
+    network.simulation.frame_listeners.append(record_recipient)
+    _, (slot,) = close_until_decided(network, session_ids)
+    assert slot.agreement.consensus.clock.view == 0
+    assert recipients - {coordinator}
+    assert recipients <= {coordinator, *network.roster.neighbors[coordinator]}
+
+
+def test_burst_does_not_wait_for_the_timeout_of_stopped_signers():
+    network = CheckedNetwork(32, seed=7)
+    session_ids, shard = admit_sessions(network, 40), network.roster.shard_assignment.shards[1]
+    excluded = {0, get_coordinator(network), *list_proposers(network.roster, 1)[:2]}
+    for member in list_proposers(network.roster, 1)[:2]:
+        proposer = network.get_engine(member).chain.pipeline.snapshots.shards[1].proposer
+        proposer._select_groups = lambda _: [shard.groups[0]]
+    for member in sorted(set(shard.groups[0]) - excluded)[:3]:
+        network.simulation.pause(member)
+    assert close_until_decided(network, session_ids)[0] < 0.55
 
 
 def test_slowest_coordinator_costs_under_a_second(network):
@@ -159,17 +198,18 @@ def test_coordinator_waits_for_the_rest_of_a_burst(network):
     assert [len(slot.session_ids) for slot in slots] == [5]
 
 
-def test_answer_to_a_query_starts_no_flood(network):
+def test_answer_to_a_query_reaches_no_further_neighbor(network):
     (session_id,), counts = admit_sessions(network), count_frames(network)
     key, neighbor = bytes.fromhex(session_id), network.roster.neighbors[0][0]
     for member in network.members:
         chain = network.get_engine(member).chain
         chain.head.agreement.update_state = lambda: None
-        chain.pool._flood_if_unproposed = lambda _: None
+        chain.pool._coordinator, chain.pool._call_when_late = None, lambda *_: None
     network.close_session(session_id)
     network.simulation.run_for(0.1)
     pool = network.get_engine(0).chain.pool
     pool.remove_session(key)
+    counts.clear()
     network.get_engine(neighbor).receive_frames(0, [encode(CertificateQuery({key: frozenset(range(4))}))])
     network.simulation.run_for(0.1)
-    assert 0 < counts["CertificateNotice"] == 4 - len(pool.list_missing_shards(key))
+    assert 0 < counts["CertificateDelivery"] == 4 - len(pool.list_missing_shards(key))

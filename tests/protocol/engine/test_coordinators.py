@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.decoding import ProtocolViolationError
-from peermean.protocol.chain.pool import CertificateNotice, CertificateQuery
+from peermean.protocol.chain.pool import CertificateDelivery, CertificateQuery
 from peermean.protocol.chain.values import Agenda, decode_slot_value
 from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.participant import Participant
@@ -201,8 +201,8 @@ def test_pool_rejects_forged_certificates_and_strangers(network):
     engine.chain.pool.remove_session(key)
     neighbors = network.roster.neighbors[MEMBER]
     stranger = next(member for member in MEMBERS if member not in (MEMBER, *neighbors))
-    engine.receive_frames(neighbors[0], [encode(CertificateNotice(forge_certificate(certificate)))])
-    engine.receive_frames(stranger, [encode(CertificateNotice(certificate)), encode(CertificateQuery({}))])
-    assert engine.counters["protocol_violations"] == 3
+    engine.receive_frames(neighbors[0], [encode(CertificateDelivery(forge_certificate(certificate)))])
+    engine.receive_frames(stranger, [encode(CertificateQuery({}))])
+    assert engine.counters["protocol_violations"] == 2
     assert engine.chain.pool.list_missing_shards(key) == [0, 1, 2, 3]
     network.simulation.run_until(lambda: engine.chain.pool.is_complete(key))  # It queries its neighbors.

@@ -4,10 +4,17 @@ from functools import partial
 
 import pytest
 
-from peermean.protocol.chain.pool import CertificateDelivery, CertificateNotice
+from peermean.protocol.chain.pool import FORWARDER_COUNT, CertificateDelivery
+from peermean.protocol.core.frames import encode
+from peermean.protocol.snapshot.certificates import SnapshotCertificate
 from peermean.protocol.snapshot.reporter import FIRST_PROPOSER_COUNT, list_proposers
 from peermean.testing.checked_network import CheckedNetwork
-from tests.protocol.engine.test_close_delays import admit_sessions, close_until_decided, get_coordinator
+from tests.protocol.engine.test_close_delays import (
+    LARGE_MEMBER_COUNT,
+    admit_sessions,
+    close_until_decided,
+    get_coordinator,
+)
 
 
 def select_cheaters(network, coordinator):
@@ -28,24 +35,24 @@ def list_noted_coordinators(network):
     ]
 
 
-def send_certificates(network, list_recipients, create_frame):
-    """Make the cheaters send `create_frame(certificate)` only to their `list_recipients(cheater)`."""
+def send_certificates(network, list_recipients):
+    """Make the cheaters send their certificate only to their `list_recipients(cheater)`."""
     coordinator = get_coordinator(network)
     shard_index, cheaters = select_cheaters(network, coordinator)
 
     def send_certificate(services, certificate):
         if certificate.shard_index == shard_index:
             peers = sorted(set(list_recipients(services.own_index)) - {coordinator, *cheaters})
-            services.multicast_frame(peers, create_frame(certificate))
+            services.multicast_frame(peers, CertificateDelivery(certificate))
 
-    def flood_certificate(services, certificate):
-        """A flood of any certificate shortens the timers of the coordinator's neighbors."""
+    def forward_certificate(services, certificate):
+        """The certificates of the other shards also start the timers of the coordinator's neighbors."""
         if certificate.shard_index != shard_index:
-            services.multicast_frame(services.neighbors, CertificateNotice(certificate))
+            services.multicast_frame(services.neighbors, CertificateDelivery(certificate))
 
     for engine in map(network.get_engine, cheaters):
         engine.chain.pipeline.snapshots._on_certificate = partial(send_certificate, engine.services)
-        engine.chain.pool._on_certificate = partial(flood_certificate, engine.services)
+        engine.chain.pool._on_certificate = partial(forward_certificate, engine.services)
 
 
 @pytest.mark.parametrize("is_answer", [False, True])
@@ -54,29 +61,41 @@ def test_coordinator_gets_the_certificates_that_start_the_timers_of_its_neighbor
     session_ids, neighbors = admit_sessions(network, 20), network.roster.neighbors
     network.simulation.run_for(10)
     if is_answer:
-        send_certificates(network, neighbors.__getitem__, partial(CertificateNotice, is_flooded=False))
+        send_certificates(network, neighbors.__getitem__)
     else:
         coordinator = get_coordinator(network)
-        send_certificates(network, lambda _: neighbors[coordinator], CertificateDelivery)
+        send_certificates(network, lambda _: neighbors[coordinator])
     _, slots = close_until_decided(network, session_ids)
     network.simulation.run_for(1)
     assert [slot.agreement.consensus.clock.view for slot in slots] == [0]
     assert list_noted_coordinators(network) == []
 
 
-def test_holder_floods_a_certificate_that_answers_no_query():
-    """The certificate ends its reports, so further proposers may lack a quorum."""
-    network = CheckedNetwork(12, seed=7)
+@pytest.mark.parametrize("member_count", [12, LARGE_MEMBER_COUNT])
+def test_holders_forward_a_certificate_that_is_hidden_from_the_forwarders(member_count):
+    """The certificate ends their reports and signatures, so further proposers lack a quorum."""
+    network = CheckedNetwork(member_count, seed=7)
     (session_id,) = admit_sessions(network)
+    coordinator = get_coordinator(network)
+    shard_index, _ = select_cheaters(network, coordinator)
+    holders = set(list_proposers(network.roster, shard_index)[FORWARDER_COUNT:])
+    send_certificates(network, lambda _: holders.difference(network.roster.neighbors[coordinator]))
     for member in network.members:
         network.get_engine(member).chain.head.agreement.update_state = lambda: None
-    neighbors = network.roster.neighbors
-    send_certificates(network, neighbors.__getitem__, partial(CertificateNotice, is_flooded=False))
-    shard_index, _ = select_cheaters(network, get_coordinator(network))
+        if member in list_proposers(network.roster, shard_index)[FIRST_PROPOSER_COUNT:]:
+            proposer = network.get_engine(member).chain.pipeline.snapshots.shards[shard_index].proposer
+            proposer._send_offer = lambda _: None
     network.close_session(session_id)
     network.simulation.run_for(0.6)
-    pools = [network.get_engine(member).chain.pool for member in network.members]
-    assert all(shard_index in pool._flooded_shards[bytes.fromhex(session_id)] for pool in pools)
+    assert network.get_engine(coordinator).chain.pool.is_complete(bytes.fromhex(session_id))
+
+
+def test_delivery_from_neither_a_holder_nor_a_neighbor_is_a_violation():
+    network = CheckedNetwork(LARGE_MEMBER_COUNT, seed=7)
+    engine, holders = network.get_engine(0), network.roster.shard_assignment.shards[1].share_indexes
+    stranger = max(set(network.members).difference(holders, network.roster.neighbors[0]))
+    engine.receive_frames(stranger, [encode(CertificateDelivery(SnapshotCertificate(1, {}, b"")))])
+    assert engine.counters["protocol_violations"] == 1
 
 
 def close_with_early_backups(network, slot_count=6):

@@ -1,7 +1,7 @@
 """One totally ordered chain of slots (journal/sharded-engine.md). A session passes through two of them:
 
 1. *Admission* fixes its histories, and so its layout. From then on `entry` shares and registers inputs.
-2. After the close, each shard certifies a snapshot of its registers, which `pool` floods to all members.
+2. After the close, each shard certifies a snapshot of its registers, which `pool` brings to the coordinator.
 3. The *manifest* names one snapshot per shard, from which `rules` derive who is counted.
 4. `summation` opens the totals, and `result_run` agrees on prices and certifies the outcome.
 

@@ -33,7 +33,7 @@ PROPOSAL_TIMEOUT_SHARE = 0.3
 SLOW_VIEW_ROUND_TRIPS = VIEW_ROUND_TRIPS // 4
 """It is below each timeout of a view, and above the time to skip a coordinator that is down."""
 MANIFEST_ROUND_TRIPS = ANSWER_ROUND_TRIPS
-"""From the flood of a neighbor's last snapshot certificate to the proposal. It doubles with each view."""
+"""From the late delivery of a neighbor's last certificate to the proposal. It doubles with each view."""
 TIMED_VIEW_COUNT = 4
 """`MANIFEST_ROUND_TRIPS` applies in the first views only. Later ones have just the longer view timeout."""
 BURST_HOLD_ROUND_TRIPS = 1.5
@@ -171,7 +171,7 @@ class AgendaAgreement(Subject[SlotValue]):
             self._timed_view = clock.view
             report = partial(self._report_late_coordinator, clock.view)
             timeout = self.rules.pool.scale_timeout(MANIFEST_ROUND_TRIPS << clock.view)
-            context.call_after_round_trips(timeout + self.rules.pool.estimate_flood_round_trips(), report)
+            context.call_after_round_trips(timeout + self.rules.pool.estimate_delivery_round_trips(), report)
 
     def _report_late_coordinator(self, view: int) -> None:
         if self.consensus.accepted_view < view:

@@ -1,17 +1,21 @@
-"""Brings certified snapshots to the coordinator, and to every member if that proposes nothing.
+"""Brings certified snapshots to the coordinator, and to its neighbors if it proposes nothing.
 
-| Frame                 | From, to                                     | When                              |
-|-----------------------|----------------------------------------------|-----------------------------------|
-| `CertificateDelivery` | Its proposer, the shard's holders            | At once                           |
-|                       | The shard's proposers, the coordinator       | At once, and to each new one      |
-|                       | The coordinator's neighbors, the coordinator | At once                           |
-| A slot's proposal     | The coordinator, everybody                   | Normally                          |
-| `CertificateNotice`   | The holders, and then each, its neighbors    | `FLOOD_ROUND_TRIPS` without that  |
-| `CertificateQuery`    | A member that still lacks one, a neighbor    | `STALL_ROUND_TRIPS` after a close |
+A shard's *forwarders* are its first `FORWARDER_COUNT` proposers, and whoever assembles a certificate.
+
+| A certificate goes from     | To                          | When                                      |
+|-----------------------------|-----------------------------|-------------------------------------------|
+| Its proposer                | The shard's holders         | At once                                   |
+| The forwarders              | The coordinator             | At once, and to each new one              |
+| The coordinator's neighbors | The coordinator             | At once                                   |
+| The coordinator             | Everybody                   | In its proposal                           |
+| The forwarders              | The coordinator's neighbors | After `PROPOSAL_ROUND_TRIPS` without that |
+| The other holders           | The forwarders              | Likewise                                  |
+| Any member                  | A neighbor that queries it  | `STALL_ROUND_TRIPS` after a close         |
 
 A member with a certificate of every shard could propose the manifest itself, so it replaces a coordinator
-that does not. It keeps and floods only its first certificate per session and shard, so equivocation costs no
-memory. The pool is not stored: a shard certifies again if nobody has its certificate.
+that does not. Nothing is flooded, so a false timeout costs only the shard and 9 other members. A member keeps
+only its first certificate per session and shard, so equivocation costs no memory. The pool is not stored: a
+shard certifies again if nobody has its certificate.
 """
 
 from collections import defaultdict
@@ -27,26 +31,20 @@ from peermean.protocol.chain.transitions import SessionStage
 from peermean.protocol.components.component import Component, FrameHandlers
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.core.slots import MAX_SESSION_COUNT
+from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, STALL_ROUND_TRIPS
 from peermean.protocol.services import Services
 from peermean.protocol.snapshot.certificates import SnapshotCertificate, verify_certificate
 from peermean.protocol.snapshot.reporter import FIRST_PROPOSER_COUNT, list_proposers
 
-FLOOD_ROUND_TRIPS = ANSWER_ROUND_TRIPS
+FORWARDER_COUNT = 2 * FIRST_PROPOSER_COUNT
+PROPOSAL_ROUND_TRIPS = ANSWER_ROUND_TRIPS
 AGE_SHARE = 0.5
 MAX_WAIT_ROUND_TRIPS = 3 * STALL_ROUND_TRIPS
 _UNCONSUMED_STAGES = SessionStage.OPEN, SessionStage.CLOSING, SessionStage.FROZEN
 
 _Shards = Mapping[bytes, Container[int]]
 """Shard indexes by session ID."""
-
-
-class CertificateNotice(BaseFrame, tag=180, frozen=True):
-    """From a neighbor."""
-
-    certificate: SnapshotCertificate
-    is_flooded: bool = True
-    """False in the answer to a query, so that one late member starts no flood."""
 
 
 class CertificateQuery(BaseFrame, tag=181, frozen=True):
@@ -77,20 +75,19 @@ class CertificatePool(Component):
         self._held_shard_indexes = services.roster.shard_assignment.list_held_shard_indexes(
             services.own_index
         )
-        self._led_shard_indexes = {
-            index
+        self._forwarders = {
+            index: list_proposers(services.roster, index)[:FORWARDER_COUNT]
             for index in self._held_shard_indexes
-            if services.own_index in list_proposers(services.roster, index)[:FIRST_PROPOSER_COUNT]
         }
-        """The shards of which this member is a first proposer."""
+        """By held shard."""
+        self._is_forwarder = any(services.own_index in members for members in self._forwarders.values())
         self._certificates: dict[bytes, dict[int, SnapshotCertificate]] = {}
         """By session and shard index."""
         self._proposed_shards: defaultdict[bytes, set[int]] = defaultdict(set)
-        self._flooded_shards: defaultdict[bytes, set[int]] = defaultdict(set)
         self._coordinator: int | None = None
         self._deliveries: list[SnapshotCertificate] = []
         """Those that this member sends to each coordinator, until their sessions are consumed."""
-        self._next_flood_round_trips = 0.0
+        self._proposal_due_round_trips = 0.0
         self._query_count = 0
         self._next_query_round_trips = 0.0
         self._answered_peers: set[int] = set()
@@ -100,7 +97,6 @@ class CertificatePool(Component):
     def get_frame_handlers(self) -> FrameHandlers:
         return {
             CertificateDelivery: self._handle_delivery,
-            CertificateNotice: self._handle_notice,
             CertificateQuery: self._handle_query,
         }
 
@@ -129,10 +125,10 @@ class CertificatePool(Component):
         age_round_trips = max(ages, default=0.0) / self.services.clock.round_trip_seconds
         return max(round_trip_count, min(AGE_SHARE * age_round_trips, MAX_WAIT_ROUND_TRIPS))
 
-    def estimate_flood_round_trips(self) -> float:
-        """Return the wait before a flood, or 0 if one has begun. Holders have certificates before it."""
-        has_flood = any(shards and self._is_unconsumed(key) for key, shards in self._flooded_shards.items())
-        return 0.0 if has_flood else self.scale_timeout(FLOOD_ROUND_TRIPS)
+    def estimate_delivery_round_trips(self) -> float:
+        """Return how long before the coordinator's other neighbors this member has all certificates."""
+        is_early = len(self._held_shard_indexes) == len(self._shards)
+        return self.scale_timeout(PROPOSAL_ROUND_TRIPS) if is_early else 0.0
 
     def expects_proposal(self, session_id: bytes) -> bool:
         """A holder learns from its shard that a frozen session progresses. The others can only assume it."""
@@ -161,7 +157,7 @@ class CertificatePool(Component):
         holders = self._shards[certificate.shard_index].share_indexes.keys()
         others = sorted(holders - {self.services.own_index, self._coordinator})
         self.services.multicast_frame(others, CertificateDelivery(certificate))
-        self._keep_until_flood(certificate)
+        self._keep_certificate(certificate)
 
     def add_proposed_certificate(self, certificate: SnapshotCertificate) -> None:
         """Keep a verified `certificate` of a slot's proposal, which reaches everybody."""
@@ -169,23 +165,22 @@ class CertificatePool(Component):
             self._proposed_shards[session_id].add(certificate.shard_index)
         self._keep_certificate(certificate)
 
-    def set_coordinator(self, coordinator: int, wait_round_trips: float = FLOOD_ROUND_TRIPS) -> None:
-        """`coordinator` makes the next proposal. No flood begins for `wait_round_trips`."""
+    def set_coordinator(self, coordinator: int, wait_round_trips: float = PROPOSAL_ROUND_TRIPS) -> None:
+        """`coordinator` makes the next proposal. It is late after `wait_round_trips` at the earliest."""
         if coordinator != self._coordinator:
             self._coordinator, deliveries, self._deliveries = coordinator, self._deliveries, []
             for certificate in deliveries:
                 if any(map(self._is_unconsumed, certificate.snapshots)):
                     self._deliver_certificate(certificate)
         services = self.services
-        self._next_flood_round_trips = services.clock.count_round_trips() + self.scale_timeout(
-            wait_round_trips
-        )
+        timeout = self.scale_timeout(wait_round_trips)
+        self._proposal_due_round_trips = services.clock.count_round_trips() + timeout
         is_remote = coordinator != services.own_index and services.can_reach(coordinator)
-        if is_remote and self._led_shard_indexes and self._sessions.list_sessions(*_UNCONSUMED_STAGES):
+        if is_remote and self._is_forwarder and self._sessions.list_sessions(*_UNCONSUMED_STAGES):
             services.failure_detector.watch_peer(coordinator)  # The probe opens the link for a delivery.
 
     def remove_session(self, session_id: bytes) -> None:
-        for shards in (self._certificates, self._proposed_shards, self._flooded_shards):
+        for shards in (self._certificates, self._proposed_shards):
             shards.pop(session_id, None)
 
     def handle_round(self) -> None:
@@ -206,6 +201,30 @@ class CertificatePool(Component):
         self._deliveries.append(certificate)
         if self._coordinator is not None and self._coordinator != self.services.own_index:
             self.services.send_frame(self._coordinator, CertificateDelivery(certificate))
+        self._call_when_late(certificate, partial(self._notify_neighbors, certificate, self._coordinator))
+
+    def _notify_neighbors(self, certificate: SnapshotCertificate, coordinator: int | None) -> None:
+        if coordinator is not None and coordinator == self._coordinator:
+            self._send_late_delivery(self.services.roster.neighbors[coordinator], certificate)
+
+    def _send_late_delivery(self, members: Iterable[int], certificate: SnapshotCertificate) -> None:
+        self.services.counters["late_certificate_deliveries"] += 1
+        peers = (member for member in members if member != self.services.own_index)
+        self.services.multicast_frame(peers, CertificateDelivery(certificate))
+
+    def _call_when_late(self, certificate: SnapshotCertificate, callback: Callback) -> None:
+        """Call `callback` once a proposal with the sessions of `certificate` is overdue."""
+        check = partial(self._check_proposal, certificate, callback)
+        self.services.clock.call_after_round_trips(self.scale_timeout(PROPOSAL_ROUND_TRIPS), check)
+
+    def _check_proposal(self, certificate: SnapshotCertificate, callback: Callback) -> None:
+        clock = self.services.clock
+        if not any(map(self._is_unconsumed, self._list_new_sessions(certificate, self._proposed_shards))):
+            return
+        if clock.count_round_trips() < self._proposal_due_round_trips:
+            clock.call_after_round_trips(1, partial(self._check_proposal, certificate, callback))
+        else:
+            callback()
 
     def _keep_certificate(self, certificate: SnapshotCertificate) -> None:
         if session_ids := self._list_new_sessions(certificate, self._certificates):
@@ -213,68 +232,30 @@ class CertificatePool(Component):
                 self._certificates.setdefault(session_id, {})[certificate.shard_index] = certificate
             self._on_certificate(certificate)
 
-    def _keep_until_flood(self, certificate: SnapshotCertificate) -> None:
-        self._keep_certificate(certificate)
-        flood = partial(self._flood_if_unproposed, certificate)
-        self.services.clock.call_after_round_trips(self.scale_timeout(FLOOD_ROUND_TRIPS), flood)
-
-    def _flood_if_unproposed(self, certificate: SnapshotCertificate) -> None:
-        clock = self.services.clock
-        if not any(map(self._is_unconsumed, self._list_new_sessions(certificate, self._proposed_shards))):
-            return
-        if clock.count_round_trips() < self._next_flood_round_trips:
-            clock.call_after_round_trips(1, partial(self._flood_if_unproposed, certificate))
-        else:
-            self._flood_certificate(certificate, None)
-
-    def _flood_certificate(self, certificate: SnapshotCertificate, sender: int | None) -> None:
-        session_ids = self._list_new_sessions(certificate, self._flooded_shards)
-        if any(map(self._is_unconsumed, session_ids)):
-            self.services.counters["flooded_certificates"] += 1
-            for session_id in session_ids:
-                self._flooded_shards[session_id].add(certificate.shard_index)
-            neighbors = (peer for peer in self._list_live_neighbors() if peer != sender)
-            self.services.multicast_frame(neighbors, CertificateNotice(certificate))
-            self._keep_certificate(certificate)
-
     def _handle_delivery(self, peer: int, delivery: CertificateDelivery) -> None:
         certificate, shard_index = delivery.certificate, delivery.certificate.shard_index
         if shard_index not in range(len(self._shards)):
             raise ProtocolViolationError(f"a certificate names shard {shard_index}, which does not exist")
         if peer not in self._shards[shard_index].share_indexes:
             self._check_neighbor(peer)
-        if self._accept_certificate(peer, certificate, self._certificates):
-            self._forward_to_coordinator(certificate)
-            self._keep_until_flood(certificate)
-
-    def _handle_notice(self, peer: int, notice: CertificateNotice) -> None:
-        self._check_neighbor(peer)
-        certificate = notice.certificate
-        if notice.is_flooded:
-            if self._accept_certificate(peer, certificate, self._flooded_shards):
-                self._flood_certificate(certificate, peer)
-        elif self._accept_certificate(peer, certificate, self._certificates):
-            self._forward_to_coordinator(certificate)
-            if certificate.shard_index in self._held_shard_indexes:  # It ends this holder's reports.
-                self._keep_until_flood(certificate)
-            else:
-                self._keep_certificate(certificate)
-
-    def _forward_to_coordinator(self, certificate: SnapshotCertificate) -> None:
-        """The sender may bypass the coordinator, which its neighbors would then skip as late."""
-        if certificate.shard_index in self._led_shard_indexes:
-            self._deliver_certificate(certificate)
-        elif self._coordinator is not None and self._coordinator in self.services.neighbors:
-            self.services.send_frame(self._coordinator, CertificateDelivery(certificate))
-
-    def _accept_certificate(self, peer: int, certificate: SnapshotCertificate, known: _Shards) -> bool:
-        """Return whether `certificate` is valid, and has a session for which `known` lacks its shard."""
-        if peer in self._muted_peers or not self._list_new_sessions(certificate, known):
-            return False
+        if peer in self._muted_peers or not self._list_new_sessions(certificate, self._certificates):
+            return
         self._muted_peers.add(peer)
         self.verify_certificate(certificate)
         self._muted_peers.remove(peer)
-        return True
+        self._forward_certificate(certificate)
+        self._keep_certificate(certificate)
+
+    def _forward_certificate(self, certificate: SnapshotCertificate) -> None:
+        """The sender may bypass the coordinator, although `certificate` starts timers and ends reports."""
+        forwarders = self._forwarders.get(certificate.shard_index, [])
+        if self.services.own_index in forwarders:
+            self._deliver_certificate(certificate)
+            return
+        if self._coordinator is not None and self._coordinator in self.services.neighbors:
+            self.services.send_frame(self._coordinator, CertificateDelivery(certificate))
+        if forwarders:
+            self._call_when_late(certificate, partial(self._send_late_delivery, forwarders, certificate))
 
     def _handle_query(self, peer: int, query: CertificateQuery) -> None:
         self._check_neighbor(peer)
@@ -288,7 +269,7 @@ class CertificatePool(Component):
             if shard_index in shard_indexes
         }
         for certificate in certificates.values():
-            self.services.send_frame(peer, CertificateNotice(certificate, is_flooded=False))
+            self.services.send_frame(peer, CertificateDelivery(certificate))
 
     def _check_neighbor(self, peer: int) -> None:
         if peer not in self.services.neighbors:

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import chain
 
+from peermean.crypto.sharing.parameters import GROUP_THRESHOLD
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS, VIEW_ROUND_TRIPS
@@ -19,7 +20,7 @@ from peermean.protocol.snapshot.certificates import (
     summarize_snapshot,
 )
 from peermean.protocol.snapshot.frames import PackedReports, SnapshotOffer, SnapshotReport, SnapshotSignature
-from peermean.protocol.snapshot.report_batcher import create_snapshot_backoff
+from peermean.protocol.snapshot.report_batcher import SESSIONS_PER_ROUND_TRIP, create_snapshot_backoff
 from peermean.protocol.snapshot.tables import ClosedTables
 
 FIRST_GROUP_COUNT = 2
@@ -34,6 +35,8 @@ class _PendingOffer:
     snapshots: dict[bytes, SnapshotSummary]
     collector: SignatureCollector
     backoff: Backoff
+    first_groups: list[tuple[int, ...]]
+    """Empty once the whole shard has the offer."""
 
 
 class Proposer:
@@ -108,7 +111,7 @@ class Proposer:
 
     def handle_round(self) -> None:
         for statement, offer in list(self._offers.items()):
-            if not offer.backoff.consume_expiry():
+            if not (offer.backoff.consume_expiry() or self._are_first_groups_silent(offer)):
                 continue
             self._services.counters["snapshot_signer_timeouts"] += 1
             session_ids = list(filter(self.needs_certificate, offer.snapshots))
@@ -119,8 +122,22 @@ class Proposer:
                 del self._offers[statement]
                 self._split_offer(session_ids)
             else:
+                offer.first_groups = []
                 signers = sorted(self._shard.share_indexes.keys() - offer.collector.signatures.keys())
                 self._services.multicast_frame(signers, offer.frame)
+
+    def _are_first_groups_silent(self, offer: _PendingOffer) -> bool:
+        """A large offer has a long timeout, which is meant for signers that are only busy."""
+        services = self._services
+        if not offer.first_groups or len(offer.snapshots) < SESSIONS_PER_ROUND_TRIP:
+            return False
+        awaited = set(chain(*offer.first_groups)).difference(offer.collector.signatures, [services.own_index])
+        silent = {
+            peer
+            for peer in filter(services.can_reach, sorted(awaited))
+            if services.failure_detector.watch_peer(peer).is_suspected
+        }
+        return all(len(set(group) - silent) < GROUP_THRESHOLD for group in offer.first_groups)
 
     def _offer_ready_sessions(self) -> None:
         changed_ids = self._changed_ids.difference(*(offer.snapshots for offer in self._offers.values()))
@@ -160,8 +177,9 @@ class Proposer:
         statement = compute_snapshot_statement(roster, shard_index, snapshots)
         collector = SignatureCollector(roster, shard_index, statement)
         backoff = create_snapshot_backoff(self._services.clock, len(session_ids))
-        self._offers[statement] = _PendingOffer(frame, snapshots, collector, backoff)
-        self._services.multicast_frame(self._select_signers(session_ids[0]), frame)
+        groups = self._select_groups(session_ids[0])
+        self._offers[statement] = _PendingOffer(frame, snapshots, collector, backoff, groups)
+        self._services.multicast_frame(sorted(set(chain(*groups))), frame)
         self._services.clock.set_active(True)
 
     def _split_offer(self, session_ids: Sequence[bytes]) -> None:
@@ -170,8 +188,8 @@ class Proposer:
         self._send_offer(session_ids[::2])
         self._send_offer(session_ids[1::2])
 
-    def _select_signers(self, session_id: bytes) -> list[int]:
-        """Return the members of the groups with the most reports."""
+    def _select_groups(self, session_id: bytes) -> list[tuple[int, ...]]:
+        """Return the groups with the most reports."""
         reporters = self._reports[session_id].keys()
         groups = sorted(self._shard.groups, key=lambda group: -len(reporters & group))
-        return sorted(set(chain(*groups[:FIRST_GROUP_COUNT])))
+        return groups[:FIRST_GROUP_COUNT]

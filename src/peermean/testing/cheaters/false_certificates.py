@@ -1,4 +1,4 @@
-"""Registers an input that is out of range under a forged certificate, and floods forged snapshots.
+"""Registers an input that is out of range under a forged certificate, and sends forged snapshots.
 
 The certificate repeats its own signature under the names of one group. The snapshots are certified ones
 without their inputs. As a verifier and as a snapshot's signer, it sends invalid signatures.
@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.parameters import GROUP_THRESHOLD
-from peermean.protocol.chain.pool import CertificateDelivery, CertificateNotice
+from peermean.protocol.chain.pool import CertificateDelivery
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.entry.frames import Register, Share, Signature
 from peermean.protocol.entry.header import Header, compute_certificate_statement
@@ -44,7 +44,7 @@ class CheatingEngine(InterceptingCheater):
     def alter_frame(self, peer: int, frame: BaseFrame) -> BaseFrame:
         if isinstance(frame, Signature | SnapshotSignature):
             return replace(frame, signature=frame.signature[::-1])
-        if isinstance(frame, CertificateDelivery | CertificateNotice):
+        if isinstance(frame, CertificateDelivery):
             return replace(frame, certificate=clear_inputs(frame.certificate))
         return frame
 

@@ -1,7 +1,7 @@
 """Sends each frame just before the timeout that would replace it.
 
 An issuer delays an acknowledgement the most, and a coordinator a result: it proposes only one session of a
-burst, so that the others need a second slot. It also starts a needless flood of each snapshot certificate,
+burst, so that the others need a second slot. It also sends each snapshot certificate to its neighbors,
 and its invalid votes make each collector bisect the aggregate.
 Defense: every timeout is bounded, and no quorum needs a cheater.
 """
@@ -13,7 +13,7 @@ from typing import Any
 
 from peermean.crypto.sharing.commitment import Role
 from peermean.protocol.chain.agreement import MANIFEST_ROUND_TRIPS, PROPOSAL_TIMEOUT_SHARE
-from peermean.protocol.chain.pool import FLOOD_ROUND_TRIPS, CertificateDelivery, CertificateNotice
+from peermean.protocol.chain.pool import PROPOSAL_ROUND_TRIPS, CertificateDelivery
 from peermean.protocol.chain.values import SlotValue
 from peermean.protocol.consensus.messages import Certificate, Proposal
 from peermean.protocol.consensus.proposer import Proposer
@@ -51,7 +51,7 @@ class _Proposer(Proposer[SlotValue]):
     def send_proposal(self, proposal: Proposal) -> None:
         timeout = PROPOSAL_TIMEOUT_SHARE * VIEW_ROUND_TRIPS
         if self.subject.decode_value(proposal.value).agenda.closed_ids:
-            timeout = FLOOD_ROUND_TRIPS + MANIFEST_ROUND_TRIPS
+            timeout = PROPOSAL_ROUND_TRIPS + MANIFEST_ROUND_TRIPS
         delay_seconds = DELAY_SHARE * timeout * self.context.get_round_trip_seconds()
         self.context.call_later(delay_seconds, partial(super().send_proposal, proposal))
 
@@ -88,11 +88,11 @@ class CheatingEngine(InterceptingCheater):
         pool = self.chain.pool
         on_certificate = pool._on_certificate
 
-        def flood_certificate(certificate: SnapshotCertificate) -> None:
-            self.services.multicast_frame(self.services.neighbors, CertificateNotice(certificate))
+        def forward_certificate(certificate: SnapshotCertificate) -> None:
+            self.services.multicast_frame(self.services.neighbors, CertificateDelivery(certificate))
             on_certificate(certificate)
 
-        pool._on_certificate = flood_certificate
+        pool._on_certificate = forward_certificate
 
     def send_frame(self, peer: int, frame: BaseFrame, send: Callable[[Any], None]) -> None:
         is_issuer_evidence = isinstance(frame, frames.Certify) and frame.role is Role.MASK

@@ -6,7 +6,7 @@ Defense: the next view has another coordinator, and a member votes only in its c
 from functools import partial
 
 from peermean.protocol.chain.agreement import MANIFEST_ROUND_TRIPS, PROPOSAL_TIMEOUT_SHARE
-from peermean.protocol.chain.pool import FLOOD_ROUND_TRIPS
+from peermean.protocol.chain.pool import PROPOSAL_ROUND_TRIPS
 from peermean.protocol.chain.values import SlotValue
 from peermean.protocol.consensus.messages import Proposal
 from peermean.protocol.consensus.proposer import Proposer
@@ -25,7 +25,7 @@ class _Proposer(Proposer[SlotValue]):
         record_slot_attack(self.context)
         timeout_round_trips = PROPOSAL_TIMEOUT_SHARE * VIEW_ROUND_TRIPS
         if self.subject.decode_value(proposal.value).agenda.closed_ids:
-            timeout_round_trips = FLOOD_ROUND_TRIPS + MANIFEST_ROUND_TRIPS
+            timeout_round_trips = PROPOSAL_ROUND_TRIPS + MANIFEST_ROUND_TRIPS
         delay_round_trips = timeout_round_trips * create_generator(self.context).uniform(0.9, 1.1)
         self.context.call_after_round_trips(delay_round_trips, partial(super().send_proposal, proposal))
 

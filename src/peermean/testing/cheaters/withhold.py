@@ -6,7 +6,7 @@ Defense: any 36 share indexes report and open, and any group mixes.
 
 from msgspec.structs import replace
 
-from peermean.protocol.chain.pool import CertificateDelivery, CertificateNotice
+from peermean.protocol.chain.pool import CertificateDelivery
 from peermean.protocol.core.frames import BaseFrame, Finished, OutcomeReply
 from peermean.protocol.snapshot.frames import SnapshotOffer, SnapshotReport, SnapshotSignature
 from peermean.protocol.summation.frames import SummationPayloads, SummationUpdate
@@ -17,7 +17,6 @@ _WITHHELD_TYPES = (
     SnapshotOffer,
     SnapshotSignature,
     CertificateDelivery,
-    CertificateNotice,
     SummationPayloads,
     Finished,
     OutcomeReply,
