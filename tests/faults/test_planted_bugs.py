@@ -50,7 +50,7 @@ def test_double_vote_is_detected(monkeypatch, has_bug):
         digest = compute_value_digest(proposal.value)
         consensus_id, view = self.context.consensus_id, proposal.view
         statement = compute_vote_statement(consensus_id, self.role, view, Phase.PREPARE, digest)
-        send_vote(self.context, self.clock.get_leader(view), self.role, statement)
+        send_vote(self.context, [self.clock.get_leader(view)], self.role, statement)
         handle_proposal(self, sender, proposal)
 
     if has_bug:

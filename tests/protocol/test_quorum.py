@@ -29,7 +29,7 @@ def network():
 
 def cast_votes(network, voters, role="audit"):
     for voter in voters:
-        send_vote(network.contexts[voter], 0, role, DIGEST)
+        send_vote(network.contexts[voter], [0], role, DIGEST)
 
 
 def list_signers(certificate):

@@ -22,7 +22,7 @@ from peermean.protocol.core.step import Context
 from peermean.protocol.delivery.collector import VoteCollector
 
 BACKUP_ROUND_TRIPS = 1
-"""From a backup's quorum of votes to its certificate."""
+"""From a backup's quorum of votes to its certificate, unless it has certified the prepare votes."""
 
 
 class Proposer(Generic[Value]):
@@ -73,7 +73,9 @@ class Proposer(Generic[Value]):
     def send_certificate(self, certificate: Certificate) -> None:
         self.publish(certificate)
 
-    def collect_votes(self, view: int, phase: Phase, value_digest: bytes) -> None:
+    def collect_votes(
+        self, view: int, phase: Phase, value_digest: bytes, is_leader_late: bool = False
+    ) -> None:
         """Replace the collection of an earlier step, as the leader or the backup of `view`."""
         context, role, step = self.context, self.subject.role, (view, phase is Phase.COMMIT)
         is_backup = context.own_index != self.clock.get_leader(view)
@@ -87,7 +89,8 @@ class Proposer(Generic[Value]):
 
         self._collected_step = step
         statement = compute_vote_statement(context.consensus_id, role, view, phase, value_digest)
-        self.collector.collect_votes(statement, certify, BACKUP_ROUND_TRIPS if is_backup else 0)
+        delay_round_trips = BACKUP_ROUND_TRIPS if is_backup and not is_leader_late else 0
+        self.collector.collect_votes(statement, certify, delay_round_trips)
 
     def _may_propose(self, view: int) -> bool:
         return self.clock.is_running and self.clock.view == view > self._proposed_view

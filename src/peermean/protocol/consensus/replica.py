@@ -291,7 +291,9 @@ class Consensus(Step, Generic[Value]):
         self.voter.vote_to_commit()
         self.clock.join_view(certificate.view)
         self.accepted_view = max(certificate.view, self.accepted_view)
-        self.proposer.collect_votes(certificate.view, Phase.COMMIT, certificate.value_digest)
+        self.proposer.collect_votes(
+            certificate.view, Phase.COMMIT, certificate.value_digest, certificate.is_backup
+        )
         if certificate.view == self.clock.view:
             self.clock.restart_timer()
 

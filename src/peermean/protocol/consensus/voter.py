@@ -21,7 +21,7 @@ import msgspec
 
 from peermean.protocol.consensus.decision import compute_vote_statement
 from peermean.protocol.consensus.messages import Certificate, CertifiedValue, Phase
-from peermean.protocol.core.quorum import Vote, get_leader
+from peermean.protocol.core.quorum import get_leader, send_vote
 from peermean.protocol.core.step import Callback, Context
 
 
@@ -119,7 +119,5 @@ class Voter:
         context = self._context
         if self.lock is None or self.lock.certificate.phase is not Phase.COMMIT:
             statement = compute_vote_statement(context.consensus_id, self._role, view, phase, value_digest)
-            vote = Vote(self._role, statement, context.identity.sign_vote(statement))
-            for led_view in (view, view + 1):
-                collector = get_leader(context.roster, context.rotation_seed, self._role, led_view)
-                context.send_to_collector(collector, vote)
+            get_collector = partial(get_leader, context.roster, context.rotation_seed, self._role)
+            send_vote(context, map(get_collector, (view, view + 1)), self._role, statement)

@@ -4,6 +4,7 @@ A certificate is a BLS multi-signature of at least Q members. Any two such sets 
 """
 
 import math
+from collections.abc import Iterable
 from functools import lru_cache
 
 import msgspec
@@ -70,9 +71,11 @@ def _derive_rotation(roster_id: bytes, member_count: int, rotation_seed: bytes, 
     return offset % member_count, stride % member_count
 
 
-def send_vote(context: Context, collector: int, role: str, digest: bytes) -> None:
-    """Sign `digest` and send the vote to the `VoteCollector` of `role` on member `collector`."""
-    context.send_to_collector(collector, Vote(role, digest, context.identity.sign_vote(digest)))
+def send_vote(context: Context, collectors: Iterable[int], role: str, digest: bytes) -> None:
+    """Sign `digest` and send the vote to the `VoteCollector` of `role` on each of `collectors`."""
+    vote = Vote(role, digest, context.identity.sign_vote(digest))
+    for collector in collectors:
+        context.send_to_collector(collector, vote)
 
 
 def format_member_names(roster: Roster, members: list[int]) -> str:

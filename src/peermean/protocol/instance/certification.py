@@ -1,7 +1,7 @@
 """Collects a quorum's votes for the results, so that each can be verified without the other sessions.
 
 The manifest determines the results, so honest members sign the same digests and collectors need no agreement.
-A member votes to two collectors at once, and to one more after each timeout.
+A member votes to three collectors at once, and to one more after each timeout.
 
 A slot certifies its refusals and its opened sums separately, under one consensus ID. A peer can replay
 either certificate to the other step, so only the one with this member's digests ends the step.
@@ -22,7 +22,8 @@ from peermean.protocol.instance.certificate import (
 )
 
 RESULT_ROLE = "result"
-INITIAL_COLLECTOR_COUNT = 2
+INITIAL_COLLECTOR_COUNT = 3
+"""With 30% of the members absent, 3% of the slots then wait for a timeout."""
 
 
 class Certification(Step):
@@ -63,10 +64,10 @@ class Certification(Step):
             return
         context = self.context
         statement = compute_result_statement(context.roster, context.consensus_id, digests)
-        for collector in itertools.islice(collectors, count):
-            if collector == context.own_index:
-                self.collector.collect_votes(statement, partial(self._announce_certificate, digests))
-            send_vote(context, collector, RESULT_ROLE, statement)
+        recipients = list(itertools.islice(collectors, count))
+        if context.own_index in recipients:
+            self.collector.collect_votes(statement, partial(self._announce_certificate, digests))
+        send_vote(context, recipients, RESULT_ROLE, statement)
         context.call_after_round_trips(STALL_ROUND_TRIPS, partial(self._send_votes, digests, collectors, 1))
 
     def _announce_certificate(self, digests: tuple[bytes, ...], quorum: QuorumCertificate) -> None:
