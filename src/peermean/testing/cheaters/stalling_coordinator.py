@@ -1,4 +1,4 @@
-"""As a coordinator, proposes when its view is about to expire or has just expired.
+"""As a coordinator, proposes just after its timeout in odd slots, and just before or at it in even ones.
 
 Defense: the next view has another coordinator, and a member votes only in its current view.
 """
@@ -26,7 +26,8 @@ class _Proposer(Proposer[SlotValue]):
         timeout_round_trips = PROPOSAL_TIMEOUT_SHARE * VIEW_ROUND_TRIPS
         if self.subject.decode_value(proposal.value).agenda.closed_ids:
             timeout_round_trips = PROPOSAL_ROUND_TRIPS + MANIFEST_ROUND_TRIPS
-        delay_round_trips = timeout_round_trips * create_generator(self.context).uniform(0.9, 1.1)
+        shares = (1.05, 1.1) if self.context.slot_number % 2 else (0.9, 1.05)
+        delay_round_trips = timeout_round_trips * create_generator(self.context).uniform(*shares)
         self.context.call_after_round_trips(delay_round_trips, partial(super().send_proposal, proposal))
 
 
