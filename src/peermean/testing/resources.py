@@ -45,7 +45,9 @@ UNLIMITED_RESOURCES = Resources()
 class Machine:
     """Runs single-threaded members on `core_count` cores, round-robin in time slices."""
 
-    def __init__(self, call_later: CallLater, core_count: int) -> None:
+    def __init__(self, call_later: CallLater, core_count: int, cost_factor: float = 1.0) -> None:
+        self.cost_factor = cost_factor
+        """Multiplies the processor time of each step of its members."""
         self._call_later = call_later
         self._idle_core_count = core_count
         self._run_queue: deque[RunStep] = deque()

@@ -259,6 +259,7 @@ class SimulatedNode:
         if (
             host is None
             or costs is None
+            or self.machine is None
             or self.is_paused
             or not (host.pending_events or self.engine.has_jobs())
         ):
@@ -273,6 +274,7 @@ class SimulatedNode:
         sent_frames, host.unsent_frames = host.unsent_frames, []
         for frame in filter(None, (received_frame, *(frame for _, frame in sent_frames))):
             cost_seconds += costs.frame_seconds + costs.byte_seconds * len(frame)
+        cost_seconds *= self.machine.cost_factor
         if sent_frames:
             self._simulation.call_later(cost_seconds, partial(self._transmit_frames, host, sent_frames))
         self.processor_seconds += cost_seconds

@@ -181,10 +181,7 @@ class AgendaAgreement(Subject[SlotValue]):
     def _is_burst_incomplete(self) -> bool:
         """Return whether the proposal should wait for further snapshots. The first True starts a timer."""
         context, rules = self.context, self.rules
-        if (
-            all(map(rules.pool.is_overdue, rules.pool.list_awaited_sessions()))
-            or not rules.has_ready_manifest()
-        ):
+        if not (rules.pool.expects_certificates() and rules.has_ready_manifest()):
             return False
         if self._is_holding is None:
             self._is_holding = True

@@ -229,6 +229,7 @@ class Chain:
     def handle_session_finished(self, session_id: bytes) -> None:
         self._close_times.pop(session_id, None)
         self.pool.remove_session(session_id)
+        self.pipeline.snapshots.handle_outcome(session_id)
         self.sessions.parts.discard_part(session_id)
         self.sessions.schedule_deletion(session_id)
         for listener in self.finish_listeners:

@@ -35,6 +35,7 @@ from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, STALL_ROUND_TRIPS
 from peermean.protocol.services import Services
 from peermean.protocol.snapshot.certificates import SnapshotCertificate, verify_certificate
+from peermean.protocol.snapshot.report_batcher import MAX_PACING_ROUND_TRIPS
 from peermean.protocol.snapshot.reporter import FIRST_PROPOSER_COUNT, list_proposers
 
 FORWARDER_COUNT = 2 * FIRST_PROPOSER_COUNT
@@ -88,6 +89,8 @@ class CertificatePool(Component):
         self._deliveries: list[SnapshotCertificate] = []
         """Those that this member sends to each coordinator, until their sessions are consumed."""
         self._proposal_due_round_trips = 0.0
+        self._series_end_round_trips = 0.0
+        """Until then, a proposal follows closely on the previous manifest's."""
         self._query_count = 0
         self._next_query_round_trips = 0.0
         self._answered_peers: set[int] = set()
@@ -111,10 +114,16 @@ class CertificatePool(Component):
         """Return the frozen sessions that lack a certificate."""
         return [key for key in self._sessions.list_sessions(SessionStage.FROZEN) if not self.is_complete(key)]
 
-    def is_overdue(self, session_id: bytes) -> bool:
-        """Return whether one of `list_awaited_sessions` has been frozen for `STALL_ROUND_TRIPS`."""
-        stall_seconds = STALL_ROUND_TRIPS * self.services.clock.round_trip_seconds
-        return self._sessions.get_stage_seconds(session_id) >= stall_seconds
+    def expects_certificates(self) -> bool:
+        """Return whether a recently frozen session should soon be complete.
+
+        In a series of slots the holders pace their reports, so that needs one shard's certificate.
+        """
+        is_series = self.services.clock.count_round_trips() < self._series_end_round_trips
+        return any(
+            not self._is_overdue(session_id) and (session_id in self._certificates or not is_series)
+            for session_id in self.list_awaited_sessions()
+        )
 
     def scale_timeout(self, round_trip_count: float) -> float:
         """Return at least `AGE_SHARE` of the time for which the oldest frozen session has waited.
@@ -161,6 +170,7 @@ class CertificatePool(Component):
 
     def add_proposed_certificate(self, certificate: SnapshotCertificate) -> None:
         """Keep a verified `certificate` of a slot's proposal, which reaches everybody."""
+        self._series_end_round_trips = self.services.clock.count_round_trips() + MAX_PACING_ROUND_TRIPS
         for session_id in self._list_new_sessions(certificate, self._proposed_shards):
             self._proposed_shards[session_id].add(certificate.shard_index)
         self._keep_certificate(certificate)
@@ -187,7 +197,7 @@ class CertificatePool(Component):
         self._answered_peers.clear()
         self._muted_peers.clear()
         round_trip_count = self.services.clock.count_round_trips()
-        session_ids = list(filter(self.is_overdue, self.list_awaited_sessions()))
+        session_ids = list(filter(self._is_overdue, self.list_awaited_sessions()))
         is_due = session_ids and round_trip_count >= self._next_query_round_trips
         if is_due and (neighbors := self._list_live_neighbors()):
             self._next_query_round_trips = round_trip_count + ANSWER_ROUND_TRIPS
@@ -286,6 +296,11 @@ class CertificatePool(Component):
             and self._sessions.find_session(session_id) is not None
             and self._sessions.is_unfinished(session_id)
         ]
+
+    def _is_overdue(self, session_id: bytes) -> bool:
+        """Return whether one of `list_awaited_sessions` has been frozen for `STALL_ROUND_TRIPS`."""
+        stall_seconds = STALL_ROUND_TRIPS * self.services.clock.round_trip_seconds
+        return self._sessions.get_stage_seconds(session_id) >= stall_seconds
 
     def _is_unconsumed(self, session_id: bytes) -> bool:
         state = self._sessions.states.get(session_id)

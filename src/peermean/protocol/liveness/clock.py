@@ -11,6 +11,7 @@ stretch with distance, queues and load, and no member reports its load.
 import heapq
 import itertools
 import math
+import statistics
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import partial
@@ -120,6 +121,11 @@ class Clock:
         peak = self._answer_peaks.get(peer)
         seconds = ANSWER_MARGIN_FACTOR * peak.get_seconds(self.get_seconds()) if peak else 0.0
         return min(max(seconds, self.round_trip_seconds), MAX_ROUND_TRIP_SECONDS)
+
+    def estimate_idle_round_trip_seconds(self) -> float:
+        """Return the median neighbor's fastest answer, which excludes the load. It is 0 without answers."""
+        answer_times = [peak.min_seconds for peak in self._answer_peaks.values()]
+        return statistics.median_low(list(filter(math.isfinite, answer_times)) or [0.0])
 
     def record_answer(self, peer: int, elapsed_seconds: float) -> None:
         if peak := self._answer_peaks.get(peer):

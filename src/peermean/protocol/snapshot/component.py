@@ -153,6 +153,9 @@ class SnapshotComponent(Component):
             notify = partial(self._notify_listeners, self.lane_mask_listeners, session_id)
             self._summands.require_lane_masks(session_id, certificates, notify)
 
+    def handle_outcome(self, session_id: bytes) -> None:
+        self._batcher.finish_session(session_id)
+
     def handle_round(self) -> None:
         self._received_counts.clear()
         self._batcher.release_due_sessions()
