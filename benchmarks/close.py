@@ -1,4 +1,4 @@
-"""Simulates the time from a close to its slot and its result, with and without faults (journal/speed-close.md).
+"""Simulates the time from a close to its slot and its result, also with faults (journal/speed-close.md).
 
     python -m benchmarks.close --members 1000 --sessions 1 --round-trip-ms 80 --faults none,coordinator,region
     python -m benchmarks.close --members 320 --sessions 40 --round-trip-ms 1 --faults none \\

@@ -13,7 +13,7 @@ A cheating coordinator could add 6.6 s, and with 80 ms round trips the path had 
 
 Each cell is one run, and the second column includes the gains of the entry, the summation and the runtime. The changes under "Saturation" and "Several stopped coordinators" came later.
 
-Below, "simulated" means `python -m benchmarks.close`, in which hops take exactly half a round trip and computing takes no time. Its sessions have no inputs. CPU times are from a busy 32-core AMD EPYC.
+Below, "simulated" means `python -m benchmarks.close`, in which hops take exactly half a round trip and computing takes no time, unless a section names its cost. CPU times are from a busy 32-core AMD EPYC.
 
 ## Processor time
 
@@ -38,7 +38,7 @@ A burst's six certificates have 93 KB, and their flood sent each over every edge
 |---|---|
 | Flood along a tree, with offers to the other neighbors | About 100 frames per node, and voters still verify the other proposer's certificates (computed) |
 | A proposal that names the flooded certificates | The two proposers' certificates differ, so voters would fetch them |
-| **To the coordinator and the shard's holders; a flood only after 3 round trips without a proposal** | Chosen. The late flood still tells a silent coordinator from a shard without a quorum |
+| **To the coordinator and the shard's holders; a flood only after 3 round trips without a proposal** | Chosen at first. [The flood is now gone](#false-timeouts) |
 
 The proposal is compressed with zstd, which takes those 93 KB to 21 KB. On 640 nodes, deliveries and proposal together are 28 KB per node.
 
@@ -110,10 +110,59 @@ A cluster that keeps up would spend all its spare time on slots. So from the thi
 | 0.07 | 25; 22 | 4,975; 4,147 | 0.51, 1.36; 0.63, 0.92 |
 | 0.1 | 11; 15 | 3,627; 3,463 | 1.04, 2.74; 1.07, 1.96 |
 
+## False timeouts
+
+On 1,000 nodes most bursts flooded their certificates although nothing had failed: 50 to 170 frames and up to 640 KB per member, and 1,300 frames with spread closes.
+The first certificates arrived 0.32 s after the close, the last ones at 0.47 s, and the proposal at 0.57 s. **Each of 384 holders timed that proposal from its own certificate, and one timeout started the flood.** Members forwarded it even if they had the proposal.
+
+Only the coordinator's 8 neighbors need the certificates, to time it.
+
+| Option | Verdict |
+|---|---|
+| A longer timeout | It slows the replacement of a silent coordinator, and a slower cluster floods again |
+| Members with the proposal do not forward | Under load the flood precedes the proposal. A cheater can still start one |
+| Deliver to the neighbors at once | They and the coordinator would each accept 24 links just when they spread the proposal (computed) |
+| **After the timeout, a shard's first 4 proposers deliver to the neighbors, and its other holders to those 4** | Chosen. A false timeout costs under 2 frames per member (computed), and a frame type is gone |
+
+The fallback is the query to a neighbor, which existed for restarted members. It is slower than the flood: about 5 queries of 3 round trips among 1,000 members (computed).
+It is needed if a shard's first 4 proposers are all absent, if a stopped coordinator has fewer than 3 live honest neighbors, or if an earlier chain must defer a session.
+
+## Pacing by the result
+
+40 closes over 10 s took 9.7 s on 1,000 nodes, and 4.6 s on better machines. A slot costs a member about 100 ms whatever its size, spread over frames, commits and signatures, with no item above 10%.
+At 4 nodes per core, and half the speed on some machines, two slots a second exceed the capacity. Overlapping slots then only lengthen each other.
+
+So from the third batch of a series on, a holder reports only once its previous batch has a result. The batches grow until the members keep up, and the worst case is two slots' time.
+On distant members a slot mostly waits for the network, so one more batch may overlap for each 0.5 s in 15 unloaded round trips. With 80 ms those are three.
+
+320 simulated members with 175 us per frame, 4 per core, a quarter of the machines at half speed and 5% paused. 40 sessions with 10 inputs close over 10 s, one run each:
+
+| Version | Close to result, median and p99, s | CPU per member, ms |
+|---|---|---|
+| Before | 9.6, 12.6 | 4,266 |
+| No flood | 6.9, 10.1 | 3,616 |
+| And paced by a session's deletion, 3 round trips after its result | 2.6, 3.8 | 1,736 |
+| And paced by the result instead | 2.4, 3.2 | 1,780 |
+| And no wait for sessions that the holders still hold back | 2.3, 3.1 | 1,801 |
+| The same, but paced by the totals, which precede the result vote | 4.9, 7.7 | 2,764 |
+
+*Wrong guess:* the flood was taken for the main cause. Without it the members were still saturated.
+The last row shows how little slack there is: the slow machines are about 95% busy. A machine that is slower still falls behind until the series ends.
+
+## Stopped members
+
+A simulated quarter of 1,000 members stops between the snapshots and the result. Three waits were for a timeout, although the peer was known to be absent or late:
+
+| Wait | Change | Saves |
+|---|---|---|
+| A group needs 6 of 8 signers, so with 30% absent both first groups fail in one offer of five | The proposer probes the signers that it awaits | 0.4 s of a burst |
+| Both collectors of the result are absent in 9% of the slots | Three collectors | 0.8 s in 6% of the slots (computed) |
+| A backup that has certified the prepare votes waited again for the leader's commit certificate | It certifies at once | 1 round trip |
+
 ## What remains
 
 - The closes of a burst take 0.25 to 0.35 s to reach all holders, against 0.05 s for one. They are 40 HTTP requests, and each costs every member a signature check, a write and a log line.
 - If both first proposers of a shard answer probes but withhold their offers, a burst waits 6 round trips. Two silent ones are replaced sooner.
 - 20 invalid votes cost a collector about 130 pairings (computed), once per slot.
 - A coordinator that stalls an admission still costs 24 round trips.
-- On 20 Mbit/s uplinks a burst's proposal may take longer than 3 round trips, and the flood then follows. This was not measured.
+- On 20 Mbit/s uplinks a burst's proposal may take longer than 3 round trips, and the late deliveries then follow. This was not measured.
