@@ -11,7 +11,6 @@ stretch with distance, queues and load, and no member reports its load.
 import heapq
 import itertools
 import math
-import statistics
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import partial
@@ -124,8 +123,10 @@ class Clock:
 
     def estimate_idle_round_trip_seconds(self) -> float:
         """Return the median neighbor's fastest answer, which excludes the load. It is 0 without answers."""
-        answer_times = [peak.min_seconds for peak in self._answer_peaks.values()]
-        return statistics.median_low(list(filter(math.isfinite, answer_times)) or [0.0])
+        answer_times = sorted(
+            filter(math.isfinite, (peak.min_seconds for peak in self._answer_peaks.values()))
+        )
+        return answer_times[len(answer_times) // 2] if answer_times else 0.0
 
     def record_answer(self, peer: int, elapsed_seconds: float) -> None:
         if peak := self._answer_peaks.get(peer):
