@@ -61,6 +61,15 @@ def test_endless_burst_delays_no_submission_beyond_the_limit(network):
     assert requests[0].results
 
 
+def test_steady_stream_of_manual_submissions_is_no_burst(network):
+    session_ids = open_sessions(network, 30)
+    network.simulation.max_delay_seconds = 0.03  # Each request then overlaps the previous one.
+    requests = []
+    for session_id in session_ids:
+        requests += submit_inputs(network, [session_id], 0.07)
+        assert all(request.results for request in requests[:-12])
+
+
 def test_burst_of_admissions_shares_its_lane_masks(network):
     open_sessions(network, 10, interval_seconds=0.15)
     dealer_count = LANE_MASK_COUNT * len(network.assignment.shards)

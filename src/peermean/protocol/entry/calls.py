@@ -9,6 +9,8 @@ from peermean.protocol.register.attempts import Attempt, WriteResult
 from peermean.protocol.register.versions import Rank
 
 MAX_CALLS_PER_SESSION = 64
+MIN_BURST_CALLS_PER_ROUND_TRIP = 3
+"""Slower manual requests wait for each other for about one round trip, even if their stream has no gap."""
 MAX_INTERRUPTION_COUNT = 1
 """One interruption is usually a correction or a single close, and does not split the batch."""
 
@@ -22,6 +24,7 @@ class Call:
     allows_repeat: bool
     on_result: Callable[[WriteResult], None]
     attempt: Attempt | None = None
+    added_at_round_trips: float = 0.0
     was_held: bool = False
     """Whether it has waited for a burst. Its attempt is then not ended for a later one."""
     interruption_count: int = 0
@@ -36,6 +39,15 @@ class Call:
     def batch_key(self) -> tuple[bool, Rank, bool, int]:
         """Calls with equal keys can share a version."""
         return self.build_witness is None, self.rank, self.allows_repeat, self.partition_number
+
+
+def is_burst(calls: list[Call], now_round_trips: float) -> bool:
+    """Return whether the ready `calls` are to wait for further ones. Nobody awaits an automatic call."""
+    max_age_round_trips = 1 + len(calls) / MIN_BURST_CALLS_PER_ROUND_TRIP
+    return all(
+        call.rank is not Rank.MANUAL or now_round_trips - call.added_at_round_trips < max_age_round_trips
+        for call in calls
+    )
 
 
 def shed_oldest_calls(calls: list[Call]) -> list[Call]:

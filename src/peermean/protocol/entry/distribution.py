@@ -73,7 +73,10 @@ class Distribution:
     def send_frames(self, verifiers: Iterable[int] = ()) -> None:
         """Send what is due, and a `Certify` to `verifiers`. They request whatever they still lack."""
         loss_counts, clock = self._context.channel.loss_counts, self._context.services.clock
-        is_overdue = (
+        for verifier in verifiers:
+            self._verifiers.setdefault(verifier, _VerifierState()).loss_count = None
+        needs_receipts = not (self.is_complete and self._verifiers)
+        is_overdue = needs_receipts and (
             clock.get_seconds() - self.started_at_seconds > DOWN_ROUND_TRIPS * clock.round_trip_seconds
         )
         for holder, indexes in self.shard.share_indexes.items():
@@ -84,8 +87,6 @@ class Distribution:
                 self._send_share(holder, indexes)
             elif is_overdue:
                 self._context.channel.offer_key(holder, needs_reply=True)
-        for verifier in verifiers:
-            self._verifiers.setdefault(verifier, _VerifierState()).loss_count = None
         for verifier, state in self._verifiers.items():
             if self.is_complete and state.loss_count != loss_counts[verifier]:
                 self._send_evidence(verifier, state)

@@ -4,13 +4,18 @@ The issuer has the same work as the owner, so the owner's own sharing measures t
 issuer that is slower than that costs one attempt, and the next one gets `GROWTH_FACTOR` times as long.
 """
 
+from peermean.crypto.sharing.commitment import Role
+from peermean.crypto.sharing.parameters import READ_QUORUM
 from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS, INPUT_CALL_SECONDS
 from peermean.protocol.entry.context import CONCURRENT_SHARING_COUNT, EntryContext
 from peermean.protocol.entry.header import Scope
+from peermean.protocol.entry.input_dealing import InputDealing
 
 ISSUER_ROUND_TRIPS = DOWN_ROUND_TRIPS + 1
 """For the offer, and again for the certificate. It allows for one repeated request."""
 GROWTH_FACTOR = 3
+SILENCE_FACTOR = 2
+"""Times the owner's own sharing. An issuer that is a holder may have a longer queue than most."""
 MAX_BASE_SECONDS = INPUT_CALL_SECONDS / 5
 """With long round trips, each call would otherwise end before its issuer is replaced."""
 
@@ -26,3 +31,21 @@ def compute_issuer_timeout(
     own = quorum_seconds / round_trip_seconds
     timeout: float = base + max(own, CONCURRENT_SHARING_COUNT * min(own, max_upload))
     return timeout * float(GROWTH_FACTOR**failed_issuer_count)
+
+
+def has_issuer_stopped(context: EntryContext, dealing: InputDealing, failed_issuer_count: int) -> bool:
+    """Probe the issuer, and return whether it has been silent for much longer than the holders were.
+
+    An issuer with several sharings to upload still answers probes, unless the owner is among their holders.
+    """
+    services, scope, distribution = context.services, dealing.scope, dealing.distribution
+    shards = context.get_shard(scope, Role.MASK), context.roster.shard_assignment.get_home_shard(scope.issuer)
+    if distribution is None or any(scope.owner in shard.share_indexes for shard in shards):
+        return False
+    state, clock = services.failure_detector.watch_peer(scope.issuer), services.clock
+    if not state.is_down or len(distribution.receipts) < READ_QUORUM:
+        return False
+    base_seconds = min(ISSUER_ROUND_TRIPS * clock.round_trip_seconds, MAX_BASE_SECONDS)
+    timeout_seconds = base_seconds + SILENCE_FACTOR * distribution.quorum_seconds
+    timeout_seconds *= float(GROWTH_FACTOR**failed_issuer_count)
+    return clock.get_seconds() - state.heard_at_seconds > timeout_seconds

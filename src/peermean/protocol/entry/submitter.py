@@ -25,7 +25,7 @@ from peermean.protocol.core.timeouts import (
 )
 from peermean.protocol.entry import frames
 from peermean.protocol.entry.backoff import Backoff
-from peermean.protocol.entry.calls import Call, CallQueue, shed_oldest_calls
+from peermean.protocol.entry.calls import Call, CallQueue, is_burst, shed_oldest_calls
 from peermean.protocol.entry.context import (
     CONCURRENT_SHARING_COUNT,
     MAX_BATCH_LENGTH,
@@ -39,7 +39,7 @@ from peermean.protocol.entry.header import create_register_shard
 from peermean.protocol.entry.input_dealing import InputDealing, is_offer_valid
 from peermean.protocol.entry.issuer import MAX_MASKS_PER_OWNER
 from peermean.protocol.entry.issuer_order import IssuerOrder
-from peermean.protocol.entry.issuer_timeouts import compute_issuer_timeout
+from peermean.protocol.entry.issuer_timeouts import compute_issuer_timeout, has_issuer_stopped
 from peermean.protocol.entry.register_reader import RegisterReader
 from peermean.protocol.entry.store import apply_writes
 from peermean.protocol.register.attempts import Attempt, Stage, WriteResult
@@ -79,6 +79,7 @@ class Submitter:
         self._partition_numbers = itertools.count(1)
         self._issuers = IssuerOrder(context)
         self._operations: dict[Attempt, _Operation] = {}
+        self._closed_ids: set[bytes] = set()
 
     @property
     def is_active(self) -> bool:
@@ -93,6 +94,7 @@ class Submitter:
 
     def add_call(self, call: Call) -> Callable[[], None]:
         """Return a function that ends `call` without a result. `on_result` is never called synchronously."""
+        call.added_at_round_trips = self._services.clock.count_round_trips()
         self._calls.add_call(call)
         if call.session_id in self._context.sessions:
             self._detect_burst(call)
@@ -101,7 +103,18 @@ class Submitter:
             self._finish_call(call, WriteResult.CLOSED)
         return partial(self._finish_call, call, None)
 
+    def close_session(self, session_id: bytes) -> None:
+        """Begin no further sharing for a session whose holders freeze. They would refuse its whole batch."""
+        self._closed_ids.add(session_id)
+        for attempt, operation in list(self._operations.items()):
+            if attempt.stage is Stage.NUMBERED and session_id in attempt.session_ids:
+                self._record_interruption(attempt)
+                self._remove_operation(operation)
+        if self._calls.list_calls(session_id):
+            self._schedule_attempts()
+
     def finish_session(self, session_id: bytes) -> None:
+        self._closed_ids.discard(session_id)
         for call in self._calls.list_calls(session_id):
             self._fail_call(call, WriteResult.CLOSED)
         for operation in list(self._operations.values()):
@@ -211,8 +224,14 @@ class Submitter:
     def _begin_attempts(self) -> None:
         """Let inputs accumulate while another attempt deals, unless that has stalled."""
         batches: dict[tuple[object, ...], list[Call]] = {}
-        for call in self._calls.list_first_calls(None):
-            if self._debouncer.is_holding:
+        ready_calls = self._calls.list_first_calls(None)
+        is_holding = self._debouncer.is_holding and is_burst(
+            ready_calls, self._services.clock.count_round_trips()
+        )
+        for call in ready_calls:
+            if call.session_id in self._closed_ids and call.rank is not Rank.MIGRATED:
+                self._fail_call(call, WriteResult.CLOSED)
+            elif is_holding:
                 call.was_held = True
             else:
                 batches.setdefault(call.batch_key, []).append(call)
@@ -360,19 +379,21 @@ class Submitter:
             for call in calls:  # Without a write quorum, a later call can still become pending.
                 if len(self._calls.list_calls(call.session_id)) > 1:
                     self._finish_call(call, WriteResult.UNDECIDED)
-        # In the first phase, the attempt waits for the home shard, which no other issuer would change.
-        awaits_issuer = dealing and dealing.scope.issuer != self._services.own_index
-        if dealing and awaits_issuer and attempt.stage is not Stage.PREPARING:
-            self._check_issuer(operation, dealing)
+        if dealing is None or dealing.scope.issuer == self._services.own_index:
+            return
+        failed_count = len(self._issuers.find_failed_issuers(dealing.scope.session_ids))
+        if has_issuer_stopped(self._context, dealing, failed_count):
+            self._replace_issuer(operation, dealing, Cause.INVALID)
+        elif attempt.stage is not Stage.PREPARING:  # That waits for the home shard, whoever the issuer is.
+            self._check_issuer(operation, dealing, failed_count)
 
-    def _check_issuer(self, operation: _Operation, dealing: InputDealing) -> None:
+    def _check_issuer(self, operation: _Operation, dealing: InputDealing, failed_count: int) -> None:
         context, scope, distribution = self._context, dealing.scope, dealing.distribution
         state = self._services.failure_detector.watch_peer(scope.issuer)
         if state.is_down and distribution is None:
             self._issuers.record_outage(scope)
             self._remove_operation(operation)
             return
-        failed_count = len(self._issuers.find_failed_issuers(scope.session_ids))
         quorum_seconds = distribution.quorum_seconds if distribution else 0.0
         if dealing.count_awaited_round_trips() > compute_issuer_timeout(
             context, scope, quorum_seconds, failed_count
