@@ -53,6 +53,19 @@ def falsify_offsets(role, false_count=3):
     return patch.object(Dealer, "_compute_offsets", compute_false_offsets)
 
 
+def test_returning_holder_compares_no_frozen_session():
+    network, frozen_id, _ = create_session(20, input_count=6)
+    open_id, holder = network.open_session(), max(network.assignment.lane_mask_shard.holders)
+    network.close_sessions(frozen_id)
+    network.simulation.pause(holder)
+    network.simulation.run_for(6)
+    requests = network.record_frames(FetchRequest, [holder])
+    network.simulation.resume(holder)
+    network.simulation.run_for(3)
+    keys = [key for request in requests for key, _ in request.items]
+    assert {key.session_id for key in keys if key.kind is Kind.INVENTORY} == {open_id}
+
+
 @pytest.mark.parametrize("absence", ["crash", "pause", "partition"])
 def test_returning_holder_repairs_inputs_and_masks_before_the_close(absence):
     network, session_id, _ = create_session(80, input_count=0)

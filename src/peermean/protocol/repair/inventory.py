@@ -2,10 +2,12 @@
 
 An inventory has the registered version of each member of the shard, the highest mask of each member whose
 mask shard it is, and the lane masks. A peer's inventory is only a hint: each item needs a certificate.
+A frozen session is not compared. That would compete with its close, and its snapshots name the needed shares.
 """
 
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import filterfalse
 
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.crypto.sharing.commitment import Role
@@ -66,7 +68,7 @@ class Inventory:
     def compare_sessions(self) -> None:
         for shard_index in self._entry.registers.holders:
             holders = self._exchange.list_other_holders(shard_index)
-            for session_id in self._masks:
+            for session_id in filterfalse(self._entry.registers.is_frozen, self._masks):
                 key = FetchKey(Kind.INVENTORY, session_id, shard_index)
                 self._compared_holders[key] = set()
                 self._exchange.fetcher.cancel_key(key)
@@ -93,6 +95,8 @@ class Inventory:
         is_held = key.shard_index in self._entry.registers.holders
         if not is_held or not self._exchange.is_holder(peer, key.shard_index):
             return None
+        if self._entry.registers.is_frozen(key.session_id):
+            return []
         if not self._served_digests:
             self._entry.services.host.call_later(0.0, self._served_digests.clear)
         versions, served, references = self._list_versions(key), self._served_digests[peer], []
