@@ -203,7 +203,7 @@ class Catalog(Sequence[LaneSpec]):
 
 def is_printable(text: str) -> bool:
     """Unlike `str.isprintable`, it accepts unassigned characters, and so is the same on every Python."""
-    return _UNPRINTABLE.search(text) is None
+    return text.isprintable() if text.isascii() else _UNPRINTABLE.search(text) is None
 
 
 def _encode_attributes(columns: AttributeColumns) -> bytes:
