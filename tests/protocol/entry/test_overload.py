@@ -4,8 +4,10 @@ from functools import partial
 
 import pytest
 
+from peermean.protocol.entry import frames
+from peermean.protocol.register.attempts import WriteResult
 from peermean.testing.entry_network import EntryNetwork
-from tests.protocol.entry.support import OWNER
+from tests.protocol.entry.support import OWNER, open_ready_session, record_type
 
 MEMBER_COUNT = 9
 SESSION_COUNT = 90
@@ -44,6 +46,18 @@ def test_series_of_submissions_recovers_from_a_backlog_whose_oldest_calls_expire
     network.check_committed(*requests[2 * SESSION_COUNT // 3 :])
 
 
+def test_closed_session_gets_no_share_and_ends_no_attempt_of_an_open_one():
+    network = EntryNetwork(MEMBER_COUNT)
+    closed_id, open_id = open_ready_session(network), open_ready_session(network)
+    mask_requests, shares = (record_type(network, OWNER, kind) for kind in (frames.MaskRequest, frames.Share))
+    requests = [network.submit_input(OWNER, session_id) for session_id in (closed_id, open_id)]
+    network.simulation.run_until(lambda: mask_requests, step_seconds=0.0005)
+    assert len(mask_requests[0][1].scope.session_ids) == 2
+    network.run_on_member(OWNER, lambda entry: entry.submitter.close_session(closed_id))
+    assert network.wait_for_results(requests) == [WriteResult.CLOSED, WriteResult.COMMITTED]
+    assert {share.header.scope.session_ids for _, share in shares} == {(open_id,)}
+
+
 def test_lane_masks_stop_yielding_to_entries_at_the_close_of_an_earlier_session():
     network = EntryNetwork(MEMBER_COUNT, lane_count=20_000)
     simulation, earlier_id = network.simulation, network.open_session()
@@ -61,6 +75,22 @@ def test_lane_masks_stop_yielding_to_entries_at_the_close_of_an_earlier_session(
     assert not network.has_lane_masks(session_id)
     freeze_session(network, earlier_id)
     simulation.run_until(lambda: network.has_lane_masks(session_id), timeout_seconds=2)
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_lane_masks_yield_to_a_backlog_until_it_ends_or_their_session_freezes(is_frozen):
+    network = EntryNetwork(MEMBER_COUNT)
+    contexts = [network.get_component(member).context for member in range(MEMBER_COUNT)]
+    for context in contexts:
+        context.has_backlog = True
+    session_id = network.open_session()
+    network.simulation.run_for(10)
+    assert network.sum_counter("entry_dealt_lane_masks") == 0
+    if is_frozen:
+        freeze_session(network, session_id)
+    for context in contexts:
+        context.has_backlog = is_frozen
+    network.simulation.run_until(lambda: network.has_lane_masks(session_id), timeout_seconds=2)
 
 
 def test_series_of_admissions_delays_the_lane_masks_of_no_shard_indefinitely():

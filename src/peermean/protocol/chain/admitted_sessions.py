@@ -150,11 +150,17 @@ class AdmittedSessions:
         return session_ids
 
     def close_sessions(
-        self, eligibility: Eligibility, migrating_ids: Container[bytes], is_awaited: Callable[[bytes], bool]
+        self,
+        eligibility: Eligibility,
+        migrating_ids: Container[bytes],
+        is_awaited: Callable[[bytes], bool],
+        has_backlog: bool,
     ) -> None:
         """Freeze the sessions with a valid close, except for `migrating_ids`.
 
         Within its grace period, a session waits for the reports of pending requests, and while `is_awaited`.
+        With `has_backlog`, any session waits for as long as a call can last. That delays a shard only if over
+        28 of its indexes have a backlog, and then the summation would make the entries miss their closes.
         """
         report_seconds = ANSWER_ROUND_TRIPS * self._services.clock.round_trip_seconds
         for session_id in self.list_sessions(SessionStage.OPEN):
@@ -168,12 +174,16 @@ class AdmittedSessions:
         session_ids = []
         for session_id in self.list_sessions(SessionStage.CLOSING):
             wait_seconds = self.states[session_id].min_wait_seconds
-            if is_awaited(session_id):
+            if has_backlog:
+                wait_seconds = INPUT_CALL_SECONDS
+            elif is_awaited(session_id):
                 wait_seconds = self._get_grace_seconds(session_id)
             if self.get_stage_seconds(session_id) >= wait_seconds and session_id not in migrating_ids:
                 session_ids.append(session_id)
         for session_id in session_ids:
             self._apply_event(session_id, SessionEvent.GRACE_ENDED)
+            if not self._get_grace_seconds(session_id):  # Otherwise the holders may still await this member.
+                self._pipeline.entry.submitter.close_session(session_id)
         if session_ids:
             self._pipeline.freeze_sessions(session_ids)
 

@@ -336,7 +336,10 @@ class Chain:
         self.barrier.update_state()
         self.request_admissions()
         self.sessions.close_sessions(
-            self.eligibility, self.barrier.distances, self.pending_requests.is_awaited
+            self.eligibility,
+            self.barrier.distances,
+            self.pending_requests.is_awaited,
+            self.inputs.has_backlog,
         )
         for session_id, record in self._registry.unfinished.items():
             if record.is_half_opened:

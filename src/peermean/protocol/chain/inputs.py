@@ -9,6 +9,7 @@ A session has at most one call. A later request takes it over, and its commit al
 one, as a write that was replaced at once.
 """
 
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -30,7 +31,7 @@ from peermean.protocol.components.session import AdmittedSession
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.input_secrets import derive_input_secrets
 from peermean.protocol.core.step import Callback
-from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
+from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, INPUT_CALL_SECONDS
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.register.attempts import WriteResult
@@ -43,6 +44,8 @@ from peermean.statistics.submission import Submission
 
 AUTOMATIC_RETRY_SECONDS = 3 * INPUT_CALL_SECONDS
 """After an automatic call has failed, further ones get its error for this long."""
+BACKLOG_SECONDS = 3 * IDLE_ROUND_SECONDS
+"""A request that waits longer shows an overload. Entries then precede closes and lane masks."""
 _REQUEST_PREFIX = "input-request/"
 _Result = TypeVar("_Result")
 ConfirmationCallback = Callable[[PeermeanError | None], None]
@@ -73,6 +76,8 @@ class _Request(msgspec.Struct, array_like=True):
 @dataclass
 class _Call:
     end: Callback = lambda: None
+    requested_at_seconds: float = math.inf
+    """The monotonic time of a manual request."""
     callbacks: list[ConfirmationCallback] = field(default_factory=list)
     replaced_callbacks: list[ConfirmationCallback] = field(default_factory=list)
     """Those of earlier requests. One of these may count although this call fails."""
@@ -108,6 +113,12 @@ class InputRequests(Component):
             self._requests[bytes.fromhex(key.removeprefix(_REQUEST_PREFIX))] = request
         services.rollback_detector.check_listeners.append(self._discard_stale_savepoints)
 
+    @property
+    def has_backlog(self) -> bool:
+        """Whether a manual request to any session has been waiting for over `BACKLOG_SECONDS`."""
+        limit_seconds = self._host.get_monotonic_seconds() - BACKLOG_SECONDS
+        return any(call.requested_at_seconds < limit_seconds for call in self._calls.values())
+
     def start(self) -> None:
         """A manual call ends with its process. Nobody repeats an automatic one, so that starts again."""
         for session_id, request in list(self._requests.items()):
@@ -121,6 +132,7 @@ class InputRequests(Component):
                 self._apply_event(session_id, RequestEvent.REQUESTED)
 
     def handle_round(self) -> None:
+        self._entry.context.has_backlog = self.has_backlog
         for session_id in list(self._requests):
             self.advance_request(session_id)
 
@@ -156,6 +168,7 @@ class InputRequests(Component):
         call = self._calls[session_id] = _Call()
         call.replaced_callbacks = earlier_call.replaced_callbacks + earlier_call.callbacks
         if rank is Rank.MANUAL:
+            call.requested_at_seconds = self._host.get_monotonic_seconds()
             self._host.call_later(INPUT_CALL_SECONDS, partial(self._end_call, session_id, call, None))
         self._apply_event(session_id, RequestEvent.REQUESTED)
         self.advance_request(session_id)

@@ -64,6 +64,8 @@ class EntryContext:
         """For each holder that owes a receipt, the clock's round trip count at the first unanswered share."""
         self.long_entry_at_seconds = -math.inf
         """When this member last was the owner or the issuer of a burst or a long sharing."""
+        self.has_backlog = False
+        """Whether this member's requests take so long that they may miss their closes."""
         self.has_slow_uplink = False
         """Whether its latest long sharing took about as long as on the slowest supported uplink."""
         self.upload_time_share = 1.0

@@ -250,15 +250,17 @@ class LaneMasks:
         ]
 
     def _yields_to_entries(self) -> bool:
-        """Return whether a long entry needs the uplink, and the missing lane masks would occupy it for long.
+        """Return whether entries have a backlog, or need an uplink that the lane masks would occupy for long.
 
         They would make its calls time out, and then each retry. Only the close needs them. Any session's
         close ends the wait, because in a series the entries never end, and the other closes follow.
         """
+        session_ids = {key for state in self._shards.values() for key in state.incomplete_sessions}
+        if self._context.has_backlog and not any(map(self._is_frozen, session_ids)):
+            return True
         idle_seconds = self._services.clock.get_seconds() - self._context.long_entry_at_seconds
         if idle_seconds > IDLE_ROUND_SECONDS or self._yielded_seconds > MAX_YIELD_SECONDS:
             return False
-        session_ids = {key for state in self._shards.values() for key in state.incomplete_sessions}
         if any(map(self._is_frozen, session_ids.union(key for key, _ in self._masks))):
             return False
         return (

@@ -1,0 +1,78 @@
+"""While most members have a backlog of requests, a close waits for it. A single member's delays nothing."""
+
+from peermean.protocol.chain.inputs import BACKLOG_SECONDS
+from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
+from peermean.protocol.entry.frames import Certify, MaskRequest
+from peermean.testing.input_call import start_input_call
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation
+from tests.protocol.entry.support import alter_frames
+
+MEMBER_COUNT = 24
+EVERYONE = list(range(MEMBER_COUNT))
+
+
+def submit_input(session, member):
+    node, submission = session.simulation.nodes[member], session.market.get_submission(member)
+    return start_input_call(
+        node, session.id, lambda: node.engine.owner.submit_input(session.id, submission, False)
+    )
+
+
+def stall_entries(simulation, members, duration_seconds):
+    """Drop the mask requests of `members`. A self-issued mask needs none, so drop their evidence too."""
+    end_seconds = simulation.now_seconds + duration_seconds
+
+    def drop_early_frame(peer, frame):
+        is_dropped = isinstance(frame, MaskRequest | Certify) and simulation.now_seconds < end_seconds
+        return None if is_dropped else frame
+
+    for member in members:
+        alter_frames(simulation.nodes[member].engine.chain.pipeline.entry, drop_early_frame)
+
+
+def measure_close(session):
+    """Return the counted members, and the seconds from the close to the result."""
+    started_at_seconds = session.simulation.now_seconds
+    session.close()
+    counted = session.list_counted(session.wait_for_result(EVERYONE))
+    return counted, session.simulation.now_seconds - started_at_seconds
+
+
+def test_requests_of_a_common_backlog_count_although_they_complete_after_the_close():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session = FreightSession(simulation, submitters=())
+    simulation.run_for(2)
+    stall_entries(simulation, EVERYONE, BACKLOG_SECONDS + 2)
+    calls = [submit_input(session, member) for member in EVERYONE]
+    simulation.run_for(BACKLOG_SECONDS + 0.5)
+    assert not any(call.has_ended for call in calls)
+    counted, _ = measure_close(session)
+    assert counted == [member for member, call in enumerate(calls) if call.is_acknowledged]
+    assert len(counted) > MEMBER_COUNT / 2
+
+
+def test_endless_backlog_delays_a_close_by_one_call_at_most():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session = FreightSession(simulation)
+    others = [FreightSession(simulation, number, submitters=()) for number in (1, 2)]
+    stall_entries(simulation, EVERYONE, 3 * INPUT_CALL_SECONDS)
+    for member in EVERYONE:
+        submit_input(others[0], member)
+        simulation.call_later(INPUT_CALL_SECONDS / 2, lambda member=member: submit_input(others[1], member))
+    simulation.run_for(BACKLOG_SECONDS + 0.5)
+    counted, seconds = measure_close(session)
+    assert counted == EVERYONE
+    assert INPUT_CALL_SECONDS < seconds < INPUT_CALL_SECONDS + 2
+
+
+def test_backlogs_of_a_few_members_delay_no_close():
+    simulation, members = Simulation(MEMBER_COUNT, seed=1), EVERYONE[:3]
+    session, other = FreightSession(simulation), FreightSession(simulation, 1, submitters=())
+    stall_entries(simulation, members, INPUT_CALL_SECONDS)
+    calls = [submit_input(other, member) for member in members]
+    simulation.run_for(BACKLOG_SECONDS + 0.5)
+    counted, seconds = measure_close(session)
+    assert not any(call.has_ended for call in calls)
+    assert counted == EVERYONE
+    assert seconds < 1.5
