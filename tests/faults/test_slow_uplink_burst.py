@@ -9,12 +9,12 @@ from peermean.testing.resources import Resources
 FIELDS = {"mode": "protected", "objective": {"type": "quadratic"}, "max_volume": 500}
 
 
-def submit_concurrently(session_count, call_count):
+def submit_concurrently(session_count, call_count, seed=1):
     """Return the requests that are unacknowledged after `call_count` calls, and the violations.
 
     The submissions admit the sessions, so their lane masks compete for the same uplinks.
     """
-    network = CheckedNetwork(9, seed=1, resources=Resources(uplink_bits_per_second=20e6))
+    network = CheckedNetwork(9, seed=seed, resources=Resources(uplink_bits_per_second=20e6))
     markets = [generate_market(9, 2000, seed, dense=False) for seed in range(session_count)]
     session_ids = [network.announce_session(market=market, **FIELDS) for market in markets]
     network.simulation.run_for(60)

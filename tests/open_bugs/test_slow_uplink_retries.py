@@ -6,8 +6,11 @@ from tests.faults.test_slow_uplink_burst import submit_concurrently
 from tests.open_bugs.support import require_condition
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="27 of 360 submissions answer 503 twice")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="with seeds 2 and 3, 18 of 360 answer 503 twice"
+)
 def test_concurrent_submissions_are_acknowledged_after_one_retry():
-    requests, violations = submit_concurrently(session_count=40, call_count=2)
-    require_condition(not violations, "a promise is broken")
-    assert requests == []
+    for seed in (2, 3, 1, 4):
+        requests, violations = submit_concurrently(session_count=40, call_count=2, seed=seed)
+        require_condition(not violations, "a promise is broken")
+        assert requests == []
