@@ -2,12 +2,34 @@
 
 import pytest
 
+from peermean.protocol.core.frames import BaseFrame
 from peermean.testing.fuzzing import FrameFuzzer
+from tests.light.fuzzer import LightFuzzer
+from tests.protocol.amendments.fuzzer import RosterFuzzer
 
 
 @pytest.mark.parametrize("seed", range(3))
 def test_session_ends_exactly_under_malformed_frames(seed):
     fuzzer = FrameFuzzer(seed)
     fuzzer.run()
-    assert fuzzer.phase_counts.keys() >= {"submission", "agreement", "mixing", "certification"}
+    assert fuzzer.frame_counts.keys() >= {"submission", "agreement", "mixing", "certification"}
     assert all(node.engine.counters["protocol_violations"] > 0 for node in fuzzer.simulation.nodes)
+
+
+@pytest.mark.parametrize("fuzzer_class", [LightFuzzer, RosterFuzzer])
+def test_light_inputs_and_amendments_survive_malformed_frames(fuzzer_class):
+    fuzzer = fuzzer_class(seed=0)
+    fuzzer.run()
+    assert fuzzer.frame_counts.total() > 1000
+
+
+def test_every_frame_class_is_among_the_generated_types():
+    """`LightFuzzer` generates the tunnel's two."""
+    classes = {
+        kind for kind in list_subclasses(BaseFrame) if kind.__module__.startswith("peermean.protocol.")
+    }
+    assert {kind.__name__ for kind in classes - {*FrameFuzzer(0)._types}} == {"_Segment", "_Acknowledgement"}
+
+
+def list_subclasses(base):
+    return [item for kind in base.__subclasses__() for item in (kind, *list_subclasses(kind))]

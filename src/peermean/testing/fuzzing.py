@@ -9,21 +9,21 @@ import random
 import typing
 from collections import Counter, defaultdict
 from contextlib import suppress
-from functools import cache, partial
+from functools import partial
 from typing import Any, NamedTuple
 
 import msgspec
-from msgspec import inspect
 
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.protocol.core.frames import BaseFrame, Direct, Frame, Gossip, Relayed, decode_frame, encode
 from peermean.protocol.delivery.relay import MAX_HOPS
-from peermean.protocol.engine.engine import Engine
+from peermean.protocol.entry.channel import EncryptedChannel
 from peermean.protocol.instance.endpoint import MESSAGE_TYPES
 from peermean.statistics.spec import Constraint, Objective
-from peermean.testing.cheaters.corrupt_frames import EXTREME_INTEGERS, corrupt_value
+from peermean.testing.cheaters.corrupt_frames import corrupt_value
 from peermean.testing.engine_adapter import find_component_type
 from peermean.testing.freight import MAX_VOLUME
+from peermean.testing.random_values import ValueGenerator
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
@@ -38,10 +38,6 @@ SESSION_FIELDS: tuple[dict[str, Any], ...] = (
     },
 )
 _ENVELOPE_TAGS = [kind.__struct_config__.tag for kind in (Direct, Gossip, Relayed)]
-_BYTE_LENGTHS = (0, 1, 2, 16, 32, 32, 32, 48, 64, 128)
-
-
-_get_type_info = cache(inspect.type_info)
 
 
 class _RecordedFrame(NamedTuple):
@@ -55,7 +51,7 @@ class FrameFuzzer:
     """One seeded run. Each frame of the session triggers an extra one with probability `injection_rate`."""
 
     def __init__(self, seed: int, injection_rate: float = 1.0) -> None:
-        self.phase_counts: Counter[str] = Counter()
+        self.frame_counts: Counter[str] = Counter()
         """The number of injected frames per phase of the receiver."""
         self.simulation = Simulation(MEMBER_COUNT, seed)
         self._random = random.Random(seed)
@@ -72,6 +68,7 @@ class FrameFuzzer:
                 [*typing.get_args(Frame), *engine._control_handlers, *self._secret_types, *MESSAGE_TYPES]
             )
         )
+        self._generator = ValueGenerator(self._random, MEMBER_COUNT)
         self._session_id = b""
         self._is_injecting = False
 
@@ -95,6 +92,7 @@ class FrameFuzzer:
             lambda: all(simulation.get_status(member, session.id) for member in range(MEMBER_COUNT))
         )
         self._session_id = bytes.fromhex(session.id)
+        self._generator.identifiers = [self._session_id]
         honest_members = [member for member in range(MEMBER_COUNT) if member not in self._senders]
         for sender in self._senders:
             simulation.start_submission(sender, session.id, session.market.get_submission(sender))
@@ -135,7 +133,7 @@ class FrameFuzzer:
 
     def _inject_in_uncovered_phase(self, receiver: int) -> None:
         """Cover the phase of `receiver`, even if it is too short for a random injection to hit it."""
-        if self._get_phase(receiver) not in self.phase_counts:
+        if self._get_phase(receiver) not in self.frame_counts:
             sender = next(sender for sender in self._senders if sender != receiver)
             self._inject_frame(sender, receiver, *self._generate_frame())
 
@@ -155,13 +153,14 @@ class FrameFuzzer:
         if self._random.random() < 0.05:
             index = self._random.randrange(len(data))
             data = data[:index] + self._random.randbytes(self._random.randrange(3)) + data[index + 1 :]
-        self.phase_counts[self._get_phase(receiver)] += 1
+        self.frame_counts[self._get_phase(receiver)] += 1
         # A receiver would otherwise ignore the sender, or read its frame in another phase.
         node.engine.router.violation_counts.clear()
         node.engine.chain.pipeline.entry.guard._violation_counts.clear()
         receive = partial(node.engine.receive_frames, sender, [data])
         self._is_injecting = True  # Replies trigger no injections, so the run is finite.
-        node.execute(node.host, partial(_receive_secret, node.engine, sender, data) if is_secret else receive)
+        channel = node.engine.chain.pipeline.entry.channel
+        node.execute(node.host, partial(receive_secret, channel, sender, data) if is_secret else receive)
         self._is_injecting = False
 
     def _mutate_frame(self, frame: Any) -> Any:
@@ -172,51 +171,15 @@ class FrameFuzzer:
     def _generate_frame(self) -> tuple[Any, bool]:
         """Return a frame, and whether it travels encrypted."""
         kind = self._random.choice(self._types)
-        value = self._generate_value(_get_type_info(kind))
+        value = self._generator.generate_value(kind)
         return self._wrap_message(value) if kind in MESSAGE_TYPES else value, kind in self._secret_types
 
     def _wrap_message(self, message: Any) -> Direct:
         instance_id = self._random.choice(list(self.simulation.nodes[0].engine.router.endpoints))
         return Direct(instance_id, msgspec.Raw(msgspec.msgpack.encode(message)))
 
-    def _generate_value(self, info: inspect.Type) -> Any:
-        """Return a random value that decodes as `info`."""
-        generator, generate = self._random, self._generate_value
-        value: Any = None
-        match info:
-            case inspect.StructType():
-                fields = {
-                    field.name: self._session_id
-                    if field.name in ("session_id", "instance_id")
-                    else generate(field.type)
-                    for field in info.fields
-                }
-                value = info.cls(**fields)
-            case inspect.UnionType():
-                value = generate(generator.choice(info.types))
-            case inspect.NamedTupleType():
-                value = [generate(field.type) for field in info.fields]
-            case inspect.TupleType():
-                value = [generate(item_type) for item_type in info.item_types]
-            case inspect.CollectionType():
-                value = [generate(info.item_type) for _ in range(generator.choice((0, 1, 2, 5, 8)))]
-            case inspect.DictType():
-                value = {generate(info.key_type): generate(info.value_type) for _ in range(2)}
-            case inspect.EnumType():
-                value = generator.choice(list(info.cls))
-            case inspect.IntType():
-                value = generator.choice((*EXTREME_INTEGERS, 0, 0, 1, *range(MEMBER_COUNT + 1)))
-            case inspect.BytesType():
-                value = generator.choice((generator.randbytes, bytes))(generator.choice(_BYTE_LENGTHS))
-            case inspect.StrType():
-                value = generator.choice(("", "manifest", "result", "prices"))
-            case inspect.BoolType():
-                value = generator.random() < 0.5
-        return value
 
-
-def _receive_secret(engine: Engine, sender: int, plaintext: bytes) -> None:
-    channel = engine.chain.pipeline.entry.channel
+def receive_secret(channel: EncryptedChannel, sender: int, plaintext: bytes) -> None:
     with suppress(ProtocolViolationError):
         frame = decode_peer_data(plaintext, channel._decoder, "encrypted frame")
         channel._handlers[type(frame)](sender, frame)

@@ -86,6 +86,34 @@ def test_power_loss_of_all_members_loses_nothing(step):
     assert network.wait_for_result(session_id) == MEMBERS
 
 
+@pytest.mark.parametrize("step", STEPS, ids=str)
+def test_two_heaviest_holders_lose_their_disks_during_the_session(step):
+    network = CheckedNetwork(MEMBER_COUNT, seed=STEPS.index(step))
+    session_id = network.open_session()
+    close_until_step(network, session_id, step)
+    share_indexes = network.roster.shard_assignment.lane_mask_shard.share_indexes
+    for member in sorted(share_indexes.keys() - {0}, key=lambda member: len(share_indexes[member]))[-2:]:
+        network.replace_disk(member, {})
+    assert network.wait_for_result(session_id) == MEMBERS
+
+
+@pytest.mark.parametrize(("neighbor_count", "hop_count"), [(8, 0), (4, 1), (4, 3), (4, 5), (4, 7)])
+def test_member_is_counted_if_its_first_issuers_stop_during_its_entry(neighbor_count, hop_count):
+    network = CheckedNetwork(40, seed=hop_count)
+    simulation, neighbors = network.simulation, network.roster.neighbors
+    member = next(item for item in network.members[1:] if 0 not in neighbors[item])
+    others = [item for item in network.members if item != member][:10]
+    session_id = network.open_session(others)
+    network.wait_until_known(session_id, [member])
+    call = network.submit_input(member, session_id)
+    simulation.run_for(hop_count * simulation.max_delay_seconds / 2)
+    for issuer in network.roster.placements[member].issuers[:neighbor_count]:
+        simulation.crash(issuer)
+    network.wait_for_acknowledgement(call)
+    network.close_session(session_id)
+    assert network.wait_for_result(session_id) == sorted([*others, member])
+
+
 def test_member_that_missed_several_slots_catches_up_and_submits():
     network = CheckedNetwork(MEMBER_COUNT, seed=6)
     first_id = network.open_session(mode="protected")
