@@ -93,6 +93,9 @@ class EngineSet(ABC):
         if self.lineage.find_next_chain_version(engine.services.roster.version) is not None:
             engine.owner.accepts_announcements = False
             engine.proposals.stop()
+            # The next chain's engine sees only written histories.
+            write_histories = engine.lifecycle.histories.write_deferred_histories
+            engine.services.host.job_guard.run_job(write_histories, expected_errors=())
         elif engine.proposals.roster.version < self.lineage.latest.version:
             engine.proposals.set_roster(self.lineage.latest)
 

@@ -138,6 +138,10 @@ class HistoryStore:
             for listener in self.listeners:
                 listener(item.topic)
 
+    def write_deferred_histories(self) -> None:
+        for session_id in list(self._deferred):
+            self.write_deferred_history(session_id)
+
     def add_fetched_record(self, topic_digest: bytes, record: HistoryRecord) -> None:
         session_id = record.rank.session_id
         if (own := self.read_record(topic_digest, session_id)) and own.summary != record.summary:
