@@ -42,13 +42,26 @@ Every test restored backups of one instant. With different ages, a neighbor's la
 In a session that was admitted after all backups, 9 of 12 holders then started from empty tables, which is the third option above. The session stayed `open` without its six acknowledged inputs, and did not finish after its close.
 Now an old or empty disk whose witnesses were restored too abstains like an unverified one: in every session that precedes the first slot that it sees decided.
 
+## Open: a new session before an intact node returns
+
+The confirmations delay only the sessions that the backups know. The restored quorum can run a new session at once, which reuses slot numbers and its organizer's sequence number.
+An independent model tried 29 seeded restores with 1 to 3 intact nodes that start late. No session had two final answers. Every run without a new session in between ended as documented.
+
+| The session that only the intact node knows | After a new session |
+|---|---|
+| Is open | The forked chain admits it again, after the first slot that its holders saw, so they do not abstain. It is refused for too few inputs, or stays `delayed` after its manifest, because the intact holder reports entries whose shares are gone |
+| Has a result | If the new session has its sequence number, the inventories show equal counts. The restored nodes never fetch that result, so its period can run again, and the intact node never fetches the new one |
+
+No fix was built. An announcement has no time or slot by which a holder could date it, and a quorum that waited for every node would never continue among 1,000.
+`tests/open_bugs/test_late_intact_node.py` has both cases.
+
 ## Limits
 
 - Inputs to the refused session must be submitted again, which the alert `not_counted` says. After a joint restore the standing submissions of that period stay paused, because a withdrawal may be lost.
 - With 20 to 28 abstaining indexes a shard takes no input, and the session still ends with those that it has. Refusing there would let 16 cheating indexes and 4 lost ones void a session.
 - Absent holders and replaced keys send no abstention, so a session waits if only they complete the 29.
 - Disks that are lost after the manifest can still stall the opening or [the prices](bugs/lost-disks-stop-chain.md). A refusal could then contradict a result.
-- If no node has kept a result that came after the backups, its period can run again, as in 0.4.0. Light members are not asked. The restored nodes also cannot wait for a session that was announced after their backups.
+- If no honest node has kept a result that came after the backups, its period can run again, as in 0.4.0. Light members are not asked. The restored nodes also cannot wait for a session that was announced after their backups.
 
 ## Tests
 
