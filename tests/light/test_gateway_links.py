@@ -22,7 +22,9 @@ MEMBERS = [Identity.from_seed(f"light-{index}", index.to_bytes(32)) for index in
 async def start_gateway(network, name, reply):
     """Return the gateway's record and links. It answers each query with `reply`, or is silent without."""
     endpoint = await network.start_endpoint(name)
-    endpoint.transport._authenticator.set_light_members(item.describe_light_member() for item in MEMBERS)
+    endpoint.transport._authenticator.update_light_members(
+        [], (item.describe_light_member() for item in MEMBERS)
+    )
     links = endpoint.transport._listener.guests.light_links
 
     def answer_request(sender, data):

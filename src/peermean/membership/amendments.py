@@ -18,9 +18,8 @@ from peermean.errors import InvalidInputError
 from peermean.membership.decisions import RosterDecision
 from peermean.membership.derivation import derive_document
 from peermean.membership.graph import FAULT_BOUND, RandomStream
-from peermean.membership.proposals import Proposal, derive_draft
-from peermean.membership.validation import review_draft
-from peermean.membership.versions import Roster, RosterDraft
+from peermean.membership.proposals import Proposal, apply_proposal, derive_draft
+from peermean.membership.versions import Roster
 
 SEED_SET_COUNT = 16
 """With a quarter of the members absent, all of them are incomplete with a probability of 0.00016."""
@@ -64,7 +63,7 @@ def apply_amendment(previous: Roster, amendment: DecidedChange) -> Roster:
         statement = compute_seed_statement(previous, proposal_id)
         if not previous.vote_keys.verify(statement, signers, amendment.seed_signature):
             raise InvalidInputError("the amendment has an invalid seed_signature")
-        review_draft(_derive_amended_draft(previous, amendment), previous)
+        apply_proposal(previous, amendment.proposal)  # Every seed set has a common neighbor.
     return _derive_version(previous, amendment)
 
 
@@ -76,18 +75,13 @@ def _get_seed_set(previous: Roster, amendment: Amendment) -> tuple[int, ...]:
     return list_seed_sets(previous)[amendment.seed_set_index]
 
 
-@lru_cache(maxsize=1)
-def _derive_amended_draft(previous: Roster, amendment: Amendment) -> RosterDraft:
-    names = tuple(previous.members[index].name for index in _get_seed_set(previous, amendment))
-    return derive_draft(previous, amendment.proposal, names)
-
-
 @lru_cache(maxsize=4)
 def _derive_version(previous: Roster, amendment: DecidedChange) -> Roster:
     if not isinstance(amendment, Amendment):
         draft = replace(previous.draft, version=previous.version + 1, previous_id=previous.roster_id)
         return Roster(replace(previous.document, draft=draft, decision=msgspec.UNSET))
-    draft = _derive_amended_draft(previous, amendment)
+    names = tuple(previous.members[index].name for index in _get_seed_set(previous, amendment))
+    draft = replace(derive_draft(previous, amendment.proposal), seed_signers=names)
     return Roster(derive_document(draft, (), b"", amendment.seed_signature, previous))
 
 

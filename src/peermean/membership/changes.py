@@ -1,7 +1,7 @@
 """Applies changes of members and policy to a roster version, which gives the draft of the next one."""
 
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Collection, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -31,10 +31,13 @@ class RosterChanges:
 
 def apply_changes(previous: Roster, changes: RosterChanges) -> RosterDraft:
     """Return the unchecked next draft, without seed signers."""
-    records, active_names = _apply_membership_changes(previous.draft, changes)
-    full_members = sort_members(item for item in records.values() if isinstance(item, Member))
-    light_members = [item for item in records.values() if isinstance(item, LightMember)]
-    members = tuple(item for item in full_members if item.name in active_names)
+    old_records = previous.draft.map_records()
+    records, suspended_names = _apply_membership_changes(previous.draft, old_records, changes)
+    key_generations = compute_key_generations(previous.draft, old_records, records, changes.updated)
+    suspended, suspended_light_members = _split_records(
+        [records.pop(name) for name in list(filter(suspended_names.__contains__, records))]
+    )
+    members, light_members = _split_records(records.values())
     extension = previous.draft.get_extension()
     if changes.renews_board:
         extension = replace(extension, board_change_counts=(0, 0), board_base_counts=None)
@@ -44,12 +47,12 @@ def apply_changes(previous: Roster, changes: RosterChanges) -> RosterDraft:
         previous_id=previous.roster_id,
         policy=_apply_policy_changes(previous.policy, changes.policy, {item.name for item in members}),
         members=members,
-        suspended=tuple(item for item in full_members if item.name not in active_names),
+        suspended=suspended,
         extension=replace(
             extension,
-            light_members=tuple(item for item in light_members if item.name in active_names),
-            suspended_light_members=tuple(item for item in light_members if item.name not in active_names),
-            key_generations=compute_key_generations(previous.draft, records),
+            light_members=light_members,
+            suspended_light_members=suspended_light_members,
+            key_generations=key_generations,
         ),
     )
     return separate_outbound_only(draft)
@@ -61,6 +64,12 @@ def separate_outbound_only(draft: RosterDraft) -> RosterDraft:
 
 def sort_members(members: Iterable[Member]) -> tuple[Member, ...]:
     return tuple(sorted(members, key=lambda member: member.name))
+
+
+def _split_records(records: Collection[Record]) -> tuple[tuple[Member, ...], tuple[LightMember, ...]]:
+    """Return the full members by name, and the light members in the order of `records`."""
+    light_members = [item for item in records if type(item) is LightMember]
+    return sort_members([item for item in records if type(item) is Member]), tuple(light_members)
 
 
 def _apply_policy_changes(policy: Policy, values: Mapping[str, Any], names: Set[str]) -> Policy:
@@ -78,24 +87,25 @@ def _apply_policy_changes(policy: Policy, values: Mapping[str, Any], names: Set[
 
 
 def _apply_membership_changes(
-    previous: RosterDraft, changes: RosterChanges
+    previous: RosterDraft, old_records: dict[str, Record], changes: RosterChanges
 ) -> tuple[dict[str, Record], set[str]]:
-    """Return the records of all members and the names of the active ones."""
-    records = previous.map_records()
-    active_names = {member.name for member in previous.list_active_records()}
+    """Return the records of all members and the names of the suspended ones."""
+    records = old_records.copy()
+    suspended_names = {member.name for member in previous.list_suspended_records()}
+    active_names = {name for name in changes.suspended if name in records} - suspended_names
     added_names = [member.name for member in changes.added]
     updated_names = [member.name for member in changes.updated]
-    _require_names(added_names, set(added_names) - records.keys(), "add", "it is a member already")
+    _require_names(
+        added_names, {name for name in added_names if name not in records}, "add", "it is a member already"
+    )
     _require_names(updated_names, records.keys(), "update", "it is not a member")
     _require_names(changes.expelled, records.keys(), "expel", "it is not a member")
     _require_names(changes.suspended, active_names, "suspend", "it is not an active member")
-    _require_names(changes.reinstated, records.keys() - active_names, "reinstate", "it is not suspended")
+    _require_names(changes.reinstated, suspended_names, "reinstate", "it is not suspended")
     records.update((member.name, member) for member in (*changes.added, *changes.updated))
     for name in changes.expelled:
         del records[name]
-    active_names.update(added_names, changes.reinstated)
-    active_names.difference_update(changes.suspended, changes.expelled)
-    return records, active_names
+    return records, suspended_names.difference(changes.reinstated).union(changes.suspended)
 
 
 def _require_names(names: Sequence[str], allowed_names: Set[str], action: str, reason: str) -> None:

@@ -12,7 +12,8 @@ def describe_changes(previous: Roster | None, draft: RosterDraft) -> list[str]:
     new_suspended = {member.name for member in draft.list_suspended_records()}
     lines = [f"expel {name}" for name in old_records if name not in new_records]
     for name, member in new_records.items():
-        lines += _describe_record_change(old_records.get(name), member)
+        if member is not (old_record := old_records.get(name)):
+            lines += _describe_record_change(old_record, member)
         if (name in old_suspended) != (name in new_suspended):
             lines.append(f"{'suspend' if name in new_suspended else 'reinstate'} {name}")
     old_settings = previous.policy.list_settings() if previous else {}

@@ -11,7 +11,7 @@ import math
 from collections.abc import Iterable, Sequence
 from enum import StrEnum
 from fractions import Fraction
-from functools import cached_property
+from functools import cached_property, lru_cache
 
 import msgspec
 from msgspec.structs import replace
@@ -173,15 +173,20 @@ def sign_proposal(proposal: Proposal, identity: Identity) -> Proposal:
     return replace(proposal, signature=identity.sign(proposal.proposal_id))
 
 
+@lru_cache(maxsize=4)
 def apply_proposal(previous: Roster, proposal: Proposal) -> RosterDraft:
-    """Return the checked next draft. Raise InvalidInputError if `proposal` does not apply to `previous`."""
+    """Return the checked next draft. Raise InvalidInputError if `proposal` does not apply to `previous`.
+
+    Cached, because a node reviews a proposal for its operator, and again before it votes.
+    """
     seed_signers = tuple(previous.members[index].name for index in previous.neighbors[0])
-    review_draft(draft := derive_draft(previous, proposal, seed_signers), previous)
+    review_draft(draft := replace(derive_draft(previous, proposal), seed_signers=seed_signers), previous)
     return draft
 
 
-def derive_draft(previous: Roster, proposal: Proposal, seed_signers: tuple[str, ...]) -> RosterDraft:
-    """Like `apply_proposal`, but without `review_draft`, which checks every record of the draft."""
+@lru_cache(maxsize=4)
+def derive_draft(previous: Roster, proposal: Proposal) -> RosterDraft:
+    """Like `apply_proposal`, but without seed signers and `review_draft`, which checks every record."""
     if proposal.size > MAX_PROPOSAL_BYTES:
         raise InvalidInputError(
             f"the proposal has {proposal.size} bytes, at most {MAX_PROPOSAL_BYTES}; split it"
@@ -209,7 +214,7 @@ def derive_draft(previous: Roster, proposal: Proposal, seed_signers: tuple[str, 
         _check_light_rotation(previous, proposal)
     elif proposal.authority is Authority.OWN_KEY:
         _check_own_rotation(previous, proposal)
-    return replace(draft, extension=extension, seed_signers=seed_signers)
+    return replace(draft, extension=extension)
 
 
 def find_void_reason(roster: Roster, proposal: Proposal) -> str | None:

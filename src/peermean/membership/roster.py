@@ -194,6 +194,12 @@ def load_roster(path: Path) -> Roster:
     return roster
 
 
+def cache_delta(roster: Roster) -> None:
+    """Let `load_roster` return the verified `roster` for its delta, instead of deriving it again."""
+    if decision := roster.document.decision:
+        _loaded_deltas[RosterDelta(roster.version, decision)] = roster
+
+
 def _read_roster_file(path: Path) -> Roster | RosterDocument | RosterDelta:
     content: RosterDocument | RosterDelta = load_document(path, RosterDocument | RosterDelta, "roster")  # type: ignore[arg-type]
     return _loaded_deltas.get(content, content) if isinstance(content, RosterDelta) else content

@@ -1,6 +1,7 @@
 """The checks of a roster draft, and of the structure of a roster document."""
 
 from collections import Counter
+from collections.abc import Iterable
 from operator import attrgetter
 
 from msgspec import UNSET
@@ -46,8 +47,8 @@ def validate_draft(draft: RosterDraft) -> None:
 
 
 def _require_distinct(records: tuple[Record, ...], field: str) -> None:
-    counts = Counter(map(attrgetter(field), records))
-    if len(counts) < len(records):
+    if len(set(map(attrgetter(field), records))) < len(records):
+        counts = Counter(map(attrgetter(field), records))
         duplicates = [member.name for member in records if counts[getattr(member, field)] > 1]
         raise InvalidInputError(f"members {', '.join(duplicates)} have the same {field}")
 
@@ -91,16 +92,16 @@ def verify_draft(draft: RosterDraft, previous: Roster | None = None) -> None:
     """Check `draft` and its members' signatures, and that it can succeed `previous` if that is given."""
     validate_draft(draft)
     records, old_records = draft.map_records(), previous.draft.map_records() if previous else {}
-    for name, member in records.items():
-        if member is not old_records.get(name):
-            verify_member(member)
+    changed_records = [member for name, member in records.items() if member is not old_records.get(name)]
+    for member in changed_records:
+        verify_member(member)
     if previous is None:
         return
     verify_link(draft, previous)
     if draft.extension is UNSET and previous.draft.extension is not UNSET:
         raise InvalidInputError(f"a roster of format 1 cannot succeed version {previous.version} of format 2")
     if draft.extension and draft.extension.key_generations != compute_key_generations(
-        previous.draft, records
+        previous.draft, old_records, records, changed_records
     ):
         raise InvalidInputError(f"key_generations does not follow from roster version {previous.version}")
     indexes = {previous.find_index(name) for name in draft.seed_signers}
@@ -153,12 +154,20 @@ def _keeps_outbound_only_count(draft: RosterDraft, previous: Roster | None) -> b
     return len(draft.find_outbound_only_members()) <= len(previous.draft.find_outbound_only_members())
 
 
-def compute_key_generations(previous: RosterDraft, records: dict[str, Record]) -> tuple[tuple[str, int], ...]:
-    """Return the `key_generations` of the successor of `previous` that has `records`."""
+def compute_key_generations(
+    previous: RosterDraft,
+    old_records: dict[str, Record],
+    records: dict[str, Record],
+    changed_records: Iterable[Record],
+) -> tuple[tuple[str, int], ...]:
+    """Return the `key_generations` of the successor of `previous`, which has `old_records`.
+
+    The successor has `records`, and `changed_records` includes each of those that differs.
+    """
     generations = Counter(dict(previous.get_extension().key_generations))
-    for old in previous.list_active_records() + previous.list_suspended_records():
-        if (new := records.get(old.name, old)) is not old and new.signing_key != old.signing_key:
-            generations[old.name] += 1
+    for new in changed_records:
+        if new.signing_key != old_records.get(new.name, new).signing_key:
+            generations[new.name] += 1
     return tuple(sorted(item for item in generations.items() if item[0] in records))
 
 

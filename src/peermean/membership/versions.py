@@ -6,6 +6,7 @@ A draft with an `extension` has format 2. Unset fields are not encoded, so forma
 import math
 from collections.abc import Callable, Iterable
 from functools import cached_property, lru_cache, partial
+from operator import attrgetter
 
 import msgspec
 import numpy as np
@@ -91,7 +92,8 @@ class RosterDraft(
 
     def map_records(self) -> dict[str, Record]:
         """Return every record by name, also the suspended ones."""
-        return {item.name: item for item in self.list_active_records() + self.list_suspended_records()}
+        records = self.list_active_records() + self.list_suspended_records()
+        return dict(zip(map(attrgetter("name"), records), records, strict=True))
 
     def find_outbound_only_members(self) -> set[int]:
         return {index for index, member in enumerate(self.members) if member.address is None}

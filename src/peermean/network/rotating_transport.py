@@ -24,7 +24,7 @@ class RotatingTransport(Transport):
     ) -> None:
         super().__init__(identity, listen_address, on_frame, on_link_loss, on_progress=on_progress)
         self.light_links = self._listener.guests.light_links
-        self._light_members: tuple[LightMember, ...] = ()
+        self._light_members = frozenset[LightMember]()
         self._other_transport: Transport | None = None
         self._other_key = b""
         self._closing_tasks: list[asyncio.Task[None]] = []
@@ -33,12 +33,11 @@ class RotatingTransport(Transport):
 
     def set_light_members(self, members: tuple[LightMember, ...]) -> None:
         """Replace the admitted light members, and disconnect the others."""
-        if members != self._light_members:
-            for member in set(self._light_members).difference(members):
-                if connection := self.light_links.connections.get(member.name):
-                    connection.link.abort("the light member is no longer admitted")
-            self._light_members = members
-            self._authenticator.set_light_members(members)
+        previous, self._light_members = self._light_members, frozenset(members)
+        for member in (removed := previous - self._light_members):
+            if connection := self.light_links.connections.get(member.name):
+                connection.link.abort("the light member is no longer admitted")
+        self._authenticator.update_light_members(removed, self._light_members - previous)
 
     def dial_with_other_key(self, other_identity: Identity, names: Collection[str]) -> None:
         """Keep a link to each admitted member of `names` that has none with the current key."""

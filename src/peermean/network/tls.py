@@ -78,8 +78,10 @@ class Authenticator:
     def set_guests(self, guests: Iterable[Member]) -> None:
         self._guests_by_subject = {compute_subject_name(guest.signing_key): guest for guest in guests}
 
-    def set_light_members(self, members: Iterable[LightMember]) -> None:
-        self._light_members_by_subject = {compute_subject_name(item.signing_key): item for item in members}
+    def update_light_members(self, removed: Iterable[LightMember], added: Iterable[LightMember]) -> None:
+        for member in removed:
+            del self._light_members_by_subject[compute_subject_name(member.signing_key)]
+        self._light_members_by_subject |= {compute_subject_name(item.signing_key): item for item in added}
 
     def find_member(self, certificate: bytes) -> Member | None:
         return _find_record(self._members_by_subject.get, certificate)

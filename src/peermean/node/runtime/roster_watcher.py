@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from peermean.errors import NotFoundError, PeermeanError
-from peermean.membership.roster import Roster, load_roster, verify_succession
+from peermean.membership.roster import Roster, cache_delta, load_roster, verify_succession
 from peermean.membership.roster_directory import get_roster_path, list_roster_paths, write_roster_file
 
 TIMESTAMP_RESOLUTION_SECONDS = 3.0
@@ -35,6 +35,7 @@ class RosterWatcher:
     def extend_chain(self, roster: Roster) -> None:
         """Trust `roster` as the next version even without its file, and accept the files that follow it."""
         self.rosters.append(roster)
+        cache_delta(roster)
         self.install_times.setdefault(roster.version, time.time())
         self._versions_without_file.add(roster.version)
         self._file_states, self._settled_directory_state = {}, None

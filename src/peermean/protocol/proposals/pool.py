@@ -126,6 +126,9 @@ class ProposalPool:
             raise ProtocolViolationError("the certificate of a roster proposal is invalid")
 
     def _receive_opinion(self, peer: int, tally: Tally, index: int, opinion: Opinion) -> bool:
+        """A certificate makes further approvals redundant, so those cost no signature check."""
+        if tally.certificate is not None and opinion.verdict is Verdict.APPROVAL:
+            return False
         if index in tally.opinions[opinion.verdict]:
             self.gossip.record_duplicate(tally, (opinion.verdict, index), peer)
             return False
