@@ -61,6 +61,7 @@ def _create_run_parser() -> argparse.ArgumentParser:
     add("--lanes", type=int, default=2000)
     add("--dense", action="store_true", help="every member has every lane")
     add("--session-fields", type=json.loads, default={}, help="JSON added to each session")
+    add("--concurrent-submissions", type=int, default=400, help="of the full members, per host")
     add("--lead", type=float, default=7.0, help="seconds of the deadline rush before each close")
     add("--rush-rate", type=float, default=0.05, help="its requests per second, per node of the cluster")
     add("--settle", type=float, default=7.0, help="seconds after the results, for histories and archiving")

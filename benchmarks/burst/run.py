@@ -60,7 +60,7 @@ class Run:
         self._pauses: list[Pause] = []
         self._statuses: dict[tuple[int, int], dict[str, Any]] = {}
         self._memory_samples: list[float] = []
-        self._submissions = Submissions(requests)
+        self._submissions = Submissions(requests, options.concurrent_submissions)
         self._light = requests.light
         self._turnover = Turnover(options, plan, requests.light, rendezvous)
         self._light_members = {

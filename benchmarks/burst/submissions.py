@@ -14,8 +14,6 @@ from benchmarks.burst.api import RETRY_SECONDS, NodeRequests
 from benchmarks.burst.pauses import Pause, find_paused_nodes
 from benchmarks.burst.workload import BenchmarkSession, revise_market
 
-MAX_CONCURRENT_SUBMISSIONS = 400
-"""Per host, without those of paused nodes. It bounds the open sockets."""
 RUSH_MEMBER_COUNT = 5
 RUSH_MEMBER_SHARE = 0.8
 """That share of the rush comes from `RUSH_MEMBER_COUNT` members."""
@@ -74,11 +72,13 @@ def plan_light_rush(options: argparse.Namespace, members: list[int], seed: str) 
 
 
 class Submissions:
-    def __init__(self, requests: NodeRequests) -> None:
+    def __init__(self, requests: NodeRequests, max_concurrent_count: int) -> None:
+        """`max_concurrent_count` bounds this host's first submissions, without those of paused nodes."""
         self.acknowledgements: list[Acknowledgement] = []
         self.rejections: list[Rejection] = []
         """A request is repeated after each 503."""
         self._requests = requests
+        self._max_concurrent_count = max_concurrent_count
         self._locks: defaultdict[tuple[int, str], asyncio.Lock] = defaultdict(asyncio.Lock)
 
     async def submit_file(self, session: BenchmarkSession, member: int, is_rush: bool = False) -> None:
@@ -103,7 +103,7 @@ class Submissions:
         tasks: asyncio.TaskGroup,
     ) -> None:
         """Give each member all its `files` at once. Wait for neither paused members nor `cheaters`."""
-        slots = asyncio.Semaphore(max(MAX_CONCURRENT_SUBMISSIONS // max(1, *map(len, files.values())), 1))
+        slots = asyncio.Semaphore(max(self._max_concurrent_count // max(1, *map(len, files.values())), 1))
 
         async def submit_files(member: int) -> None:
             async with slots:
