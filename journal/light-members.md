@@ -54,7 +54,7 @@ Sending the entries themselves took 1 MB per node with 9,000 light members, and 
 
 **Fraud reports.** Each member fetched a report from the 3 neighbors that offered it first, which was 1.4 MB for 36 cheaters. It now asks one, and the others after 2 round trips. So a neighbor that withholds a report delays it by that much.
 
-**Several sessions.** Each request locks the store, so concurrent calls share no entry. `Client.submit_files` prepares its sessions in turn, and then begins all their requests in one iteration of the event loop. The engine batches those as it does on a node. `benchmarks.burst --light-batches` uses it.
+**Several sessions.** Each request locks the store, so concurrent calls share no entry. `Client.submit_files`, and so `session submit-many`, prepares its sessions in turn, and then begins all their requests in one iteration of the event loop. The engine batches those as it does on a node. `benchmarks.burst --light-batches` uses it.
 
 | 20 full and 60 light members, 10 sessions; one run each, side by side at a host load of 100 | In turn | Together |
 |---|---|---|
@@ -63,6 +63,9 @@ Sending the entries themselves took 1 MB per node with 9,000 light members, and 
 | From the first submission to the result, s | 143 | 31 |
 
 It does not shrink the shares that a holder stores.
+
+**A removal during a request.** Once over 2 gateways refuse the member's key and at most 2 others remain, the request ends as at its timeout. It fails with status 403, or with 503 if it is pending.
+Three refusals alone do not suffice, because gateways that lack a new member's version refuse it too.
 
 ## Bounds
 
@@ -103,6 +106,7 @@ The close took 62 ms of CPU per node. [Larger runs](roster-growth.md) use node p
 - The exposure budget was lost with the store. `init` now marks a store, and one without that mark charges the topic's latest results that count the member.
 - A member whose lost key was replaced could never submit again: charging its topic's results needed the old key. Reading an outcome now needs none.
 - `init` marked the store of such a member as complete. The gateways' tokens correct that.
+- Four of 9,000 members in the burst benchmark reported their state as locked. The benchmark could run a member's retries in several processes at once, and one waits at most 60 s for the others. It now sends one request at a time, and the message names the other command.
 
 ## Not built
 
@@ -110,7 +114,6 @@ The close took 62 ms of CPU per node. [Larger runs](roster-growth.md) use node p
 - Colluders can use up the 64 rotations of a day, for 5 weeks if they are 2,250. A quorum can still replace a key.
 - An old or lost store is charged only per topic, and for the same spelling. It can get an input acknowledged for a period in which another unfinished session has one. Only the first to close counts it.
 - A member that is barred by a fraud proof gets a timeout, and no explanation. Each node stores one such proof per cheater.
-- A command that submits several sessions. Only the Python client does.
 - Standing submissions, the dashboard, comparisons, `doctor`, a backup command, and results from before the member joined.
 - A gateway that joined after a session's version does not know that session. With fewer than 3 that do, the member no longer sees it.
 - A member with fewer than 3 reachable gateways cannot submit.

@@ -79,6 +79,29 @@ An amendment shares its slot with the manifests, and changes of light members co
 A renewal delays only an announcement, by about 1.3 s. An announcement whose checks outlast the new chain's first amendment would request another renewal. Six runs on 10 node processes, with up to 60 queued joins, did not provoke that.
 With one of 10 nodes paused, that queue advanced by only about one version a second.
 
+## The CPU time of an amendment
+
+Among 1,000 full and 9,000 light members on [many machines](speed-many-machines.md), a node without shares used about 0.4 s per amendment. The table has one amendment of 10 light members on this host.
+
+| Part, ms | Before | After | Change |
+|---|---|---|---|
+| The review for the operator | 20 | 11 | Fewer passes over the records, and key generations only from the changed ones |
+| The check before the vote | 24 | 5 | It reuses the review's draft |
+| Installing the version | 22 | 5 (computed) | The watcher read the new file back, and derived the version again from a copy of its predecessor. The TLS names of all light members were hashed again |
+| A light member's catch-up, per version | 16 | 6 | The first row |
+| All of it, on 10 node processes with 9,000 light members; mean of 20 | 132 | 85 | A quarter of the rest is pairings |
+| The flood of 626 approvals, which 10 nodes lack; computed from 300 simulated members | 100 | 100 | Half of it checks signatures. An approval that follows the certificate is no longer checked |
+
+On 40,000 random changes, the old and the new derivation gave the same bytes or the same error. A year's load gains only a sixth, because most of it updates the graph and the shards for full members.
+
+*Wrong guess:* the amendment made that run's p99 8.6 s. Seven sessions had their manifest after 1.6 s and their result after 4.7 s, against 1.3 and 3.7 s for 8 sessions without changes.
+The other three had one organizer, whose node handled their close requests 4 s late. The logs do not show whether that node or its benchmark process was stalled, so the benchmark now reports when each request is sent and answered.
+
+| Not built | Why |
+|---|---|
+| Holding the flood of approvals while a session closes | By those figures it gains at most 0.3 s before the manifest. It delays every amendment under steady load, and only helps nodes that share a processor |
+| Approvals sent to a few collectors | It would remove the flood, but each node shows the approvals, and starts the veto period from the board's |
+
 ## The expected limit at 100,000 carriers
 
 Computed for 1,000 full and 99,000 light members, and not measured.

@@ -1,21 +1,27 @@
 """Light members on node processes, through the commands and the Python client."""
 
+import asyncio
 import json
 import shutil
 import signal
 import subprocess
 import sys
+import time
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
+from peermean.api.config import load_config
 from peermean.cli.common import ExitCode
 from peermean.client import Client, SubmissionsError
 from peermean.cluster.processes import Cluster
-from peermean.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError
-from peermean.light.state_copies import OLD_COPY_WARNING
+from peermean.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError, UnavailableError
+from peermean.light.state_copies import OLD_COPY_WARNING, record_request
+from peermean.light.store import LightStore
 from peermean.membership.identity import Identity
 from peermean.membership.roster_directory import load_latest_roster
+from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
 from tests.alliance.test_live_changes import wait_for_version
 from tests.cli.support import run_command
 from tests.node.support import wait_until
@@ -169,6 +175,40 @@ def test_several_files_are_submitted_together_and_fail_separately(cluster, is_li
     close_session(cluster, invalid_id)
 
 
+def test_one_command_submits_to_several_sessions(cluster, tmp_path):
+    first_id, second_id = (open_session(cluster, f"many-{index}") for index in range(2))
+    files = [tmp_path / name for name in ("a=1.csv", "b.csv", "invalid.csv")]
+    for file, cost in zip(files, ("331", "672", "nine"), strict=True):
+        file.write_text(f"lane,cost\na,{cost}\n")
+    command = "session", "submit-many", "--config", cluster.light_members[1].config_file
+    for pairs, message in (
+        ([first_id, files[0]], "expected SESSION=FILE"),
+        ([f"{first_id}={files[0]}", f"{first_id[:9]}={files[1]}"], "more than one file"),
+        (
+            [f"{first_id[:9]}={files[0]}", f"{second_id}={files[2]}"],
+            f"1 of 2 submissions failed: session {second_id}",
+        ),
+    ):
+        assert message in run_command(*command, *pairs, expected_code=ExitCode.INVALID_INPUT)
+    output = json.loads(run_without_unix_modules(*command, f"{second_id}={files[1]}", "--json"))
+    assert (output["receipts"][second_id]["lane_count"], output["errors"]) == (1, {})
+    for session_id, expected_mean in ((first_id, 121), (second_id, 152)):
+        close_session(cluster, session_id)
+        with cluster.nodes[0].create_client() as client:
+            assert client.get_result(session_id).lanes[0].mean == expected_mean
+
+
+def test_second_command_names_the_first_as_the_cause_of_its_timeout(cluster, monkeypatch):
+    config_file = Path(cluster.light_members[1].config_file)
+    monkeypatch.setattr("peermean.light.store.LOCK_TIMEOUT_SECONDS", 0.1)
+    with (
+        closing(LightStore(load_config(config_file).state_directory)),
+        Client.from_config(config_file) as client,
+        pytest.raises(UnavailableError, match="another command or client of this member"),
+    ):
+        client.list_sessions()
+
+
 def join_light_member(cluster, directory, name):
     run_without_unix_modules("init", name, "--light", "--directory", directory)
     approve_changes(cluster, "--add", directory / f"{name}.request.json")
@@ -269,6 +309,27 @@ def test_invited_light_member_joins_and_submits(cluster, tmp_path):
         assert client.wait_for_result(session_id, 60).counted[-1] == "invited"
     with cluster.nodes[0].create_client() as client:
         assert client.get_report().session_count
+
+
+def test_request_fails_at_once_if_its_member_is_suspended_meanwhile(cluster, tmp_path, monkeypatch):
+    config_file = join_light_member(cluster, tmp_path, "suspended")
+    session_id = open_session(cluster, "suspension")
+    submit_costs(config_file, session_id)
+    suspended_at_seconds = []
+
+    async def record_and_suspend(*arguments):
+        await record_request(*arguments)
+        await asyncio.to_thread(approve_changes, cluster, "--suspend", "suspended")
+        suspended_at_seconds.append(time.monotonic())
+
+    monkeypatch.setattr("peermean.light.sessions.record_request", record_and_suspend)
+    with pytest.raises(ForbiddenError, match="may be suspended"):
+        submit_costs(config_file, session_id, cost=890)
+    assert time.monotonic() - suspended_at_seconds[0] < INPUT_CALL_SECONDS / 2
+    close_session(cluster, session_id)
+    with cluster.nodes[0].create_client() as client:
+        result = client.get_result(session_id)
+    assert (result.counted[-1], result.lanes[0].mean) == ("suspended", 1120 / 11)
 
 
 def test_stricter_policy_stops_the_inputs_to_an_older_session(cluster):

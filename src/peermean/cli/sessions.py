@@ -12,7 +12,7 @@ from typing import Annotated, Any, Literal, TextIO
 import msgspec
 import typer
 
-from peermean.api.documents import SessionInfo, SessionListQuery
+from peermean.api.documents import SessionInfo, SessionListQuery, SubmissionReceipt
 from peermean.cli.common import (
     DEFAULT_CONFIG_FILE,
     ConfigOption,
@@ -23,7 +23,7 @@ from peermean.cli.common import (
     write_output,
 )
 from peermean.cli.progress import describe_state, watch_session
-from peermean.client import Client, check_not_refused, retry_requests
+from peermean.client import Client, SubmissionsError, check_not_refused, retry_requests
 from peermean.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from peermean.files.options import ReadOptions, get_option_descriptions, parse_option_pairs
 from peermean.files.previews import ReadReport, SubmissionPreview
@@ -45,6 +45,12 @@ SessionArgument = Annotated[
     str, typer.Argument(metavar="SESSION", help="A session's id, or a unique prefix.")
 ]
 OutputOption = Annotated[Path | None, typer.Option("--output", "-o", help="File to write; default: stdout.")]
+AllowRepeatOption = Annotated[
+    bool,
+    typer.Option(
+        "--allow-repeat", help="Repeat data or exceed the exposure budget, although that can reveal it."
+    ),
+]
 TimeoutOption = Annotated[float | None, typer.Option("--timeout", min=0, help="Seconds to wait at most.")]
 
 
@@ -163,12 +169,7 @@ def submit_file(
     session: SessionArgument,
     file: Annotated[Path, typer.Argument(help="CSV, TSV or xlsx with the columns lane and cost.")],
     is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show what would be submitted.")] = False,
-    allow_repeat: Annotated[
-        bool,
-        typer.Option(
-            "--allow-repeat", help="Repeat data or exceed the exposure budget, although that can reveal it."
-        ),
-    ] = False,
+    allow_repeat: AllowRepeatOption = False,
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
     as_json: JsonOption = False,
     *,
@@ -182,18 +183,57 @@ def submit_file(
             (print_json if as_json else _print_preview)(preview)
             return
         receipt = client.submit_file(session_id, file, options, allow_repeat)
+    (print_json if as_json else _print_receipt)(receipt)
+
+
+@app.command("submit-many")
+@_add_read_options
+def submit_files(
+    pairs: Annotated[
+        list[str], typer.Argument(metavar="SESSION=FILE...", help="A session's id or prefix, and its file.")
+    ],
+    allow_repeat: AllowRepeatOption = False,
+    config_file: ConfigOption = DEFAULT_CONFIG_FILE,
+    as_json: JsonOption = False,
+    *,
+    options: ReadOptions,
+) -> None:
+    """Submit to several sessions together, which is faster. A rejected file does not stop the others."""
+    with Client.from_config(config_file) as client:
+        try:
+            receipts, errors = client.submit_files(_resolve_files(client, pairs), options, allow_repeat), {}
+        except SubmissionsError as failure:
+            receipts, errors = failure.receipts, failure.errors
     if as_json:
-        print_json(receipt)
+        print_json({"receipts": receipts, "errors": {key: str(error) for key, error in errors.items()}})
     else:
-        print(
-            f"Submitted {_format_count(receipt.lane_count, 'lane')} to session {session_id[:SHORT_ID_LENGTH]}"
-        )
-        _print_report(receipt)
-        _print_exposure(receipt.exposure)
-        if receipt.pass_count:
-            print("The input is committed, so it counts in the first pass even if you switch off.")
-        else:
-            print("The input is committed, so it counts even if you switch off.")
+        for receipt in receipts.values():
+            _print_receipt(receipt)
+    if errors:
+        raise type(next(iter(errors.values())))(str(SubmissionsError(receipts, errors)))
+
+
+def _resolve_files(client: Client, pairs: list[str]) -> dict[str, Path]:
+    """Return the file of each `SESSION=FILE` by session ID."""
+    files: dict[str, Path] = {}
+    for pair in pairs:
+        prefix, _, path = pair.partition("=")
+        if not (prefix and path):
+            raise InvalidInputError(f"expected SESSION=FILE, got {pair!r}")
+        if (session_id := resolve_session_id(client, prefix)) in files:
+            raise InvalidInputError(f"session {session_id[:SHORT_ID_LENGTH]} has more than one file")
+        files[session_id] = Path(path).expanduser()  # A shell does not expand a tilde after "=".
+    return files
+
+
+def _print_receipt(receipt: SubmissionReceipt) -> None:
+    print(f"Submitted {_format_count(receipt.lane_count, 'lane')} to session {receipt.id[:SHORT_ID_LENGTH]}")
+    _print_report(receipt)
+    _print_exposure(receipt.exposure)
+    if receipt.pass_count:
+        print("The input is committed, so it counts in the first pass even if you switch off.")
+    else:
+        print("The input is committed, so it counts even if you switch off.")
 
 
 @app.command("withdraw")

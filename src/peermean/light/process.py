@@ -13,7 +13,7 @@ from peermean.api.light import ROSTER_TAG_SIZE
 from peermean.errors import ConflictError, ForbiddenError, PeermeanError, UnavailableError
 from peermean.light.gateways import Gateways
 from peermean.light.rosters import LightRosters
-from peermean.light.store import LightHost, LightStore
+from peermean.light.store import LOCK_TIMEOUT_SECONDS, LightHost, LightStore
 from peermean.membership.identity import Identity
 from peermean.membership.key_files import adopt_next_key, load_next_identity
 from peermean.membership.roster import Roster
@@ -89,6 +89,11 @@ def run_operation(config: NodeConfig, operation: Callable[[LightProcess], Awaita
         with closing(LightStore(config.state_directory)) as store:
             return asyncio.run(_run_operation(config, store, operation))
     except sqlite3.Error as error:
+        if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY:
+            raise UnavailableError(
+                f"another command or client of this member has used {config.state_directory} for over "
+                f"{LOCK_TIMEOUT_SECONDS:g} s; retry when it has ended"
+            ) from error
         raise UnavailableError(f"cannot use the state in {config.state_directory}: {error}") from error
 
 

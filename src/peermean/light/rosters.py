@@ -76,13 +76,23 @@ class LightRosters:
         if answer_count > FAULT_BOUND:
             return
         if sum(item.name in self._gateways.refusing_names for item in self.list_gateways()) > FAULT_BOUND:
-            raise ForbiddenError(
-                f"the nodes do not admit {self._name}; it may be suspended or expelled, or have a newer key"
-            )
+            raise self._create_refusal_error()
         raise UnavailableError(
             f"{answer_count} of this member's {len(gateways)} gateways answered, expected {FAULT_BOUND + 1}; "
             "check the network connection, and retry"
         )
+
+    @property
+    def is_refused(self) -> bool:
+        """Whether an honest gateway refuses this member's key, and too few others remain for a request."""
+        gateways = self.list_gateways()
+        refusing_count = sum(item.name in self._gateways.refusing_names for item in gateways)
+        return len(gateways) - refusing_count <= FAULT_BOUND < refusing_count
+
+    def check_not_refused(self) -> None:
+        """Raise ForbiddenError if the nodes have removed this member during its operation."""
+        if self.is_refused:
+            raise self._create_refusal_error()
 
     async def load_version(self, version: int) -> Roster:
         """Return an installed version, or an earlier one that the installed ones prove."""
@@ -100,6 +110,11 @@ class LightRosters:
             self._rosters[version] = self._read_cache(path) or load_roster(path)
             self._write_cache(self._rosters[version])
         return self._rosters[version]
+
+    def _create_refusal_error(self) -> ForbiddenError:
+        return ForbiddenError(
+            f"the nodes do not admit {self._name}; it may be suspended or expelled, or have a newer key"
+        )
 
     def _list_own_gateways(self) -> list[Member]:
         """A version that omits this member has none, but a later one may list it again."""

@@ -40,6 +40,7 @@ from peermean.statistics.submission import Submission, remove_limits, validate_s
 REGISTER_READ_SECONDS = 3.0
 _POLL_SECONDS = 0.01
 _ADMISSION_POLL_SECONDS = 0.2
+_REFUSAL_POLL_SECONDS = 0.5
 _ANNOUNCEMENT_PREFIX = "light/announcement/"
 _UNSETTLED_PREFIX = "light/unsettled/"
 """The sessions with a request of the owner, until their outcomes have settled its locks."""
@@ -177,7 +178,7 @@ class LightSessions:
         session = await self._find_open_session(session_id)
         await self._open_session(session)
         await record_request(self._store, self._gateways, self._rosters.list_gateways())
-        await self._write_request(session_id, partial(session.engine.withdraw_input, session.record))
+        await self._write_request(session, partial(session.engine.withdraw_input, session.record))
         return (await self._load_session(session.info)).info
 
     async def _prepare_input(
@@ -225,6 +226,7 @@ class LightSessions:
             gateways, light.ListQuery(query), light.ListedPage, list_claims
         )
         if len(pages) <= FAULT_BOUND:
+            self._rosters.check_not_refused()
             raise UnavailableError(f"only {len(pages)} gateways have listed their sessions; retry")
         return merge_pages(pages)
 
@@ -285,6 +287,7 @@ class LightSessions:
 
     async def _fetch_required(self, query: light.Query, verify: Callable[[bytes], T], noun: str) -> T:
         if (reply := await self._gateways.fetch_reply(self._rosters.list_gateways(), query, verify)) is None:
+            self._rosters.check_not_refused()
             raise UnavailableError(f"no gateway has sent a valid {noun} of the session; retry")
         return reply
 
@@ -315,6 +318,7 @@ class LightSessions:
     async def _wait_until_ready(self, engine: LightEngine) -> None:
         deadline_seconds = time.monotonic() + INPUT_CALL_SECONDS
         while not engine.is_ready:
+            self._rosters.check_not_refused()
             if time.monotonic() > deadline_seconds:
                 raise UnavailableError("too few issuers have sent prekeys, so the input is unchanged; retry")
             await asyncio.sleep(_POLL_SECONDS)
@@ -323,18 +327,24 @@ class LightSessions:
         self, session: _Session, parsed: ParsedFile, allow_repeat: bool
     ) -> SubmissionReceipt:
         submit = partial(session.engine.submit_input, session.record, parsed.submission, allow_repeat)
-        exposure = await self._write_request(session.info.id, submit)
+        exposure = await self._write_request(session, submit)
         if parsed.options_to_save is not None:
             SavedOptionStore(self._store).save_options(session.record.topic, parsed.options_to_save)
         report = msgspec.structs.asdict(_report_limits(session, parsed).report)
         return SubmissionReceipt(session.info.id, int(parsed.submission.present.sum()), exposure, **report)
 
-    async def _write_request(self, session_id: str, request: Callable[[ConfirmationCallback], T]) -> T:
+    async def _write_request(self, session: _Session, request: Callable[[ConfirmationCallback], T]) -> T:
         """Call `record_request` first. Requests that begin in one iteration of the loop share an entry."""
         verdict: asyncio.Future[PeermeanError | None] = asyncio.Future()
         result = request(verdict.set_result)
-        self._store.write(_UNSETTLED_PREFIX + session_id, b"")
-        if error := await verdict:
+        self._store.write(_UNSETTLED_PREFIX + session.info.id, b"")
+        while not verdict.done():
+            await asyncio.wait([verdict], timeout=_REFUSAL_POLL_SECONDS)
+            if self._rosters.is_refused:
+                session.engine.inputs.end_call(session.record.session_id)
+        if error := verdict.result():
+            if session.engine.get_input_status(session.record) != "pending":
+                self._rosters.check_not_refused()
             raise type(error)(str(error).replace("keep the node running, and retry", "repeat the request"))
         return result
 

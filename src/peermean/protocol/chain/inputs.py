@@ -180,6 +180,11 @@ class InputRequests(Component):
             call.callbacks.append(callback)
         return call is not None
 
+    def end_call(self, session_id: bytes) -> None:
+        """End the session's live call, if it has one, as its timeout would."""
+        if call := self._calls.get(session_id):
+            self._end_call(session_id, call, None)
+
     def has_certified_version(self, session_id: bytes) -> bool:
         """A stored submission does not imply one: it survives the reset of a damaged store."""
         return self._entry.get_input(session_id).certified != NO_VERSION
