@@ -9,7 +9,7 @@ import pytest
 from peermean.api import light
 from peermean.api.documents import SessionInfo
 from peermean.decoding import ProtocolViolationError
-from peermean.light.gateways import REPLY_TIMEOUT_SECONDS, Gateways
+from peermean.light.gateways import REDIAL_SECONDS, REPLY_TIMEOUT_SECONDS, Gateways
 from peermean.light.listing import merge_pages
 from peermean.membership.identity import Identity
 from peermean.network import light_links
@@ -68,6 +68,19 @@ async def test_only_a_listed_key_connects(network):
         assert gateways.refusing_names == (set() if expected else {"gateway"})
         await gateways.close()
     await wait_until(lambda: not links.connections)
+
+
+@run_with_network
+async def test_answer_cancels_an_earlier_refusal(network):
+    member, _ = await start_gateway(network, "gateway", encode(7))
+    outdated_member = msgspec.structs.replace(member, signing_key=MEMBERS[1].signing_key)
+    gateways = create_gateways()
+    assert await gateways.poll_gateways([outdated_member], light.VersionQuery(), int) == []
+    assert gateways.refusing_names == {"gateway"}
+    await asyncio.sleep(REDIAL_SECONDS)
+    assert await gateways.poll_gateways([member], light.VersionQuery(), int) == [7]
+    assert gateways.refusing_names == set()
+    await gateways.close()
 
 
 @run_with_network

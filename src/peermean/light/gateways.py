@@ -47,7 +47,7 @@ class Gateways:
 
     def __init__(self, identity: Identity, on_segments: Callable[[str, bytes, list[bytes]], None]) -> None:
         self.refusing_names: set[str] = set()
-        """The nodes that do not admit this member's key."""
+        """The nodes that have refused this member's key, and have sent nothing since."""
         self._on_segments = on_segments
         self._identity, self._context = identity, create_light_context(identity)
         self._connections: dict[str, _Connection] = {}
@@ -191,6 +191,7 @@ class Gateways:
         decoder = FrameDecoder()
         while chunk := await reader.read(2**18):
             self._responsive_names.add(name)
+            self.refusing_names.discard(name)
             for frame_type, payload in decoder.decode_frames(chunk):
                 if frame_type != DATA_FRAME:
                     continue
