@@ -57,7 +57,7 @@ The share of all lanes of V shapes on which the best of about six strategies mov
 | 30% at 3 times the cost, 20 times steeper | 0, 9 | 0, **18** | Not measured |
 
 Halves are now also withheld if the summed cost is nearly flat over a factor of 1.6 between them. On the 12 to 15% of the first row's lanes that remain, the median shift is 10 to 13, against 7 in 0.4.0.
-A factor of 1.5 left only 4%, but withheld some prices of a 70% majority. The table follows the true optimum of corners, which jumps between the groups.
+A factor of 1.5 left only 4%, but withheld some prices of a 70% majority. The table follows the true optimum of corners, which jumps between the groups. [A later change](price-targets.md#one-liar-on-split-lanes) repaired the second row.
 
 ## What the sums show
 

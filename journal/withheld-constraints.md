@@ -69,6 +69,7 @@ For a while the checker accepted any listed substitute after a change of the con
 An unapplied constraint lists no substitute, so there it assumed the last published price, and reported one correct result as wrong.
 
 It now replays the rule over the topic's results, with the free optima from each outcome's opened sums, and expects one value per lane. Only concurrent sessions leave a choice.
+A model that did not write it found no fault, but noted that it trusts the product for those free optima, which no other check compares with the inputs.
 It checks exact sessions. It knows a lane by its name alone, so if about half of the ranges change during a move of the market, it can count that move where a node does not.
 
 ## Limits

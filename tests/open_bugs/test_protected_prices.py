@@ -20,7 +20,7 @@ def measure_margin_ratio(session, optimum):
     return np.nanmedian(scores["margin"]) / np.nanquantile(scores["error"], 0.95)
 
 
-@expect_failure("a linked lane's margin adds the errors of all lanes in its rows")
+@expect_failure("a linked lane's margin is wider than a free one's, although a budget cancels common errors")
 def test_margin_under_a_mild_budget_is_narrow():
     market, optimum = create_market("quadratic 1", 401, lane_count=100).add_budget(0.9)
     assert measure_margin_ratio(Topic().run_session(market.spec, market.create_submissions()), optimum) <= 1.5
@@ -35,9 +35,9 @@ def test_margin_of_a_weighted_price_is_narrow_after_a_move_by_60_percent():
     assert measure_margin_ratio(session, market.find_optimum()) <= 1.5
 
 
-@expect_failure("a liar that joins one of two halves makes it a majority")
-def test_one_liar_rarely_steers_a_price_between_groups_of_three_and_two():
-    assert measure_steered_share(create_halves(2.5, max_count=5)) <= 0.14
+@expect_failure("groups that are this close get a price, which follows the corner that a liar chooses")
+def test_one_liar_rarely_steers_a_price_between_two_close_groups_of_a_thin_lane():
+    assert measure_steered_share(create_halves(1.7, max_count=5)) <= 0.14
 
 
 @expect_failure("the table of the excess has only the steepest members")

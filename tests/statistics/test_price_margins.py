@@ -110,3 +110,21 @@ def test_margin_covers_the_rounding_of_slopes_in_a_very_wide_range():
 
 def test_one_liar_rarely_steers_a_price_between_two_distant_halves():
     assert measure_steered_share(create_halves(2.5)) <= 0.14  # The share in release 0.4.0.
+
+
+def test_one_liar_rarely_steers_a_price_between_groups_of_three_and_two():
+    assert measure_steered_share(create_halves(2.5, max_count=5)) <= 0.14
+
+
+def test_margin_covers_ordinary_lanes_that_share_a_budget_with_steep_minorities():
+    """The minorities' lanes would yield less than their capped slopes say, so the others would yield more."""
+    coverages = []
+    for seed in range(401, 404):
+        curves = generate_market("linear", 1, lane_count=96, seed=seed)
+        is_minority = (np.arange(30)[:, np.newaxis] < 2) & (np.arange(96) % 2 == 1)
+        curves = replace(curves, costs=np.rint(curves.costs * np.where(is_minority, 1.9, 1)))
+        market = create_curve_market(curves.scale_slopes(np.where(is_minority, 20, 1)), (400, 6000))
+        market, optimum = market.add_budget(0.65)
+        session = Topic(seed=seed).run_session(market.spec, market.create_submissions())
+        coverages.append(score_session(session, optimum)["is_covered"].mean())
+    assert np.mean(coverages) >= 0.93

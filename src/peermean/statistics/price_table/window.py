@@ -24,12 +24,17 @@ _BASE_COUNT, _MAX_COUNT_FACTOR = 30, 1.8
 # A summed slope of this many caps per member decides against the minimizers.
 _DECISIVE_SHARE = 0.35
 # A lane is split if this many caps, or this many per member, move its root over this distance.
-_SPLIT_CAP_COUNT, _SPLIT_CAP_SHARE, _SPLIT_DISTANCE = 3, 0.2, 0.6
+_SPLIT_CAP_COUNT, _SPLIT_CAP_SHARE, _SPLIT_DISTANCE = 3, 0.2, 0.4
+# Up to this count, one liar gives two distant members the majority, so those are a group. On a larger lane,
+# two liars would only gain by passing for one.
+_MAX_THIN_COUNT = 7
+# Groups can conflict beyond this distance.
+_CONFLICT_DISTANCE = 0.6
 # Two groups that each have more than this share of the members are halves. A smaller group than the second
 # share does not conflict with any majority.
 _HALF_SHARE, _MINORITY_SHARE = 0.4, 0.15
-# Halves that are closer than `_SPLIT_DISTANCE` conflict if the summed cost is nearly flat over this distance.
-# It exceeds the inner steps of the widest survey, because one group can have both knots of a step.
+# Halves that are closer than `_CONFLICT_DISTANCE` conflict if the summed cost is nearly flat over this
+# distance. It exceeds the inner steps of the widest survey, because one group can have both knots of a step.
 _FLAT_GAP_DISTANCE = 0.45
 # The most that noise and rounding take a minimizer from an end of the range.
 _MAX_END_DISTANCE = 0.2
@@ -79,7 +84,7 @@ class WindowRule:
         slopes = interpolate_values(
             self.points, self.slopes, convert_to_prices((lower + upper) / 2, self.min_magnitudes)
         )
-        has_halves = (upper - lower > _SPLIT_DISTANCE) & (
+        has_halves = (upper - lower > _CONFLICT_DISTANCE) & (
             np.abs(slopes) < _DECISIVE_SHARE * survey.counts - 1e-9
         )
         levels = np.minimum(_SPLIT_CAP_COUNT, _SPLIT_CAP_SHARE * survey.counts)
@@ -94,7 +99,7 @@ class WindowRule:
             np.maximum(np.floor(_MINORITY_SHARE * survey.counts), LIAR_BOUND_COUNT)
         )
         lanes: BooleanArray = has_halves | (is_at_end.any(axis=0) | is_flat) & (
-            upper - lower > _SPLIT_DISTANCE
+            upper - lower > _CONFLICT_DISTANCE
         )
         return lanes
 
@@ -104,7 +109,8 @@ class WindowRule:
             np.minimum(_SPLIT_CAP_COUNT, _SPLIT_CAP_SHARE * self.survey.counts)
             + (1 + _SPLIT_CAP_SHARE) * slack
         )
-        extremes = self.survey.locate_extremes(LIAR_BOUND_COUNT + (slack < 0))
+        is_thin = self.survey.counts - (slack > 0) <= _MAX_THIN_COUNT
+        extremes = self.survey.locate_extremes(np.where(is_thin, 1.0, LIAR_BOUND_COUNT) + (slack < 0))
         lower, upper = np.clip(self._locate_roots(levels, 0), *extremes)
         lanes: BooleanArray = upper - lower > _SPLIT_DISTANCE
         return lanes

@@ -14,8 +14,9 @@ _SCALE_ERROR = 0.7
 _MOVE_ERROR = 0.2
 # The estimate of the true slopes is capped too.
 _BIAS_FACTOR = 1.3
-# The noise of a row's lanes partly cancels.
-_NOISE_SHARE = 0.7
+# What the other lanes of a row get of the skews, which add up, and of the noise, which adds in quadrature.
+# A skew counts more, because the caps also hide how little such a lane would yield to the row.
+_SKEW_FACTOR, _NOISE_SHARE = 1.8, 0.5
 # An error passes through at most this many rows, and is averaged in each.
 _PROPAGATION_STEP_COUNT = 4
 
@@ -25,7 +26,7 @@ class LaneErrors:
     """What is known of each linked lane without its rows, with a column per lane.
 
     The solver had `slopes` at `knots`, and `true_slopes` estimate those without caps. The optimum of the true
-    costs is within `margins` of `minimizers`.
+    costs is within `margins` of `minimizers`. On one side, it is nearer by `skews`.
     """
 
     knots: FloatArray
@@ -33,6 +34,7 @@ class LaneErrors:
     true_slopes: FloatArray
     minimizers: FloatArray
     margins: FloatArray
+    skews: FloatArray
     counts: FloatArray
 
 
@@ -40,9 +42,9 @@ def estimate_linked_margins(problem: JointProblem, solution: Solution, errors: L
     """Combine each lane's error at the agreed multipliers with its response to the errors of the others."""
     constraints, prices = problem.constraints, solution.prices
     rows, columns, coefficients = constraints.rows, constraints.columns, np.abs(constraints.coefficients)
-    noise_margins = errors.margins + _MOVE_ERROR * np.abs(prices - errors.minimizers)
+    move_errors = _MOVE_ERROR * np.abs(prices - errors.minimizers)
     biases = _BIAS_FACTOR * _estimate_biases(problem, prices, errors)
-    margins = np.sqrt(np.square(noise_margins) + np.square(biases))
+    margins = np.sqrt(np.square(errors.margins) + np.square(move_errors) + np.square(biases))
     # The change of a price per change of its slope.
     ends = np.stack(
         [np.minimum(prices - margins, errors.minimizers), np.maximum(prices + margins, errors.minimizers)]
@@ -53,12 +55,15 @@ def estimate_linked_margins(problem: JointProblem, solution: Solution, errors: L
     row_compliances = np.maximum(np.bincount(rows, np.square(coefficients) * compliances[columns]), 1e-200)
     values = constraints.multiply_prices(prices)
     slacks = np.maximum(np.minimum(values - constraints.lower_limits, constraints.upper_limits - values), 0)
-    responses, passed_errors = np.zeros_like(margins), _NOISE_SHARE * noise_margins + biases
+    responses, passed_errors = np.zeros_like(margins), _SKEW_FACTOR * errors.skews + biases
+    variances = np.square(errors.margins - errors.skews) + np.square(move_errors)
+    variance_terms = np.square(_NOISE_SHARE * coefficients) * variances[columns]
+    noise = np.sqrt(np.maximum(np.bincount(rows, variance_terms)[rows] - variance_terms, 0))
     has_several_rows = np.bincount(columns) > 1
     for _ in range(_PROPAGATION_STEP_COUNT):
         terms = coefficients * np.maximum(passed_errors, responses * has_several_rows)[columns]
         # A lane's response to its own error reduces that error.
-        violations = np.maximum((np.bincount(rows, terms) - slacks)[rows] - terms, 0)
+        violations = np.maximum((np.bincount(rows, terms) - slacks)[rows] - terms + noise, 0)
         shares = coefficients * compliances[columns] / row_compliances[rows]
         np.maximum.at(responses, columns, violations * shares)
     combined: FloatArray = np.sqrt(np.square(margins) + np.square(responses))

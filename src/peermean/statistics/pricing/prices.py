@@ -144,12 +144,14 @@ class EstimatedCost(SummedCost):
         prices, ends = columns["price"], self._estimate_optimum()
         if solution is not None:
             (knots, slopes), minimizers = self._tabulate_slopes(), self.estimate_minimizers()
+            offsets = self._select_linked(np.abs(ends - minimizers))
             errors = LaneErrors(
                 knots[:, self._linked],
                 self._select_linked(slopes),
                 self._select_linked(self._restore_slopes(knots, slopes)),
                 np.where(self._totals.is_published[self._linked], minimizers[self._linked], solution.prices),
-                self._select_linked(np.abs(ends - minimizers).max(axis=0)),
+                offsets.max(axis=0),
+                np.ptp(offsets, axis=0),
                 self._totals.counts[self._linked].astype(np.float64),
             )
             distances = estimate_linked_margins(
