@@ -70,6 +70,9 @@ class SessionQueries:
             raise UnavailableError("the node has no roster yet")
         return self._engines.latest_roster.policy.session_policy
 
+    def is_session_open(self, session_id: str) -> bool:
+        return self._find_version(session_id).engine.owner.is_session_open(session_id)
+
     def get_roster(self, session_id: str) -> Roster:
         earlier = self.earlier_results.find_session(session_id)
         roster = self.earlier_results.find_roster(earlier.info.roster_version) if earlier else None

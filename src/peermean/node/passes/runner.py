@@ -117,8 +117,10 @@ class PassRunner:
         self._change_event.set()
 
     def _inspect_session(self, session_id: str) -> None:
+        is_own = self._sessions.get_organizer(session_id) == self._own_name
+        if not (is_own or session_id in self._open_passes or self._sessions.is_session_open(session_id)):
+            return  # Every close and every result gets here, and a status is slow to build.
         session = self._sessions.get_session(session_id)
-        is_own = session.organizer == self._own_name
         if session.status != "open":
             self._open_passes.pop(session_id, None)
         if not (is_own or session.status == "open"):

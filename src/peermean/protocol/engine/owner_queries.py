@@ -89,6 +89,11 @@ class OwnerQueries:
             return False
         return True
 
+    def is_session_open(self, session_id: str) -> bool:
+        """It is much cheaper than `get_status`."""
+        record = self._find_record(session_id)
+        return record.finished_at is None and not self._chain.is_session_closed(record)
+
     def get_organizer(self, session_id: str) -> str:
         return self._roster.members[self._find_record(session_id).organizer].name
 
