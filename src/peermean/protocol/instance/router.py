@@ -64,7 +64,7 @@ class FrameRouter:
             size += QUEUED_FRAME_OVERHEAD_BYTES
             self._queued_bytes[sender] += size
             # Every member waits for a leader, so frames to and from it precede older instances' work.
-            is_urgent = type(frame) is Relayed or (
+            is_urgent = (type(frame) is Relayed and frame.instance_id in self.endpoints) or (
                 type(frame) is Gossip and len(frame.instance_id) == CONSENSUS_ID_SIZE
             )
             priority = COLLECTOR_PRIORITY if is_urgent else slot.context.priority
