@@ -21,7 +21,7 @@ from peermean.protocol.core.timeouts import INVENTORY_INTERVAL_SECONDS, MAX_LAG_
 from peermean.protocol.entry.component import EntryComponent
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.services import Services
-from peermean.protocol.summation.exchange import JOB_PRIORITY, BatchTimer, Exchange
+from peermean.protocol.summation.exchange import FLUSH_PRIORITY, JOB_PRIORITY, BatchTimer, Exchange
 from peermean.protocol.summation.frames import (
     SHARE_KINDS,
     Key,
@@ -40,6 +40,8 @@ from peermean.statistics.vector.component import PassTotals
 
 MAX_STAGE_LEAD = 8
 """A subscription that is further ahead of this member's stage is dropped. Its sender repeats it."""
+SHARE_PRIORITY = FLUSH_PRIORITY - 1
+"""A holder's digests and its subscriptions go to the same peers, and so share their frames."""
 POLL_PRIORITY = 2**62
 """After the reports of the freeze."""
 MIN_SESSIONS_PER_GROUP = 4
@@ -123,8 +125,7 @@ class SummationComponent(Component):
         indexes_per_member = SHARE_COUNT * len(roster.shard_assignment.shards) / roster.member_count
         upload_factor = max(indexes_per_member / INDEXES_PER_UPLOAD, 1)
         timer = BatchTimer(clock, slot_number, upload_factor * ELEMENT_SIZE * length)
-        self._exchange.update_late_peers(timer)
-        self._exchange.slot_number = max(self._exchange.slot_number, slot_number)
+        self._exchange.start_slot(timer)
         sessions_per_group = max(math.ceil(len(sessions) / GROUPS_PER_SHARD), MIN_SESSIONS_PER_GROUP)
         for index, session in enumerate(sessions):
             if session is None or session.session_id in self._summations:
@@ -143,7 +144,7 @@ class SummationComponent(Component):
             record.retry_at_seconds = clock.get_seconds() + record.publisher.resend_interval_seconds
             summation.start()
             for key in record.summands:
-                self._queue_job(session_id, partial(self._publish_shares, session_id, key))
+                self._queue_shares(session_id, key)
             if record.early_digests or record.early_shares:
                 self._queue_job(session_id, partial(self._add_early_shares, session_id))
         clock.set_active(True)
@@ -164,6 +165,7 @@ class SummationComponent(Component):
 
     def handle_link_loss(self, peer: int) -> None:
         self._lost_peers.add(peer)
+        self._exchange.handle_link_loss(peer)
         for session_id in self._summations:
             self._records[session_id].publisher.handle_link_loss(peer)
 
@@ -227,12 +229,12 @@ class SummationComponent(Component):
                 self.services.counters["protocol_violations"] += 1
                 self.services.record_observation(peer, str(error))
 
-    def _queue_job(self, session_id: bytes, job: Callable[[], None]) -> None:
+    def _queue_job(self, session_id: bytes, job: Callable[[], None], priority: int = JOB_PRIORITY) -> None:
         def run_unless_finished() -> None:
             if session_id in self._summations:
                 job()
 
-        self.services.job_queue.add_job(JOB_PRIORITY, run_unless_finished)
+        self.services.job_queue.add_job(priority, run_unless_finished)
 
     def _queue_totals(self, session_id: bytes, totals: PassTotals) -> None:
         """Run the engine's work after the frames that other members wait for have left."""
@@ -243,7 +245,10 @@ class SummationComponent(Component):
         if record is not None and key not in record.summands:
             record.summands[key] = sharing_ids
             if session_id in self._summations:
-                self._queue_job(session_id, partial(self._publish_shares, session_id, key))
+                self._queue_shares(session_id, key)
+
+    def _queue_shares(self, session_id: bytes, key: Key) -> None:
+        self._queue_job(session_id, partial(self._publish_shares, session_id, key), SHARE_PRIORITY)
 
     def _publish_shares(self, session_id: bytes, key: Key) -> None:
         sums = self._entry.shares.sums.compute_sum(session_id, self._records[session_id].summands[key])
@@ -255,7 +260,9 @@ class SummationComponent(Component):
             self._summations[session_id].set_mask_shares(sums)
 
     def _handle_update(self, peer: int, frame: SummationUpdate) -> None:
-        self._exchange.record_update(peer, frame)
+        subscribed_ids = {item.session_id for item in frame.subscriptions}
+        is_early = bool(subscribed_ids) and subscribed_ids.isdisjoint(self._summations.keys())
+        self._exchange.record_update(peer, frame, is_early)
         for subscription in {(item.session_id, item.key): item for item in frame.subscriptions}.values():
             self._handle_subscription(peer, subscription)
         for item in frame.digests:

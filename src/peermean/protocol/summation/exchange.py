@@ -4,8 +4,11 @@ A value can be late for a good reason, such as a repair, so no timer runs agains
 A member polls its sources at the freeze, so it knows the absent ones when the manifest arrives. It polls an
 awaited source again after a silence, which finds later failures while the value is still being computed.
 
-A false failure makes further members decode, so under overload it would cause more of them. Requests and
-acknowledgements therefore overtake the queued jobs, and a peer must be much slower than most to have failed.
+A false failure makes further members decode, so under overload it would cause more of them. Frames therefore
+overtake the queued jobs, and a peer must be much slower than most to have failed.
+
+A frame costs more than its contents, and any frame is an acknowledgement. So two requests that cross answer
+each other, and a subscription that precedes the manifest is answered by the first frame after the manifest.
 """
 
 import math
@@ -31,7 +34,7 @@ from peermean.protocol.summation.frames import (
 )
 
 JOB_PRIORITY = 0
-REPLY_PRIORITY = JOB_PRIORITY - 1
+FLUSH_PRIORITY = JOB_PRIORITY - 1
 MAX_FRAME_BYTES = 2**20
 """A frame ends with the payload that exceeds this size."""
 SMALL_BATCH_BYTES = 2**15
@@ -97,6 +100,8 @@ class PeerRecord:
     """The delay of its latest acknowledgement."""
     subscribed_at_seconds: float = -math.inf
     """The start of the latest batch for which this member has subscribed to it."""
+    is_request_in_flight: bool = False
+    """Whether a request for a reply has left since its last frame, and since the last link loss."""
     is_silent: bool = False
     """Whether a request has timed out since its last frame."""
     is_overdue: bool = False
@@ -125,26 +130,23 @@ class Exchange:
         self.verdict_revision = 0
         """It rises whenever `has_failed` or `is_payload_overdue` may have become true for a peer."""
         self._outboxes: defaultdict[int, _Outbox] = defaultdict(_Outbox)
-        self._urgent_peers: dict[int, None] = {}
-        """Those whose update has a request or an acknowledgement."""
+        self._unanswered_peers: set[int] = set()
+        """Those whose request for a reply has arrived since the last update to them."""
 
     def send_subscription(self, peer: int, subscription: Subscription, timer: BatchTimer) -> None:
         """Only a large batch is worth an acknowledgement of each. Otherwise a poll follows a silence."""
         record = self.peers[peer]
         record.subscribed_at_seconds = timer.started_at_seconds
-        self._queue_urgent_update(peer)
-        outbox = self._outboxes[peer]
+        outbox = self._queue_update(peer)
         outbox.subscriptions.append(subscription)
         if subscription.needs_payload:
             record.upload_since_seconds = self.services.clock.get_seconds()
-        if record.heard_at_seconds < timer.started_at_seconds:
+        if not self.has_responded(peer, timer):
             is_sole_source = subscription.needs_payload and subscription.key.kind not in SHARE_KINDS
             outbox.needs_reply |= timer.is_large or is_sole_source
 
     def send_digest(self, peer: int, digest: ValueDigest) -> None:
-        outbox = self._get_outbox(peer)
-        outbox.has_update = True
-        outbox.digests.append(digest)
+        self._queue_update(peer).digests.append(digest)
 
     def send_payloads(self, peer: int, payloads: list[Payload]) -> None:
         self._get_outbox(peer).payloads += payloads
@@ -153,16 +155,25 @@ class Exchange:
         record, now_seconds = self.peers[peer], self.services.clock.get_seconds()
         if record.awaited_since_seconds < math.inf:
             record.reply_seconds = now_seconds - record.awaited_since_seconds
-        record.slot_number, record.is_silent = slot_number, False
+        record.slot_number, record.is_silent, record.is_request_in_flight = slot_number, False, False
         record.heard_at_seconds, record.awaited_since_seconds = now_seconds, math.inf
 
-    def record_update(self, peer: int, update: SummationUpdate) -> None:
+    def record_update(self, peer: int, update: SummationUpdate, is_early: bool) -> None:
+        """`is_early` if `update` has subscriptions, but none to a session that this member is summing."""
+        record = self.peers[peer]
+        if update.needs_reply and not record.is_request_in_flight:
+            self._unanswered_peers.add(peer)
+            if not is_early:
+                self._queue_update(peer)
         self.record_frame(peer, update.slot_number)
         if update.digests:
-            record = self.peers[peer]
             record.is_overdue, record.upload_since_seconds = False, record.heard_at_seconds
-        if update.needs_reply:
-            self._queue_urgent_update(peer)
+
+    def start_slot(self, timer: BatchTimer) -> None:
+        self.update_late_peers(timer)
+        self.slot_number = max(self.slot_number, timer.slot_number)
+        for peer in sorted(self._unanswered_peers):
+            self._queue_update(peer)
 
     def record_payloads(self, peer: int, frame: SummationPayloads) -> None:
         self.record_frame(peer, frame.slot_number)
@@ -194,6 +205,10 @@ class Exchange:
         self.verdict_revision += not self.peers[peer].is_payload_overdue
         self.peers[peer].is_payload_overdue = True
 
+    def handle_link_loss(self, peer: int) -> None:
+        if peer in self.peers:
+            self.peers[peer].is_request_in_flight = False
+
     def repeat_poll(self, peer: int) -> None:
         """Call it after a link loss, which may have dropped the request or its reply."""
         if peer in self.peers and self.peers[peer].awaited_since_seconds < math.inf:
@@ -222,7 +237,7 @@ class Exchange:
         late_peers = set()
         for peer, record in self.peers.items():
             timeout_seconds = timer.reply_timeout_seconds
-            if record.heard_at_seconds >= timer.started_at_seconds:
+            if self.has_responded(peer, timer):
                 timeout_seconds += allowance_seconds
             if not record.is_silent and now_seconds - record.awaited_since_seconds > timeout_seconds:
                 record.is_silent = True
@@ -236,7 +251,8 @@ class Exchange:
         timer.late_peers = late_peers
 
     def has_responded(self, peer: int, timer: BatchTimer) -> bool:
-        return self.peers[peer].heard_at_seconds >= timer.started_at_seconds
+        record = self.peers[peer]
+        return record.slot_number >= timer.slot_number or record.heard_at_seconds >= timer.started_at_seconds
 
     def has_failed(self, peer: int, timer: BatchTimer) -> bool:
         """Return whether other sources should replace `peer`. A wrong answer costs only bytes or time."""
@@ -267,40 +283,34 @@ class Exchange:
         )
 
     def _request_reply(self, peer: int) -> None:
-        self._queue_urgent_update(peer)
-        self._outboxes[peer].needs_reply = True
+        self._queue_update(peer).needs_reply = True
 
-    def _queue_urgent_update(self, peer: int) -> None:
-        if not self._urgent_peers:
-            self.services.job_queue.add_job(REPLY_PRIORITY, self._flush_urgent_updates)
-        self._urgent_peers[peer] = None
-        self._get_outbox(peer).has_update = True
+    def _queue_update(self, peer: int) -> _Outbox:
+        outbox = self._get_outbox(peer)
+        outbox.has_update = True
+        return outbox
 
     def _get_outbox(self, peer: int) -> _Outbox:
         if not self._outboxes:
-            self.services.job_queue.add_job(JOB_PRIORITY, self._flush_outboxes)
+            self.services.job_queue.add_job(FLUSH_PRIORITY, self._flush_outboxes)
         return self._outboxes[peer]
 
     def _send_update(self, peer: int, outbox: _Outbox) -> None:
-        if not outbox.has_update:
-            return
-        if outbox.needs_reply:
+        """A reply requests none, because `peer` would take that for a request that has crossed its own."""
+        needs_reply = outbox.needs_reply and peer not in self._unanswered_peers
+        self._unanswered_peers.discard(peer)
+        if needs_reply:
             record, now_seconds = self.peers[peer], self.services.clock.get_seconds()
             record.awaited_since_seconds = min(record.awaited_since_seconds, now_seconds)
-        update = SummationUpdate(self.slot_number, outbox.needs_reply, outbox.subscriptions, outbox.digests)
-        outbox.has_update = outbox.needs_reply = False
-        outbox.subscriptions, outbox.digests = [], []
+            record.is_request_in_flight = True
+        update = SummationUpdate(self.slot_number, needs_reply, outbox.subscriptions, outbox.digests)
         self.services.send_frame(peer, update)
-
-    def _flush_urgent_updates(self) -> None:
-        peers, self._urgent_peers = self._urgent_peers, {}
-        for peer in peers:
-            self._send_update(peer, self._outboxes[peer])
 
     def _flush_outboxes(self) -> None:
         outboxes, self._outboxes = self._outboxes, defaultdict(_Outbox)
         for peer, outbox in outboxes.items():
-            self._send_update(peer, outbox)
+            if outbox.has_update:
+                self._send_update(peer, outbox)
         for peer, outbox in outboxes.items():
             start = size = 0
             for stop, payload in enumerate(outbox.payloads, 1):
