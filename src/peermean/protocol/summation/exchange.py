@@ -45,7 +45,9 @@ UPLOAD_VECTOR_COUNT = 8
 ALLOWANCE_SHARE = 0.5
 UPLOAD_GROWTH_FACTOR = 8
 """A later step's upload may take this many times as long as the longest so far."""
+POLL_TIMEOUT_FACTOR = 2
 POLL_INTERVAL_SHARE = 0.25
+"""An awaited peer is polled after that many reply timeouts of silence, or this share of the elapsed time."""
 MEDIAN_DELAY_FACTOR = 3
 """A reply is late after this many times the median peer's delay, but at most `STALL_ROUND_TRIPS`."""
 
@@ -217,7 +219,7 @@ class Exchange:
     def poll_awaited_peers(self, peers: Iterable[int], timer: BatchTimer) -> None:
         """Ask each of the awaited `peers` for a reply if it has been silent for a while."""
         interval_seconds = max(
-            timer.reply_timeout_seconds,
+            POLL_TIMEOUT_FACTOR * timer.reply_timeout_seconds,
             min(POLL_INTERVAL_SHARE * timer.get_elapsed_seconds(), PROBE_INTERVAL_SECONDS),
         )
         if timer.get_elapsed_seconds() >= timer.hedge_seconds:
@@ -239,6 +241,8 @@ class Exchange:
             timeout_seconds = timer.reply_timeout_seconds
             if self.has_responded(peer, timer):
                 timeout_seconds += allowance_seconds
+            elif record.awaited_since_seconds >= timer.started_at_seconds:
+                timeout_seconds += timer.hedge_seconds  # Its reply follows its own copy of the manifest.
             if not record.is_silent and now_seconds - record.awaited_since_seconds > timeout_seconds:
                 record.is_silent = True
                 self.verdict_revision += 1

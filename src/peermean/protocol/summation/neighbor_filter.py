@@ -5,6 +5,7 @@ left in which a cheater could drift. The filter demands 6 equal copies, which al
 decide that, so one member sends the payload, and another one does if that is late or false.
 
 A group has failed if 6 equal copies cannot arrive, or if a hedge has passed since F + 1 of it answered.
+It counts again once its silent members reply, so that a series of slow groups does not exhaust the filter.
 """
 
 from collections.abc import Callable
@@ -17,6 +18,7 @@ from peermean.membership.shards import Group
 from peermean.protocol.summation.frames import Key, Payload
 from peermean.protocol.summation.receiver import Receiver, SessionContext
 
+POLLED_GROUP_COUNT = 3
 SPREAD_FACTOR = 2
 """A source whose digest is this many spreads behind the quorum's is late, however slow the uplinks are."""
 
@@ -40,7 +42,8 @@ class NeighborFilter(Receiver):
         self._groups = context.topology.list_groups(key, context.replica_group_index)
         self._on_value = on_value
         self._on_exhausted = on_exhausted
-        self._group_index = 0
+        self._failed_group_count = 0
+        """The most groups that have counted as failed at one time."""
         self._is_exhausted = False
         self._answer_times: dict[Group, float] = {}
         """When each group had sent F + 1 digests."""
@@ -84,7 +87,7 @@ class NeighborFilter(Receiver):
             return
         if not self._have_verdicts_changed() and not self._digests:
             return
-        for group in self._groups[self._group_index :]:
+        for index, group in enumerate(self._groups):
             if self._services.own_index in group:
                 break
             self._subscribe_to_group(group)
@@ -93,18 +96,19 @@ class NeighborFilter(Receiver):
                 for peer in islice(usable_peers, 2 if self._timer.is_small else 1):
                     self._request_payload(peer)
                 return
-            self._poll_remaining_groups()
-            self._group_index += 1
-            self._services.counters["summation_failed_groups"] += 1
+            if index == self._failed_group_count:
+                self._failed_group_count += 1
+                self._services.counters["summation_failed_groups"] += 1
+                self._poll_next_groups()
         self._report_exhaustion()
 
     def subscribe_to_all(self) -> None:
         for group in self._groups:
             self._subscribe_to_group(group)
 
-    def _poll_remaining_groups(self) -> None:
-        """Find all absent members in one timeout, instead of one timeout per group."""
-        for group in self._groups[self._group_index + 1 :]:
+    def _poll_next_groups(self) -> None:
+        """Find their absent members in one timeout, instead of one timeout per group."""
+        for group in self._groups[self._failed_group_count :][:POLLED_GROUP_COUNT]:
             if self._services.own_index in group:
                 return
             self._exchange.poll_peers(group, self._timer.reply_timeout_seconds)
