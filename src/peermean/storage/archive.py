@@ -24,8 +24,8 @@ from peermean.storage.compression import Codec
 from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.store_format import ARCHIVE_FILE_NAMES, LAST_CHARACTER, StorageError
 
-_GROUP_PATTERN = re.compile("(?:[^/]*/){3}")
-"""The keys of one kind share their first three segments. Most kinds are never archived."""
+_GROUP_PATTERN = re.compile("archive/[^/]*/|(?:[^/]*/){3}")
+"""The keys of one kind share their first three segments, or two for fetched results. Few are archived."""
 
 T = TypeVar("T")
 

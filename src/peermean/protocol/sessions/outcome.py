@@ -230,7 +230,8 @@ def list_counted(roster: Roster, opening: _Opening) -> list[int]:
 
 
 def _count_full_inputs(roster: Roster, opening: _Opening) -> int:
-    return int(decode_bitmap(opening.counted, roster.total_member_count)[: roster.member_count].sum())
+    """`describe_outcome` has checked the bitmap, in which the full members come first."""
+    return (int.from_bytes(opening.counted) >> 8 * len(opening.counted) - roster.member_count).bit_count()
 
 
 def compute_result(roster: Roster, data: bytes) -> SessionResult:
