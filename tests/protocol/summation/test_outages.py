@@ -2,7 +2,7 @@
 
 import pytest
 
-from peermean.protocol.summation.frames import Kind, SummationPayloads
+from peermean.protocol.summation.frames import TOTALS_KEY, Kind, SummationPayloads, SummationUpdate
 from peermean.testing.resources import CostModel, Resources
 from peermean.testing.summation_network import SummationNetwork
 from tests.protocol.summation import cheaters
@@ -170,3 +170,55 @@ def test_slow_uplinks_of_a_small_roster_carry_the_sessions_without_a_collapse(me
     network = SummationNetwork(member_count, session_count=16, lane_count=2000, resources=resources)
     network.start_members()
     network.check_totals(timeout_seconds=5)
+
+
+def record_updates(network):
+    """Return a list that gets the source, the destination and `needs_reply` of each further update."""
+    updates = []
+
+    def record_frame(source, destination, data):
+        if isinstance(frame := network.get_engine(0).decode_frame(data), SummationUpdate):
+            updates.append((source, destination, frame.needs_reply))
+
+    network.simulation.frame_listeners.append(record_frame)
+    return updates
+
+
+def test_polls_that_cross_need_no_replies():
+    network = SummationNetwork(40)
+    updates = record_updates(network)
+    network.poll_sources()
+    network.simulation.run_for(1)
+    assert updates
+    assert len(updates) == len({(source, destination) for source, destination, _ in updates})
+    network.start_members()
+    network.check_totals(timeout_seconds=0.1)
+    assert network.sum_counter("summation_failed_groups") == 0
+
+
+def test_subscription_before_the_manifest_is_answered_after_it():
+    network = SummationNetwork(72, session_count=16, lane_count=2000)
+    late_member = network.assignment.shards[1].groups[0][0]
+    updates = record_updates(network)
+    network.start_members(set(range(72)) - {late_member})
+    network.simulation.run_for(0.05)
+    requesters = {source for source, *fields in updates if fields == [late_member, True]}
+    assert requesters
+    assert not [source for source, *_ in updates if source == late_member]
+    network.start_members([late_member], has_shares=False)
+    network.simulation.run_for(0.01)
+    assert requesters <= {destination for source, destination, _ in updates if source == late_member}
+
+
+def test_group_that_replies_again_is_not_replaced_after_the_next_one_fails():
+    network = SummationNetwork(200)
+    simulation, assignment = network.simulation, network.assignment
+    member = next(key for key in range(200) if not assignment.list_held_shard_indexes(key))
+    engine = network.get_engine(member)
+    first_group, second_group, *_ = engine.summation.topology.list_groups(TOTALS_KEY, 0)
+    network.start_members(has_shares=False)
+    for group in (first_group, second_group):
+        simulation.partition({member}, set(group))
+        simulation.run_for(2)
+        simulation.heal()
+    assert engine.counters["summation_failed_groups"] == 1
