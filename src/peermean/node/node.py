@@ -219,9 +219,11 @@ class Node:
         return self._count_closed_sessions() > 0
 
     def _count_closed_sessions(self) -> int:
-        """Archiving and garbage collection must not delay the results of these."""
+        """Archiving and garbage collection wait for these. A finished one counts while it is served."""
         return sum(
-            len(item.engine.chain.sessions.list_sessions(*_CLOSED_STAGES)) for item in self.engines.versions
+            state.stage in _CLOSED_STAGES
+            for version in self.engines.versions
+            for state in version.engine.chain.sessions.states.values()
         )
 
     def _reclaim_instances(self) -> None:

@@ -51,7 +51,7 @@ class InstanceReclaimer:
         self._trimmed_resident_bytes = 0
 
     def reclaim_instances(self, ended_count: int, running_count: int, now_seconds: float) -> None:
-        """Run a full collection if one is due. `running_count` is that of the closed, unfinished sessions."""
+        """Run a full collection if one is due. `running_count` counts the closed, undeleted sessions."""
         has_ended = ended_count > self._reclaimed_count
         if not has_ended:
             self._next_collection_seconds = now_seconds + BUSY_COLLECTION_INTERVAL_SECONDS

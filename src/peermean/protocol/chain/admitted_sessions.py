@@ -31,6 +31,7 @@ from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import (
     ANSWER_ROUND_TRIPS,
     INPUT_CALL_SECONDS,
+    LINGER_SECONDS,
     MAX_LAG_SECONDS,
     PROPAGATION_SECONDS,
 )
@@ -227,9 +228,14 @@ class AdmittedSessions:
         job = partial(
             self._host.job_guard.run_job, partial(self._delete_session, session_id), ("session", session_id)
         )
-        if session_id in self.states:
+        if state := self.states.get(session_id):
+            clock = self._services.clock
             add_job = partial(self._services.job_queue.add_job, DELETION_PRIORITY, job)
-            self._services.clock.call_after_round_trips(ANSWER_ROUND_TRIPS, add_job)
+            if state.stage is SessionStage.SUMMED:
+                delay_seconds = max(ANSWER_ROUND_TRIPS * clock.round_trip_seconds, LINGER_SECONDS)
+                self._host.call_later(delay_seconds, add_job)
+            else:  # Its own summation has become useless, and ends with the deletion.
+                clock.call_after_round_trips(ANSWER_ROUND_TRIPS, add_job)
 
     def get_stage_seconds(self, session_id: bytes) -> float:
         return self._host.get_monotonic_seconds() - self.states[session_id].stage_started_at_seconds

@@ -57,7 +57,9 @@ INPUT_CALL_SECONDS = 20 * IDLE_ROUND_SECONDS
 
 # Catch-up and outages
 PROPAGATION_SECONDS = 10 * MIN_ROUND_TRIP_SECONDS
-"""For an announcement or result to reach the others. Its cancellation or history waits for this long."""
+"""For an announcement or result to reach the others. Its cancellation waits for this long."""
+LINGER_SECONDS = 15 * MIN_ROUND_TRIP_SECONDS
+"""From a result to the deletion of its shares, its history and its archiving, which delay slower members."""
 MAX_LAG_SECONDS = 5 * IDLE_ROUND_SECONDS
 """An honest proposer may lack a result for this long. A phase that takes longer is reported as delayed."""
 INVENTORY_INTERVAL_SECONDS = 15 * IDLE_ROUND_SECONDS

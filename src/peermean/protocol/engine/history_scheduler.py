@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
-from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, PROPAGATION_SECONDS
+from peermean.protocol.core.timeouts import LINGER_SECONDS, MAX_LAG_SECONDS, PROPAGATION_SECONDS
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.history import HistoryStore
@@ -42,9 +42,7 @@ class HistoryScheduler:
                 self._histories.write_deferred_history(record.session_id)
                 return
             deadline_seconds = host.get_monotonic_seconds() + MAX_HISTORY_DELAY_SECONDS
-            host.call_later(
-                PROPAGATION_SECONDS, partial(self._queue_history, record.session_id, deadline_seconds)
-            )
+            host.call_later(LINGER_SECONDS, partial(self._queue_history, record.session_id, deadline_seconds))
 
     def resume_histories(self) -> None:
         for session_id in self._histories.list_interrupted_ids():
