@@ -1,9 +1,12 @@
 """Acknowledges entries, and then reports an empty table to some proposers, and an invented one to the others.
 
 The invented table has a higher version in every row, and the cheater serves it but no certificate.
+It reports without waiting for its witnesses, so that its reports are among the first 36.
 Defense: 36 reports include an honest holder of each committed version. A proposer leaves out a report whose
 rows it cannot prove.
 """
+
+from typing import Any
 
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.protocol.core.frames import BaseFrame
@@ -17,6 +20,11 @@ _INVENTED_VERSION = Version(Rank.MANUAL, 0, MAX_VERSION_NUMBER, bytes(DIGEST_SIZ
 
 
 class CheatingEngine(InterceptingCheater):
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        snapshots = self.chain.pipeline.snapshots
+        vars(snapshots._batcher)["add_sessions"] = snapshots._report_sessions
+
     def alter_frame(self, peer: int, frame: BaseFrame) -> BaseFrame:
         if not isinstance(frame, SnapshotReport):
             return frame
