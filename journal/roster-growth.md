@@ -57,10 +57,20 @@ So a chain still costs 50 ms and 1.2 MB for good. Most of that time derives each
 | | 1,000 | 4,000 |
 |---|---|---|
 | Inputs: KB sent; ms | 826; 246 | 839; 317 |
-| Close: KB sent | 30, and 28 with 400 members | The run did not finish in time |
+| Close: KB sent | 30, and 28 with 400 members | 57, with a tenth of the inputs |
 | A chain's start, and each hourly rotation of prekeys: KB sent | 1,009 | 4,139 |
 
-The simulator's 20 GB heap slows the larger run, so its CPU ratio of 1.29 is an upper bound. Besides the simulated store, the only function that a profile showed to grow is the sum of a certificate's vote keys, a few times per slot.
+The simulator's 20 GB heap slows the larger run, so its CPU ratio of 1.29 is an upper bound. With 25 shards and two rounds of mixing, the result was exact. Profiles of both closes show what grows, besides the simulated store.
+
+| Per member | 1,000 | 4,000 | Why it stays |
+|---|---|---|---|
+| Signature checks in a close | 46 | 160, or 7 ms more | Each voter checks every shard's certificate |
+| Sums of a certificate's vote keys, under the profiler | 9 ms | 20 ms | They already add the absent members' keys, in groups of 4 |
+| The manifest; certificates and their bitmaps, KB | 9; 8 | 25; 17 | A lone session's entry takes 2 MB |
+| Pairwise keys | 1,000 | 4,000, or 0.25 s | Once per process, in idle rounds. They made the first simulated close of 4,000 too slow to finish |
+| Standing links of a member without shares; of a holder (computed) | 172; 464 | 187; 584 | The second round of mixing, and fewer overlaps |
+
+On node processes, `--concurrent-submissions` keeps the load per core equal. Otherwise 4,000 simultaneous entries would outlast their timeout on 256 cores, and the run would measure retries.
 
 **The vector grows more than the protocol.** A sum of four times as many values needs two more bits in each field of a 31-bit element.
 
