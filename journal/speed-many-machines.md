@@ -118,3 +118,8 @@ A node spends 290 to 350 ms between the close and its totals, which is 1.3 s at 
 
 One machine can neither drop unsynced writes nor hold shards that do not overlap. `benchmarks.fault_load` runs four waves on the 32 machines.
 One machine loses power during the submissions, 5 are cut off, half are cut off across a close, and last all lose power during the submissions.
+
+## Question 8: is the run of 10,000 right under an exact checker, and what do 4,000 full members cost?
+
+The checker now [solves for the counted revisions](bugs/checker-caps-revisions.md), and amendments cost less. One machine holds neither alliance.
+4,000 nodes saturate the 32 machines, so only their CPU time and bytes count, against 1,000 nodes with the same load per core.
