@@ -28,7 +28,7 @@ SOURCE = REPOSITORY / "src"
 TIMEOUT_SECONDS = 120
 TEST_NAMES = (
     *("frozen_rules", "version1_secret_sharing", "version1_outcomes", "version2_outcomes"),
-    *("version2_requests", "version3_outcomes", "version4_outcomes"),
+    *("version2_requests", "version3_outcomes", "version4_outcomes", "certified_outcomes"),
 )
 _OPERATOR_PAIRS = [
     *((ast.Add, ast.Sub), (ast.Mult, ast.Div), (ast.BitAnd, ast.BitOr), (ast.LShift, ast.RShift)),

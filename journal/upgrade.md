@@ -149,3 +149,23 @@ The stop is aimed at a running slot, and no release finishes that before it exit
 
 In the simulator, 56 seeds on disks of 0.4.0 had staggered starts and up to 12 crashes, pauses or partitions of 1, 3 or all members, with every session closed from the start. None lost a request.
 The barrier has run with at most 48 members, in the simulator. No test migrates the input of an outbound-only member.
+
+## Release 0.5.0
+
+**Upgrades.** The live checks passed from each of the four releases, with kills, `--down` and `--amend`, and through all four in turn: 10 runs, besides the stalled alliance and the blocked organizer.
+An alliance of 0.4.0 with an open session was also upgraded node by node. It kept its result and its withdrawal, and then admitted a full and a light member by invitation and ran a profit session.
+The walkthrough and the examples of 0.4.0 run unchanged. Its commands' options, routes, query parameters and document fields all still exist.
+
+**Fixtures.** A later change must not alter what this release has stored, so `tests/upgrade` has:
+
+| Fixture | Content | kB |
+|---|---|---|
+| `version5` | 68 certified outcomes of 23 topics, with their results, histories and contribution reports, and a refusal | 190 |
+| `version5-derivations` | About 400 periods of random topics without the protocol, a quarter of them with light members | 220 |
+| `version5-profit-derivations` | The passes of 12 profit sessions, with the prices, a member's answer and the next specification after each | 20 |
+| `version5-cluster` | 10 stopped nodes and 3 light members: archives, a backup, roster deltas, a token, a standing input, profit passes and one open session | 1,900 |
+
+- With six open sessions, the cluster took 14 MB, and with four and only 6 inputs still 5 MB. Shares do not compress, and the lane masks of a session take more than its few inputs. So the tests submit most files of the one open session.
+- The random topics are the seeds that cover every line of `statistics` that 166 seeds reached, and then the cheapest others.
+- Of 100 random changes of a constant or operator on those lines, the two sets of derivations detected 76. The others were not examined one by one; some affect only proofs, and some thresholds that no case is near. So the fixtures do not replace the rule to freeze a format before changing it.
+- A standing rule's stored loads are keyed by its file's path, so a moved directory does not combine them with later exports. The node warns, and the test expects that.

@@ -24,16 +24,29 @@ class DerivationCase(msgspec.Struct, array_like=True):
     digests: dict[str, bytes] = {}
     parent_histories: list[tuple[bytes, int]] = []
     """The summaries, with their generations, that the release merged into the outcome's history."""
+    light_member_count: int = 0
+    """`member_count` includes these."""
+    light_liar_bound: int = 0
 
     def create_roster(self):
+        members = [SimpleNamespace(name=str(index)) for index in range(self.member_count)]
+        full_count = self.member_count - self.light_member_count
         session_policy = SimpleNamespace(persistent_noise=self.persistent_noise, min_history_share=0.5)
         return SimpleNamespace(
-            member_count=self.member_count,
-            members=[SimpleNamespace(name=str(index)) for index in range(self.member_count)],
+            member_count=full_count,
+            total_member_count=self.member_count,
+            members=members[:full_count],
+            light_members=members[full_count:],
+            all_members=members,
             get_index=int,
+            get_any_index=int,
+            find_index=lambda name: int(name) if int(name) < full_count else None,
+            light_liar_bound=self.light_liar_bound,
             byzantine_bound=self.byzantine_bound,
             policy=SimpleNamespace(
-                contributor_threshold=self.contributor_threshold, session_policy=session_policy
+                contributor_threshold=self.contributor_threshold,
+                minimum_inputs=5,
+                session_policy=session_policy,
             ),
         )
 

@@ -1,4 +1,4 @@
-"""Writes `fixtures/version{2,3,4}-derivations.xz`: random topics, with digests of what the release derived.
+"""Writes `fixtures/version{2,3,4,5}-derivations.xz`: random topics, with digests of what the release derived.
 
     PYTHONPATH=src python PATH/TO/generate_derivations.py FORMAT_VERSION [SEED...]
 
@@ -44,6 +44,7 @@ EDGE_CASES = {
         "medium catalog",
     ),
     6: ("widths near the capacity", "flat curves", "infeasible substitutes", "slack constraints"),
+    7: ("light members",),
 }
 """The seeds of each of these thousands have its edge cases in turn."""
 
@@ -180,6 +181,19 @@ def generate_submissions(generator, spec, centers, spread, lane_counts, edge_cas
     ]
 
 
+def generate_light_population(generator, member_count):
+    from peermean.statistics.vector.threshold import LightPopulation
+
+    light_count = int(member_count * choose_item(generator, 0.1, 0.6, 0.6))
+    return LightPopulation(light_count, int(light_count * choose_item(generator, 0, 0.01, 0.25, 0.25)))
+
+
+def distribute_submissions(generator, submissions, topic):
+    """Return a submission or None for every member. Member 0 keeps its own."""
+    others = submissions[1:] + [None] * (topic.member_count - len(submissions))
+    return [submissions[0], *(others[index] for index in generator.permutation(len(others)))]
+
+
 def encode_outcome(format_version, spec, progress):
     certificate = [100, b"", [], [b"", b""]]
     fields = {"roster_id": b"", "announcement": [0, 0, encode_spec(spec), b""], "progress": progress}
@@ -214,10 +228,12 @@ def run_slot_session(case, topic, spec, submissions, format_version, turnout):
     progress, roster = [b"session", b"", topic.history, 0], case.create_roster()
     session = topic.run_session(spec, submissions)
     is_counted = np.arange(case.member_count) < max(len(submissions), turnout * case.member_count)
+    if case.light_member_count:
+        is_counted = np.array([submission is not None for submission in submissions])
     opening = encode_opening(session.plan.layout, session.totals, is_counted)
     case.outcome = encode_outcome(format_version, spec, [*progress, opening, None, format_version])
     case.submission = submissions[0].to_bytes()
-    if format_version == 4:  # It also restricts the summary after a low turnout.
+    if format_version >= 4:  # It also restricts the summary after a low turnout.
         verified = outcomes.describe_outcome(roster, outcomes.decode_outcome(case.outcome))
         topic.history = verified.compute_summary(roster)
     report = build_contribution_report(roster, IDENTITY, case.outcome, Submission.from_bytes(case.submission))
@@ -241,6 +257,8 @@ def generate_cases(format_version, seed):
     parameters = [choose_item(generator, *items) for items in choices]
     topic, cost_factor, histories = Topic(*parameters[:3], seed=seed), 1, []
     topic.persistent_noise, topic.is_first_session = parameters[3], generator.random() < 0.3
+    if edge_case == "light members":
+        topic.light = generate_light_population(generator, topic.member_count)
     lane_counts = np.zeros(lane_count, int)
     lane_counts[:8] = generator.choice(
         [4, 6, 9, 14, 22, choose_item(generator, 22, 22, 70)], min(lane_count, 8)
@@ -267,12 +285,16 @@ def generate_cases(format_version, seed):
         except PeermeanError:
             return
         spec, case = decode_encoded_spec(encode_spec(spec)), DerivationCase(seed, period, *parameters)
+        if edge_case == "light members":
+            case.light_member_count, case.light_liar_bound = topic.light
         counts = lane_counts * generator.choice([0, 0.5, 1, 1, 1, 1, 1, 1.5], lane_count)
         counts = np.minimum(counts, topic.member_count).astype(int)[lanes]
         submissions = generate_submissions(
             generator, spec, cost_factor * kinds[lanes, 2], spread, counts, edge_case
         )
-        if format_version == 4 and period == 3 and not edge_case and generator.random() < 0.5:
+        if edge_case == "light members":
+            submissions = distribute_submissions(generator, submissions, topic)
+        if format_version >= 4 and period == 3 and not edge_case and generator.random() < 0.5:
             from peermean.statistics.protected.history_merging import merge_histories
 
             case.parent_histories = list(
@@ -282,7 +304,7 @@ def generate_cases(format_version, seed):
         if format_version == 2:
             documents = run_version2_session(case, topic, spec, submissions)
         else:
-            turnout = choose_item(generator, 1, 1, 1, 0.7, 0.5, 0.3) if format_version == 4 else 1
+            turnout = choose_item(generator, 1, 1, 1, 0.7, 0.5, 0.3) if format_version >= 4 else 1
             documents = run_slot_session(case, topic, spec, submissions, format_version, turnout)
         documents["result"] = outcomes.render_result(case.create_roster(), case.outcome)
         case.digests = compute_digests(documents)
@@ -293,7 +315,7 @@ def generate_cases(format_version, seed):
 
 def main(format_version, added_seeds):
     path = get_fixture_path(format_version)
-    stored_keys = {(case.seed, case.period) for case in read_cases(path)}
+    stored_keys = {(case.seed, case.period) for case in read_cases(path)} if path.exists() else set()
     cases = [
         case
         for seed in sorted({seed for seed, _ in stored_keys} | added_seeds)

@@ -13,7 +13,6 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
-from tests.protocol.test_omissions import omission
 
 from peermean.membership.roster import save_roster
 from peermean.protocol.sessions.contributions import build_contribution_report
@@ -139,6 +138,8 @@ def write_concurrent_periods(directory):
 
 
 def write_omission(directory):
+    from tests.protocol.test_omissions import omission
+
     roster, _, outcome = omission.__wrapped__()
     directory.mkdir()
     save_roster(roster, directory / "roster.json")

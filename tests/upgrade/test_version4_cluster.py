@@ -27,6 +27,16 @@ def restart_cluster(cluster):
     return [node.create_client() for node in cluster.nodes]
 
 
+def restore_backup(release, cluster):
+    """Start only the node that has a backup, from that, and return its client."""
+    node = cluster.nodes[2]
+    shutil.rmtree(node.state_directory)
+    Path(node.state_directory).mkdir(0o700)
+    shutil.copy(release / f"{node.name}.backup", Path(node.state_directory, DATABASE_FILE_NAME))
+    cluster.start([node.name])
+    return cluster.nodes[2].create_client()
+
+
 def assert_results_are_unchanged(client, release, sessions):
     for name, session_id in sessions["finished"].items():
         expected = (release / f"exports/{name}.json").read_bytes()
@@ -77,12 +87,7 @@ def test_restart_finishes_the_open_sessions_and_keeps_every_result(release, sess
 
 
 def test_backup_restores_every_result_without_any_peer(release, sessions, cluster):
-    node = cluster.nodes[2]
-    shutil.rmtree(node.state_directory)
-    Path(node.state_directory).mkdir(0o700)
-    shutil.copy(release / f"{node.name}.backup", Path(node.state_directory, DATABASE_FILE_NAME))
-    cluster.start([node.name])
-    client = cluster.nodes[2].create_client()
+    client = restore_backup(release, cluster)
     assert_results_are_unchanged(client, release, sessions)
     open_ids = {session["id"] for session in sessions["open"].values()}
     assert {session.id for session in client.list_sessions() if session.status == "open"} == open_ids

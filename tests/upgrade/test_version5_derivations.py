@@ -1,0 +1,49 @@
+"""Sessions with varied parameters give what release 0.5.0 derived; see `generate_derivations.py`.
+
+A failure means that a stored result would change. Raise the outcome's format instead of replacing a fixture.
+"""
+
+import msgspec
+
+from peermean.protocol.sessions.contributions import build_contribution_report
+from peermean.protocol.sessions.history import HistoryRank, HistoryRecord, merge_records
+from peermean.protocol.sessions.outcome import decode_outcome, describe_outcome, render_result
+from peermean.statistics.submission import Submission
+from tests.upgrade.derivation_cases import IDENTITY, compute_digests, get_fixture_path, read_cases
+from tests.upgrade.profit_derivations import FIXTURE_PATH, apply_outcome, derive_documents
+
+FORMAT_VERSION = 5
+
+
+def check_derivations(case):
+    roster, outcome = case.create_roster(), decode_outcome(case.outcome)
+    report = build_contribution_report(roster, IDENTITY, case.outcome, Submission.from_bytes(case.submission))
+    documents = {
+        "result": render_result(roster, case.outcome),
+        "history": describe_outcome(roster, outcome).compute_summary(roster),
+        "report": msgspec.json.encode(report),
+    }
+    assert compute_digests(documents) == case.digests, f"seed {case.seed}, period {case.period}"
+    if case.parent_histories:
+        records = [
+            HistoryRecord(HistoryRank(generation, 0, b""), summary)
+            for summary, generation in case.parent_histories
+        ]
+        assert merge_records(records, FORMAT_VERSION) == outcome.progress.history, f"seed {case.seed}"
+
+
+def test_results_histories_and_reports_are_unchanged():
+    cases = read_cases(get_fixture_path(FORMAT_VERSION))
+    assert len(cases) >= 100
+    assert sum(case.light_liar_bound > 0 for case in cases) >= 20
+    for case in cases:
+        check_derivations(case)
+
+
+def test_prices_and_passes_of_profit_sessions_are_unchanged():
+    cases, progress = read_cases(FIXTURE_PATH), None
+    assert len(cases) >= 50
+    for case in cases:
+        progress = apply_outcome(progress if case.period else None, case)
+        documents = derive_documents(progress, case)
+        assert compute_digests(documents) == case.digests, f"seed {case.seed}, pass {case.period + 1}"
