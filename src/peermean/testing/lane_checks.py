@@ -15,6 +15,8 @@ ROUNDING_TOLERANCE = 1e-11
 """Relative to the magnitude of a lane's range."""
 MEAN_BOUND_TOLERANCE = 1e-12
 """Relative to the honest members' mean."""
+TABLE_REASONS = ("conflicting_curves", "outside_table")
+"""They withhold only the price of a published lane."""
 
 
 def is_exact_session(spec: SessionSpec) -> bool:
@@ -94,6 +96,8 @@ class PublishedLanes:
             is_required = ~np.isnan(expected)
             if name == "price" and np.isnan(self._get_column(name)[self._is_linked]).all():
                 is_required &= ~self._is_linked  # Linked prices are withheld if too many coordinators fail.
+            if name == "price" and self._spec.mode == "protected":  # `contributions` checks these reasons.
+                is_required &= [lane.get("withheld_reason") not in TABLE_REASONS for lane in self._lanes]
             yield name, expected, is_required
 
     def _get_tolerances(self, name: str, expected: FloatArray) -> FloatArray:

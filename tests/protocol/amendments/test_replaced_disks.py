@@ -1,6 +1,9 @@
 """A disk that was replaced long ago does not weaken the disk checks of later roster versions."""
 
-from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
+from unittest.mock import patch
+
+from peermean.protocol.engine.lifecycle import SessionLifecycle
+from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network, get_market
 
 
 def replace_disk(network, member):
@@ -34,3 +37,20 @@ def test_votes_of_the_lost_disk_do_not_show_that_the_new_one_is_current():
     for member in 3, 4:
         replace_disk(network, member)
     assert [member for member, item in enumerate(list_detectors(network)) if item.is_disk_replaced] == [3, 4]
+
+
+def test_lost_contribution_to_an_earlier_chain_counts_before_its_outcome_arrives():
+    network, member = Network(), 3
+    network.submit_inputs(first_id := network.announce_session("1", mode="protected"))
+    network.close_session(first_id)
+    network.wait_until_ended(first_id, MEMBERS)
+    network.amend_roster(policy=NEW_POLICY)
+    second_id = network.announce_session("2", mode="protected")
+    with patch.object(SessionLifecycle, "_finish_session"):
+        replace_disk(network, member)
+        assert not network.find_status(member, first_id).is_final
+        owner, submission = (
+            network.get_member(member).get_owner(second_id),
+            get_market(first_id).get_submission(member),
+        )
+        assert owner.submit_input(second_id, submission, allow_repeat=False).used_count == 2

@@ -114,6 +114,8 @@ class EngineSet(ABC):
         engine = (WriterEngine if is_writer else self._engine_class)(roster, identity, host, self.lineage)
         if previous is not None:
             engine.lifecycle.outcomes.previous_store = previous.lifecycle.outcomes
+            engine.owner.chain_owners = previous.owner.chain_owners
+            engine.owner.chain_owners.append(engine.owner)
             next_version = self.lineage.find_next_chain_version(previous.services.roster.version)
             if is_first_run and next_version == roster.version:
                 previous.services.vote_witnesses.hand_over(engine.services.vote_witnesses)

@@ -34,6 +34,8 @@ class OwnerInputs(OwnerQueries):
         super().__init__(services, lifecycle)
         self.input_listeners: list[Callable[[], None]] = []
         """Called on each submission and withdrawal. Their writes commit atomically with it."""
+        self.chain_owners: list[OwnerInputs] = [self]
+        """Those of all this member's chains, which share one exposure budget."""
         self._submissions = lifecycle.submissions
 
     def submit_input(
@@ -67,7 +69,7 @@ class OwnerInputs(OwnerQueries):
             allow_repeat,
             is_dry_run,
             standing,
-            self._count_uncharged_sessions(record),
+            sum(owner._count_uncharged_sessions(record) for owner in self.chain_owners),
         )
         if is_dry_run:
             return save()
