@@ -18,4 +18,4 @@ The machine lost power six times: four times between a wave's announcements and 
 | Control: `fdatasync` does nothing, one wave and one power loss | | | 69 `durability`, 18 `request`, 13 `progress`, 4 `grace` |
 
 The `schedule` violation is a session whose `closes_at` fell into a power loss. It closed 1 s after the nodes were back, and the check does not allow for an outage of every node.
-Sessions that a power loss interrupted finished 3 to 7 s after the restart. This is one run of a small alliance; it does not replace the run with 1,000 nodes on separate machines.
+Sessions that a power loss interrupted finished 3 to 7 s after the restart. This is one run of a small alliance; [the run with 1,000 nodes](promise-check.md#release-050) followed.

@@ -1,6 +1,6 @@
 # Checking the promises under the burst load
 
-**Superseded in part:** except for [its last section](#the-sharded-engine-after-the-speed-changes), it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last.
+**Superseded in part:** up to [the check of the sharded engine](#the-sharded-engine-after-the-speed-changes), it describes the engine that dealt after the close, which [commit `a2646b78`](two-designs.md) has last.
 
 A model that wrote none of the product listed the documented promises and compared them with what the fault load checked.
 
@@ -355,7 +355,7 @@ Each cell has the p99 seconds to the burst's last result, and the excluded share
 
 ## The sharded engine after the speed changes
 
-A model that wrote neither the engine nor those changes repeated the check on node processes. It then fixed what it found, and nobody has reviewed those fixes.
+A model that wrote neither the engine nor those changes repeated the check on node processes. It then fixed what it found, and [the next check](#release-050) reviewed those fixes.
 
 | The load lacked | Now |
 |---|---|
@@ -409,3 +409,94 @@ The checker derives substitutes of 880.01 and 24,640.40 from results of two and 
 
 The stored outcome shows that the history was intact. The constraints had changed, so the second substitute was that lane's optimum without the earlier ones, 26,355.84, as documented.
 With 880.01 and the third lane's minimum of 612, the limit is then infeasible, and the result is right. The checker learns such an optimum only from a listed substitute, so it can still report this case falsely.
+
+## Release 0.5.0
+
+A further model that wrote none of the product repeated the check, and read the changes that had no second reader. It fixed the two faults below itself.
+
+### The run on 1,000 nodes of the sharded engine
+
+It ran once on 32 virtual machines of 8 cores, before both fixes, with `--nodes 1000 --seed 29 --sessions 6 --open-seconds 60 --wave-seconds 110 --mass-faults pause-half,kill-fifth,none,none --cheating-waves 1 --amendments 1`.
+A wave had 6 sessions of 2,000 lanes and 14 of 100, to leave the machines slack for the faults. The power losses dropped unsynced writes.
+Besides the faults below, there were 22 cheaters, 1,413 pauses, 80 kills, 40 old disks, 39 empty disks and 12 running copies.
+
+| Wave | Faults, in seconds from its close | Acknowledged inputs counted | Last result of the 6 sessions, p99 in seconds |
+|---|---|---|---|
+| 1 | One machine loses power (-36), half are paused (2 to 15) | All 16,278 | 5.3 after the pause |
+| 2 | 5 machines are cut off (-46 to -26), a fifth are killed (3 to 26) | All 15,343 | 11.3 after the close; 1.8 after the restart |
+| 3 | An amendment starts a new chain; a 50:50 partition (-6 to 19) | All 15,260 | 24.2 after the partition |
+| 4 | All machines lose power (-22), within 40 s of 16,810 acknowledgements | All 14,934 | 20.4 after the close |
+
+Of 82 sessions, 74 have a result. Four were cancelled and four had too few inputs, all as planned. The records take 40 MB, and their check 4 CPU-minutes.
+No power loss fell between a close and its result. Only the [small run](power-loss.md) has that with dropped writes.
+
+### Runs on one host
+
+The host was saturated, so they measure no speed. A "host" is a loopback address with its own client, and its loss kills that client and its nodes.
+
+| Load | Seed | Nodes | Mass faults | Sessions; done | Violations |
+|---|---|---|---|---|---|
+| `fault_load` on 4 hosts, 1 amendment | 101 | 40 | Half paused, a fifth killed, one host lost, all lost twice | 90; 79 | 2 `error`: a restarted client reported a running copy's expected log line |
+| Likewise, 2 amendments | 202 | 32 | A fifth cut off, half paused, a fifth killed, one host lost, all lost | 82; 71 | 0 |
+| `fault_load`, 2 amendments | 303 | 32 | A fifth cut off, half paused, all killed, a fifth killed | 82; 69 | 0 |
+| `light_faults` | 2, 3 | 16, and 8 light members | An empty disk, all killed, half paused, a node and a light member suspended, 43 lost light states | 10; 10 | 0 |
+
+`fault_load` has no light members, so `benchmarks.light_faults` has its own small check, for exact means only. Light members had 330 requests acknowledged.
+Amendments that add or rekey members ran under no load.
+
+### Verdicts
+
+The figures are those of the 1,000 nodes.
+
+| Promise | Verdict | Evidence |
+|---|---|---|
+| 1. Each input is fully counted or excluded, and the result says which | Held | Each of 74 results follows from one whole submission per counted member |
+| 2. Results are within their bounds | Held | 56,092 means and 9,199 prices |
+| 3. One result, which never changes | Held | 72,372 results were equal, and equal again at the end. 61,235 more were read after a restart, and 5,698 certificates verified |
+| 4. An eavesdropper cannot narrow an input | Not shown by a record | `tests/privacy` passes, with its positive controls. Its attacks were written with the product, and this check added none |
+| 5. Delayed or refused, never wrong | Held | No result appeared during the 50:50 partition. Each of 30,382 `delayed` statuses had a reason, and every session ended |
+| The latest acknowledged request holds | Held | All 61,815 inputs, and 132 corrections and withdrawals between a backup and its restore |
+| No period or exact data counts twice | Held | 7,758 repeats were rejected |
+| `closes_at`, cancellations, `grace_seconds`, and a member's view of its exclusion | Held | Every wave has probes for them |
+| After a lost disk, a topic's earlier sessions count toward the exposure budget | **Violated** on one member | Below |
+| Bands come from the topic's newest result | **Violated** in the simulator | Below |
+| After a joint restore, the sessions since the backups are refused, or get an intact node's result | **Violated** in the simulator | [Open](lost-sessions.md#open-a-new-session-before-an-intact-node-returns) |
+
+| Finding | Found by | Fix |
+|---|---|---|
+| A member with an empty disk reported 3 uses of 4. It had yet to fetch a result of the chain before the amendment, and only the session's own chain was searched for such results | The `exposure` check on 1,000 nodes | All chains are searched. A chain whose announcements the member has yet to fetch still adds nothing |
+| A result up to a second before a seal was no history for the next chain's first session. The earlier fix covered only results after the seal | Reading that fix | The next chain's start writes the postponed histories |
+| The checker required an interval for a price that `conflicting_curves` had withheld | The `bound` check on 1,000 nodes | It exempts the table's two reasons, which it verifies separately |
+
+The checker still cannot require an input after a withdrawal that was not acknowledged, even one that answered 409. That left out about 300 inputs of this run.
+
+### Fuzzing
+
+The fuzzer generated 101 types, but reached none of the following. It was not run during an amendment either.
+
+| Not reached | Now |
+|---|---|
+| Frames between light and full members, and the segments of their tunnels | `LightFuzzer` |
+| The 4 frames of the roster exchange | `RosterFuzzer`, which also mutates every frame during a seal |
+| 7 requests between nodes, and 9 queries of light members | `tests/node/test_fuzzed_requests.py`, on node processes |
+
+`benchmarks.fuzz_frames` made 144 runs from seed 991000, with 658,338 frames. The two new fuzzers made 40 more each from seed 990000. None failed.
+A test requires every frame class to be among the generated types. Replies to those requests and queries, and the requests of invited members, are not fuzzed.
+
+### Second readings
+
+| Subject | Verdict |
+|---|---|
+| Loss confirmations | Sound for the sessions that the backups know. A cheater signs although it has a result, so the limit now says "no honest node". A signature has no nonce, but replaying one needs a session that was lost and then finished |
+| The listeners of a joint restore | They commit with the disk check. They miss a session that the forked chain admits again, which is the open fault above |
+| The fixes of the speed, recovery and profit reviews | Read, without a finding. The quota of decompressed bytes charges a relayed frame's authenticated source, so no cheater can have a relay paused |
+| `tests/limits` | Twelve of 14 show inherent limits. Two are choices: a weighted price opens whether the largest carrier is distant, and a clone votes twice because a witness's record does not name the vote. Both are stated |
+
+### Tests of the replaced engine
+
+The test names of 17 deleted files were compared with today's, and the doubtful ones were read. Most have an equivalent, or test a mechanism that is gone. Four had none, and pass as ports:
+
+- Two holders lose their disks at each step from the close to the result.
+- A member's first 4 issuers stop during its entry, or all 8 before it.
+- The states on the links follow the Laplacian step.
+- A ciphertext is bound to its sender, its recipient and their direction.
