@@ -56,7 +56,7 @@ class RecordList(msgspec.Struct, frozen=True, array_like=True):
         return self.full + self.light
 
 
-class Proposal(msgspec.Struct, frozen=True, array_like=True, dict=True):
+class Proposal(msgspec.Struct, frozen=True, array_like=True, dict=True, eq=False):
     alliance: str
     base_version: int
     proposer: str
@@ -73,6 +73,15 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True, dict=True):
     settings: tuple[tuple[str, bool | int | float | tuple[str, ...]], ...] = ()
     renews_board: bool = False
     signature: bytes = b""
+
+    def __eq__(self, other: object) -> bool:
+        """Proposals are cache keys. Settings of 1, 1.0 and True are equal, but give different IDs."""
+        if not isinstance(other, Proposal):
+            return NotImplemented
+        return (self.proposal_id, self.signature) == (other.proposal_id, other.signature)
+
+    def __hash__(self) -> int:
+        return hash(self.proposal_id)
 
     @cached_property
     def proposal_id(self) -> bytes:

@@ -74,6 +74,19 @@ def test_seal_needs_a_valid_amendment_and_must_reserve_the_announced_sessions(st
     assert rules.derive_value(0, agenda, amendment) is None
 
 
+def test_voter_with_a_cached_amendment_rejects_a_copy_whose_setting_has_another_type(stop_chains):
+    """3 == 3.0, but the copy has another ID. A restarted node could not load the decision that names it."""
+    network = Network()
+    stop_chains()
+    rules, (amendment, roster_id) = get_rules(network), create_amendment(network, policy=NEW_POLICY)
+    agenda = build_agenda(next_roster_id=roster_id)
+    assert rules.derive_value(0, agenda, amendment) is not None
+    settings = tuple((name, float(value)) for name, value in amendment.proposal.settings)
+    forged_amendment = replace(amendment, proposal=replace(amendment.proposal, settings=settings))
+    with pytest.raises(ProtocolViolationError, match="no quorum"):
+        rules.derive_value(0, agenda, forged_amendment)
+
+
 def test_sealed_chain_takes_no_new_session_no_amendment_and_no_unfounded_item(stop_chains):
     network = Network()
     session_id = bytes.fromhex(network.announce_session("1"))
