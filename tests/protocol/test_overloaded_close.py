@@ -1,5 +1,6 @@
 """While most members have a backlog of requests, a close waits for it. A single member's delays nothing."""
 
+from peermean.protocol.chain.admission import OpenSessions
 from peermean.protocol.chain.inputs import BACKLOG_SECONDS
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
 from peermean.protocol.entry.frames import Certify, MaskRequest
@@ -76,3 +77,17 @@ def test_backlogs_of_a_few_members_delay_no_close():
     assert not any(call.has_ended for call in calls)
     assert counted == EVERYONE
     assert seconds < 1.5
+
+
+def test_requests_to_a_session_beyond_its_organizers_capacity_delay_no_close(monkeypatch):
+    simulation = Simulation(MEMBER_COUNT, seed=1, organizer_count=2)
+    session = FreightSession(simulation)
+    monkeypatch.setattr(OpenSessions, "has_capacity", lambda _, record: record.organizer != 1)
+    unadmitted = FreightSession(simulation, 1, submitters=(), organizer=1)
+    simulation.run_for(2)
+    calls = [submit_input(unadmitted, member) for member in EVERYONE]
+    simulation.run_for(BACKLOG_SECONDS + 0.5)
+    counted, seconds = measure_close(session)
+    assert seconds < 1.5
+    assert counted == EVERYONE
+    assert not any(call.has_ended for call in calls)

@@ -115,9 +115,15 @@ class InputRequests(Component):
 
     @property
     def has_backlog(self) -> bool:
-        """Whether a manual request to any session has been waiting for over `BACKLOG_SECONDS`."""
+        """Whether a manual request to any admitted session has been waiting for over `BACKLOG_SECONDS`.
+
+        An organizer can keep its own session from being admitted, which must not delay the others' closes.
+        """
         limit_seconds = self._host.get_monotonic_seconds() - BACKLOG_SECONDS
-        return any(call.requested_at_seconds < limit_seconds for call in self._calls.values())
+        return any(
+            call.requested_at_seconds < limit_seconds and self._find_session(session_id) is not None
+            for session_id, call in self._calls.items()
+        )
 
     def start(self) -> None:
         """A manual call ends with its process. Nobody repeats an automatic one, so that starts again."""
