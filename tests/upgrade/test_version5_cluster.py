@@ -73,6 +73,8 @@ def test_restart_counts_the_stored_shares_and_keeps_every_result(release, sessio
 
 
 def test_light_members_standing_rules_and_tokens_continue(release, sessions, cluster):
+    export_file = Path(cluster.nodes[STANDING_MEMBER].config_file).with_name("loads.csv")
+    export_file.unlink()  # Otherwise the node may read it again before the next export.
     clients, session = restart_cluster(cluster), sessions["open"]
     with Client.from_config(release / "cluster/light/light-0000/peermean.toml") as light_client:
         paths = list(release.glob("exports/*.light-report"))
@@ -88,8 +90,7 @@ def test_light_members_standing_rules_and_tokens_continue(release, sessions, clu
                 wait_until(partial(client.submit_file, repeat_id, b"lane,cost\nCHI-ATL,1234"))
         light_client.submit_file(session["id"], b"lane,cost\nCHI-ATL,3000")
 
-    # This export lacks the stored load of December 1. The file has moved, so the two are not combined.
-    export_file = Path(cluster.nodes[STANDING_MEMBER].config_file).with_name("loads.csv")
+    # Only the store knows the load of December 1. The rule's path has changed, so it is not combined.
     export_file.write_text("lane,cost,shipped\nCHI-ATL,1600,2026-12-10\nCHI-ATL,2400,2026-12-20\n")
     os.utime(export_file, (time.time() - 10,) * 2)
     wait_until(lambda: has_warning(clients[STANDING_MEMBER], "without the first rows of an earlier one"))
