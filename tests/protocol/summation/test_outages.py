@@ -1,5 +1,8 @@
 """Crashes, pauses, lost frames, late manifests and late repairs cost only time."""
 
+from functools import partial
+from itertools import product
+
 import pytest
 
 from peermean.protocol.summation.frames import TOTALS_KEY, Kind, SummationPayloads, SummationUpdate
@@ -222,3 +225,16 @@ def test_group_that_replies_again_is_not_replaced_after_the_next_one_fails():
         simulation.run_for(2)
         simulation.heal()
     assert engine.counters["summation_failed_groups"] == 1
+
+
+def test_group_that_lacks_one_digest_gets_no_upload_allowance_on_fast_links():
+    network = SummationNetwork(200, session_count=4, lane_count=20_000)
+    simulation, group = network.simulation, network.assignment.shards[1].groups[0]
+    network.install_cheaters(dict.fromkeys(group[:2], cheaters.SilentReplica))
+    simulation.pause(group[2])
+    network.start_members(has_shares=False)
+    simulation.run_for(3)
+    for member, session_id in product(range(200), network.session_ids):
+        network.run_on_member(member, partial(network.complete_repair, session_id))
+    (summation, *_) = network.get_engine(group[3]).summation._summations.values()
+    network.check_totals(timeout_seconds=summation.context.timer.upload_seconds)

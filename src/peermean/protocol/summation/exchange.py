@@ -45,9 +45,9 @@ UPLOAD_VECTOR_COUNT = 8
 ALLOWANCE_SHARE = 0.5
 UPLOAD_GROWTH_FACTOR = 8
 """A later step's upload may take this many times as long as the longest so far."""
-POLL_TIMEOUT_FACTOR = 2
 POLL_INTERVAL_SHARE = 0.25
-"""An awaited peer is polled after that many reply timeouts of silence, or this share of the elapsed time."""
+LARGE_BATCH_POLL_FACTOR = 2
+"""Its members are busy, so an awaited peer is polled only after this many reply timeouts of silence."""
 MEDIAN_DELAY_FACTOR = 3
 """A reply is late after this many times the median peer's delay, but at most `STALL_ROUND_TRIPS`."""
 
@@ -219,7 +219,7 @@ class Exchange:
     def poll_awaited_peers(self, peers: Iterable[int], timer: BatchTimer) -> None:
         """Ask each of the awaited `peers` for a reply if it has been silent for a while."""
         interval_seconds = max(
-            POLL_TIMEOUT_FACTOR * timer.reply_timeout_seconds,
+            (LARGE_BATCH_POLL_FACTOR if timer.is_large else 1) * timer.reply_timeout_seconds,
             min(POLL_INTERVAL_SHARE * timer.get_elapsed_seconds(), PROBE_INTERVAL_SECONDS),
         )
         if timer.get_elapsed_seconds() >= timer.hedge_seconds:
@@ -236,13 +236,15 @@ class Exchange:
         """Judge each peer once per round. All receivers of the batch share the verdicts."""
         self._update_reply_timeout(timer)
         now_seconds, allowance_seconds = self.services.clock.get_seconds(), timer.get_allowance_seconds()
+        start_deadline_seconds = timer.started_at_seconds + timer.hedge_seconds
         late_peers = set()
         for peer, record in self.peers.items():
             timeout_seconds = timer.reply_timeout_seconds
             if self.has_responded(peer, timer):
                 timeout_seconds += allowance_seconds
-            elif record.awaited_since_seconds >= timer.started_at_seconds:
-                timeout_seconds += timer.hedge_seconds  # Its reply follows its own copy of the manifest.
+            elif timer.is_large and record.awaited_since_seconds >= timer.started_at_seconds:
+                # Its reply waits until it has started the sessions too, which may take it a hedge.
+                timeout_seconds += max(start_deadline_seconds - record.awaited_since_seconds, 0)
             if not record.is_silent and now_seconds - record.awaited_since_seconds > timeout_seconds:
                 record.is_silent = True
                 self.verdict_revision += 1

@@ -8,6 +8,7 @@ A group has failed if 6 equal copies cannot arrive, or if a hedge has passed sin
 It counts again once its silent members reply, so that a series of slow groups does not exhaust the filter.
 """
 
+import math
 from collections.abc import Callable
 from itertools import islice
 
@@ -18,9 +19,10 @@ from peermean.membership.shards import Group
 from peermean.protocol.summation.frames import Key, Payload
 from peermean.protocol.summation.receiver import Receiver, SessionContext
 
-POLLED_GROUP_COUNT = 3
 SPREAD_FACTOR = 2
 """A source whose digest is this many spreads behind the quorum's is late, however slow the uplinks are."""
+LAST_DIGEST_SPREAD_FACTOR = 3
+"""Likewise for the digest that a quorum lacks. It is larger, because a failed group costs more."""
 
 
 class NeighborFilter(Receiver):
@@ -50,7 +52,7 @@ class NeighborFilter(Receiver):
         self._digests: dict[int, bytes] = {}
         self._accepted_digest: bytes | None = None
         self._first_digest_at_seconds = self._spread_seconds = 0.0
-        """The spread lasts from the first digest to the accepted one."""
+        """The spread lasts from the first digest to the latest one, and ends with the accepted one."""
         self._payload_sources: dict[int, float] = {}
         """The peers that were asked for the payload, with the start of each one's hedge."""
         self._canceled_sources: set[int] = set()
@@ -62,14 +64,16 @@ class NeighborFilter(Receiver):
         if peer not in self._subscriptions or peer in self._digests:
             return
         self._digests[peer] = digest
-        if len(self._digests) == 1:
-            self._first_digest_at_seconds = self._timer.clock.get_seconds()
         if not self._subscriptions[peer]:
             del self._subscriptions[peer]
-        if self._accepted_digest is None and self._has_quorum(peer, digest):
+        if self._accepted_digest is not None:
+            return
+        now_seconds = self._timer.clock.get_seconds()
+        if len(self._digests) == 1:
+            self._first_digest_at_seconds = now_seconds
+        self._spread_seconds = now_seconds - self._first_digest_at_seconds
+        if self._has_quorum(peer, digest):
             self._accepted_digest = digest
-            now_seconds = self._timer.clock.get_seconds()
-            self._spread_seconds = now_seconds - self._first_digest_at_seconds
             self._payload_sources = dict.fromkeys(self._payload_sources, now_seconds)
             self._deliver_value()
 
@@ -99,16 +103,16 @@ class NeighborFilter(Receiver):
             if index == self._failed_group_count:
                 self._failed_group_count += 1
                 self._services.counters["summation_failed_groups"] += 1
-                self._poll_next_groups()
+                self._poll_remaining_groups()
         self._report_exhaustion()
 
     def subscribe_to_all(self) -> None:
         for group in self._groups:
             self._subscribe_to_group(group)
 
-    def _poll_next_groups(self) -> None:
-        """Find their absent members in one timeout, instead of one timeout per group."""
-        for group in self._groups[self._failed_group_count :][:POLLED_GROUP_COUNT]:
+    def _poll_remaining_groups(self) -> None:
+        """Find all absent members in one timeout, instead of one timeout per group."""
+        for group in self._groups[self._failed_group_count :]:
             if self._services.own_index in group:
                 return
             self._exchange.poll_peers(group, self._timer.reply_timeout_seconds)
@@ -139,7 +143,10 @@ class NeighborFilter(Receiver):
         if len(digests) <= FAULT_BOUND:
             return False
         answered_at_seconds = self._answer_times.setdefault(group, self._timer.clock.get_seconds())
-        if not self._timer.has_hedge_expired(answered_at_seconds):
+        max_allowance_seconds = math.inf
+        if len(digests) >= GROUP_THRESHOLD - 1:  # Enough to show how slow the group's members are.
+            max_allowance_seconds = LAST_DIGEST_SPREAD_FACTOR * self._spread_seconds
+        if not self._timer.has_hedge_expired(answered_at_seconds, max_allowance_seconds):
             return False
         for peer in awaited_peers:
             self._exchange.record_overdue_peer(peer)
