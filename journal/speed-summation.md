@@ -46,7 +46,7 @@ With the whole engine, the 21 price sessions of 9 members take 7.5 s from their 
 ## Absent replicas
 
 With 5% paused and 2% cheating, a group lacks 6 good members with probability 1.5%, so half of all bursts have such a group. Its timeout began at the manifest, and load stretched it to 3 times the median delay.
-A member now polls its standing sources at the freeze. A timeout marks a peer until its next frame.
+A member now polls its standing sources before the manifest. A timeout marks a peer until its next frame.
 
 | Case | Before | After |
 |---|---|---|
@@ -94,6 +94,44 @@ A group now takes at least 4 sessions. The 640 nodes have not run that. In the s
 | 40 sessions; a quarter pause after 10 ms: p99, maximum | 1.6 s, 2.2 s | 1.9 s, 1.9 s |
 
 *Wrong guess:* fewer acknowledgements would save frames. They had travelled with the peers' own subscriptions, so the count did not change.
+
+## Slow machines
+
+On 1,000 nodes the median member had its totals 0.6 to 0.9 s after the manifest, with the processors 70 to 90% busy. A frame costs far more than its contents, and a third of a member's frames were only requests and acknowledgements.
+
+The figures come from a one-off variant of the benchmark with fixed costs: 110 µs per frame at either end, and a cost per digest, decoding and stage. It has 640 members at 4 per core, 40 sessions, 5% paused, 1% cheaters, and a fifth of the machines at half speed. Manifests arrive over 0.4 s.
+Times are seconds until a quorum has all totals, for three seeds. **They vary by 0.2 s between similar variants, and no real cluster has compared the versions.**
+
+| Change, cumulative | Time | CPU per member, ms | With a quarter paused 0.1 s after the manifest |
+|---|---|---|---|
+| None | 1.58, 1.94, 1.71 | 264, 323, 281 | 2.29, 4.20, 2.37 |
+| Subscriptions travel with the share digests. Crossing requests answer each other, and an early subscription is answered after the manifest. Two seeds | 1.33, **2.06** | 248, 326 | 2.47, **5.52** |
+| Half as many polls. Two seeds | 1.28, 1.99 | 240, 312 | 2.51 for the first |
+| A failed group counts again once it replies, and a failure polls only 3 further groups. Two seeds | 1.26, 1.92 | 238, 297 | 2.29, 4.10 |
+| A peer gets one hedge to start the sessions, and the allowance below | 1.25, 1.92, 1.27 | 237, 294, 245 | 2.13, 4.30, 2.27 |
+
+The first change alone took a member without faults from 286 to 225 frames, and from 0.88 to 0.81 s. With slow machines it added false failures, since short reply times no longer stretched the timeout.
+Without processor time, an absent quarter now costs 0.53 s instead of 0.31, because a failure polls fewer groups. A lone session whose quarter pauses has a p99 of 0.5 to 1.4 s over five seeds, and had 0.5 to 0.9.
+
+**A group with 2 absent members and a withholding cheater** failed only after an upload allowance of half the elapsed time. Once 5 digests have arrived, three times their spread now bounds it.
+Without slow machines that takes such a burst from 1.48 to 1.03 s, and its p99 from 2.17 to 1.33. In the lane-mask shard it stays at 1.2 s.
+
+| Tried and rejected | Result |
+|---|---|
+| The next group also computes whenever a group has no spare member | 0 to 0.2 s slower in all six runs |
+| Ask a second source at once if the first is not among the 6 digests | 1.35 s instead of 1.33, with eight times the hedges |
+| 12 spare shares instead of 4 | 1.28 s instead of 1.33, for a third more share uploads |
+| 20 sessions per group instead of 5 | 1.15 s instead of 1.33, but four times the uploads of a replica |
+| Reply timeouts of 5 round trips | A quarter of the false failures, and no earlier totals: 1.39 and 1.82 s instead of 1.33 and 2.06 |
+| Start a group's hedge at its digest instead of the next round | 0.1 s faster in the withholding case, but withheld payloads then failed groups |
+
+*Wrong guess:* each burst of a series is slower because state accumulates. Seven bursts on 24 nodes kept their memory, and a further series on 1,000 nodes had no trend.
+One lookup did grow: once an archive existed, each status change searched it for a fetched result, which took 14 ms per node and burst.
+
+### Work after the result
+
+On 1,000 nodes, deletions began 0.3 s after a node's result, histories after 1 s, and collections and archiving at any time. Together they take 0.6 s per node, twice the close itself, on cores that unfinished nodes share.
+A slow member also found its sources' totals deleted. All four now wait 1.5 s. The gain is not measured.
 
 ## The whole engine at 20 Mbit/s
 

@@ -24,10 +24,11 @@ The masks of the counts open during hops 1 to 3. Each further stage of an exact 
 
 - **One group per shard and session decodes.** Each group takes at least 4 sessions of a slot, so a small slot needs few frames, and a burst uses all 64 uplinks. All members must give a session the same group, or two groups could wait for each other.
 - **Receivers subscribe at the manifest.** That costs no hop, because the value does not exist yet. The same mechanism serves late and restarted members, so nothing is stored. Only hop 1 is pushed.
-- **Members poll their sources at the freeze.** By the manifest, the links are open and the absent members are known.
+- **Members poll their sources before the manifest.** By then, the links are open and the absent members are known.
 - **A replica takes 20 shares whole, or 17 unpacked ones, and 4 spare ones.** The digests of the others confirm the polynomial; see [the opening's speed](speed-summation.md#digests-in-place-of-shares).
 - **No timer runs against a group that replies and has no value.** Otherwise a session that awaits a repair would turn every member into a replica. A hedge starts once 3 of the group have answered.
 - **A peer must be much slower than most to have failed.** Fixed timeouts [collapsed under load](speed-sharded.md).
+- **Any frame is an acknowledgement,** so [most requests need no reply of their own](speed-summation.md#slow-machines).
 - **A subscription makes nobody a replica.** Its receiver asks the earlier groups itself. So a cheater cannot cause the 80 V.
 - **Redundancy depends on V.** Up to 32 KB, a member asks two sources for each payload, and all holders for whole shares. Above, it asks one source, and more after a failure.
 - **A member without shares uses one group for all sessions.** That costs hop 7, but needs 8 links instead of 64.
@@ -38,14 +39,14 @@ The masks of the counts open during hops 1 to 3. Each further stage of an exact 
 
 | Case | One session: ms | Busiest member: KB sent | 40 sessions: ms | Busiest member: KB sent |
 |---|---|---|---|---|
-| No faults | 28 | 662 | 33 | 3,076 |
+| No faults | 28 | 661 | 33 | 3,075 |
 | 80 ms round trips | 381 | 662 | 441 | 3,076 |
-| 20 Mbit/s uplinks | 379 | 662 | 2,015 | 3,676 |
+| 20 Mbit/s uplinks | 379 | 662 | 2,087 | 3,736 |
 | 5% absent since the freeze | 30 | 660 | 35 | 4,412 |
-| A quarter absent since the freeze | 225 | 1,032 | 307 | 15,608 |
-| A quarter pause after 10 ms | 828 | 735 | 1,926 | 8,544 |
+| A quarter absent since the freeze | 326 | 1,031 | 527 | 15,546 |
+| A quarter pause after 10 ms | 1,407 | 774 | 1,507 | 15,693 |
 
-Without faults, the mean member sends 45 KB in 123 frames for one session, and 841 KB in 282 frames for 40. About 90 of those frames are the polls at the freeze.
+Without faults, the mean member sends 45 KB in 81 frames for one session, and 841 KB in 221 frames for 40. About half of the 81 are the polls before the manifest.
 [Later changes](speed-summation.md) have their own entry. These were the first:
 
 | Change | Case | Before | After |

@@ -43,7 +43,7 @@ MAX_STAGE_LEAD = 8
 SHARE_PRIORITY = FLUSH_PRIORITY - 1
 """A holder's digests and its subscriptions go to the same peers, and so share their frames."""
 POLL_PRIORITY = 2**62
-"""After the reports of the freeze."""
+"""After the work on the manifest."""
 MIN_SESSIONS_PER_GROUP = 4
 """The sessions of one group share their frames, but also its members' uplinks."""
 INDEXES_PER_UPLOAD = 4
@@ -103,7 +103,7 @@ class SummationComponent(Component):
                 self._get_source_positions(session)  # It needs them for every session of a manifest.
 
     def poll_sources(self) -> None:
-        """Call it at a freeze. By the manifest, the links are open and the absent sources are known."""
+        """Call it before a manifest. By then, the links are open and the absent sources are known."""
         if not self._is_poll_queued:
             self._is_poll_queued = True
             self.services.job_queue.add_job(POLL_PRIORITY, self._poll_standing_peers)

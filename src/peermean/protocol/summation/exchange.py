@@ -1,7 +1,7 @@
 """One member's traffic for all sessions: shared frames, and which peers are not worth waiting for.
 
 A value can be late for a good reason, such as a repair, so no timer runs against a peer that replies.
-A member polls its sources at the freeze, so it knows the absent ones when the manifest arrives. It polls an
+A member polls its sources before the manifest, so it knows the absent ones when that arrives. It polls an
 awaited source again after a silence, which finds later failures while the value is still being computed.
 
 A false failure makes further members decode, so under overload it would cause more of them. Frames therefore

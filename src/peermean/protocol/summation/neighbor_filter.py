@@ -19,6 +19,8 @@ from peermean.membership.shards import Group
 from peermean.protocol.summation.frames import Key, Payload
 from peermean.protocol.summation.receiver import Receiver, SessionContext
 
+LARGE_BATCH_POLLED_GROUP_COUNT = 3
+"""After a failure. Its members are busy, so more polls would delay the values."""
 SPREAD_FACTOR = 2
 """A source whose digest is this many spreads behind the quorum's is late, however slow the uplinks are."""
 LAST_DIGEST_SPREAD_FACTOR = 3
@@ -112,7 +114,8 @@ class NeighborFilter(Receiver):
 
     def _poll_remaining_groups(self) -> None:
         """Find all absent members in one timeout, instead of one timeout per group."""
-        for group in self._groups[self._failed_group_count :]:
+        group_count = LARGE_BATCH_POLLED_GROUP_COUNT if self._timer.is_large else None
+        for group in self._groups[self._failed_group_count :][:group_count]:
             if self._services.own_index in group:
                 return
             self._exchange.poll_peers(group, self._timer.reply_timeout_seconds)
