@@ -97,7 +97,7 @@ A group now takes at least 4 sessions. The 640 nodes have not run that. In the s
 
 ## Slow machines
 
-On 1,000 nodes the median member had its totals 0.6 to 0.9 s after the manifest, with the processors 70 to 90% busy. A frame costs far more than its contents, and a third of a member's frames were only requests and acknowledgements.
+On 1,000 nodes the median member had its totals 0.6 to 0.9 s after the manifest, with the processors 70 to 90% busy. A frame costs far more than its contents, and two fifths of a member's frames were only requests and acknowledgements.
 
 The figures come from a one-off variant of the benchmark with fixed costs: 110 µs per frame at either end, and a cost per digest, decoding and stage. It has 640 members at 4 per core, 40 sessions, 5% paused, 1% cheaters, and a fifth of the machines at half speed. Manifests arrive over 0.4 s.
 Times are seconds until a quorum has all totals, for three seeds. **They vary by 0.2 s between similar variants, and no real cluster has compared the versions.**
@@ -125,7 +125,7 @@ Without slow machines that takes such a burst from 1.48 to 1.03 s, and its p99 f
 | Reply timeouts of 5 round trips | A quarter of the false failures, and no earlier totals: 1.39 and 1.82 s instead of 1.33 and 2.06 |
 | Start a group's hedge at its digest instead of the next round | 0.1 s faster in the withholding case, but withheld payloads then failed groups |
 
-*Wrong guess:* each burst of a series is slower because state accumulates. Seven bursts on 24 nodes kept their memory, and a further series on 1,000 nodes had no trend.
+*Wrong guess:* each burst of a series is slower because state accumulates. On 24 nodes the second to seventh burst peaked at 159 to 168 MB, and a further series on 1,000 nodes had no trend.
 One lookup did grow: once an archive existed, each status change searched it for a fetched result, which took 14 ms per node and burst.
 
 ### Work after the result
