@@ -69,7 +69,7 @@ The read finds every acknowledged request. It can miss an unacknowledged entry o
 On 100 node processes, each of 8 sessions cost nearly as much as a lone one. The benchmark kept only 2 requests in flight per node, and each now lasts until its acknowledgement.
 With all in flight, the first still went alone, and the others followed in small groups. Lane masks did the same for admissions.
 
-A call that overlaps a recent one of another session now starts a *burst*, as does a standing submission. Dealing waits until no call has arrived for a round trip, at most 2 s. An attempt that still awaits its mask joins the burst.
+A call that overlaps a recent one of another session now starts a *burst*, as does a standing submission. Dealing waits until no call has arrived for a round trip, at most 2 s, and [less in a steady stream](speed-overload.md#the-rush). An attempt that still awaits its mask joins the burst.
 Admissions within 4 round trips of each other are held likewise. A client that awaits each answer before its next request gets one entry per session, and no delay.
 
 `python -m benchmarks.burst --nodes 20 --runs 8,40 --cheater-share 0 --paused-share 0`, one run per row on 4 shared cores. The figures are per node and session, and include the close.

@@ -98,8 +98,42 @@ Computed for all members together, from this host's primitives.
 
 So this protocol needs 190 to 240 ms before any Python, announcement or close, and **cannot meet the goal of 190 ms.** The handler's remaining 0.7 ms are flat: no step of twelve exceeds 0.11 ms.
 
+## The profile of 1,000 nodes
+
+Milliseconds per node before the close, from 58 sampled nodes. Those machines check a signature in about 160 us, twice as long as the host above.
+
+| Work that is in kernels, libraries or system calls | One session | 40 sessions |
+|---|---|---|
+| Signatures and key exchanges | 138 | 157 |
+| The holders' share checks | 85 | 320 |
+| Dealing, proofs and their checks | 55 | 398 |
+| Encryption and TLS | 91 | 298 |
+| The store's writer | 120 | 307 |
+| **Sum** | **about 490** | **about 1,480, or 37 each** |
+| Measured, with the profiler | 1,187 | 4,363, or 109 each |
+
+The rows include their Python wrappers, so they overstate the roofline somewhat. With 18 ms after the close, the goal of 60 ms for each of 40 leaves 5 ms for all other Python, of which the request alone takes 9.
+The rest is flat. The largest items are the request (8%), the indexes and running sums of a stored share (3%), the circuits of distinct batches (2%) and the checks of an announcement (2%).
+Lane names in ASCII now skip a regular expression, which was a quarter of the last. Handshakes are under 1%.
+
+**The goal of 1.1 MB for one session is below this design's floor.** An entry has 1.06 MB, and with the rush's corrections a member makes 1.2 to 1.3. Of the measured 2.3 MB, about 0.4 are offsets for holders whose receipts were only late (computed).
+Dealers also asked those holders about lost frames after each timeout, which was most of 101 `KeyOffer` frames per node. They now stop once the verifiers are asked.
+
+### After the close
+
+| ms per node from the close to the totals | Four bursts | One session | Spread closes | A quarter stops |
+|---|---|---|---|---|
+| All work | 289 to 387 | 96 | 2,365 | 919 |
+| Entries and repairs | 23 to 51 | 5 | 226 | 72 |
+| Of those: dealing an input | 0 to 8 | 0 | 5 | 6 |
+| Comparing inventories | 1 to 3 | 0 | 6 | 15 |
+
+An owner now deals nothing for a session that it has frozen, and nobody compares a frozen session. Neither has run on many machines.
+The remainder is mostly shares and offsets that a late holder stores or fetches. They stay, since its share of the sum is needed if others stop.
+
 ## Not built
 
+- A longer wait for late receipts under load would save most of those offsets. The issuer's timeout must then grow too, and only a run on many machines can tune both.
 - Only one shard needs a true lane mask. The others could have packed masks that cancel against it, which would cut the lane masks from 558 to 303 MB with 6 shards (computed).
 - A holder needs the binding fingerprints only in combination. Sending them per session to the verifiers alone would save a fifth of a batch's bytes, and needs a new soundness argument.
 - A longer interval between a holder's witness records would save most of their frames, but lengthens the time in which a rollback goes undetected.
