@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import pytest
 
+from peermean.node.node import MAINTENANCE_INTERVAL_SECONDS
 from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
 from tests.node.test_consent import has_warning
 from tests.node.test_standing_submissions import announce_session
@@ -154,6 +155,20 @@ def test_month_of_load_exports_gives_the_true_averages(cluster, clients):
     for lane in result.lanes:
         values = [costs[lane.lane] for costs in expected.values() if lane.lane in costs]
         assert (lane.count, lane.mean) == (len(values), pytest.approx(statistics.mean(values), abs=0.006))
+
+
+def test_combined_exports_have_one_warning(cluster, clients):
+    """Member 9 has no file in the other tests."""
+    client, file = clients[9], get_file(cluster, 9, "loads")
+    session_id = announce_session(clients, "loads", "2026-10", "A", mode="exact")
+    for rows, cost in (("1,2026-10-01,A,1400\n", 1400), ("2,2026-10-10,A,1600\n", 1500)):
+        file.write_text(f"load,shipped,lane,cost\n{rows}")
+        wait_for_costs(client, session_id, {"A": cost})
+    client.wait_for_input(session_id, TIMEOUT_SECONDS)
+    time.sleep(2 * MAINTENANCE_INTERVAL_SECONDS)  # The pass after the commit repeats the stored notice.
+    assert sum(session_id in warning for warning in client.get_node().warnings) == 1
+    clients[0].cancel_session(session_id)
+    file.unlink()
 
 
 def format_charges(loads):

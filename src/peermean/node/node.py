@@ -175,7 +175,9 @@ class Node:
         ]
         errors = [self._archiver.error, *(webhook.error for webhook in self.webhooks)]
         errors += [self.clock.describe_wrong_clock(), *self.passes.errors.values()]
-        failures = [render_message(text, shows_own_costs) for text in self._automation.errors.values()]
+        # A standing input's stored notice can equal the error of its latest pass.
+        messages = (render_message(text, shows_own_costs) for text in self._automation.errors.values())
+        failures = list(dict.fromkeys(messages))
         failures += filter(None, errors)
         state_loss = self.sessions.describe_state_loss(
             item.topic for item in self.config.standing_submissions
