@@ -122,7 +122,7 @@ Only the coordinator's 8 neighbors need the certificates, to time it.
 | A longer timeout | It slows the replacement of a silent coordinator, and a slower cluster floods again |
 | Members with the proposal do not forward | Under load the flood precedes the proposal. A cheater can still start one |
 | Deliver to the neighbors at once | They and the coordinator would each accept 24 links just when they spread the proposal (computed) |
-| **After the timeout, a shard's first 4 proposers deliver to the neighbors, and its other holders to those 4** | Chosen. A false timeout costs under 2 frames per member (computed), and a frame type is gone |
+| **After the timeout, a shard's first 4 proposers deliver to the neighbors, and its other holders to those 4** | Chosen. A late proposal costs 3.5 frames per member instead of 53 (1,000 simulated), and a frame type is gone |
 
 The fallback is the query to a neighbor, which existed for restarted members. It is slower than the flood: about 5 queries of 3 round trips among 1,000 members (computed).
 It is needed if a shard's first 4 proposers are all absent, if a stopped coordinator has fewer than 3 live honest neighbors, or if an earlier chain must defer a session.
@@ -149,19 +149,30 @@ On distant members a slot mostly waits for the network, so one more batch may ov
 *Wrong guess:* the flood was taken for the main cause. Without it the members were still saturated.
 The last row shows how little slack there is: the slow machines are about 95% busy. A machine that is slower still falls behind until the series ends.
 
+On 24 node processes with 200 lanes and 6 cores of a busy host, both versions at the same time, the p99 fell from 5.0 and 5.7 s to 1.9 and 2.6 s. A burst took 3.0 and 3.3 s there.
+On 3 cores, far beyond the capacity, it was 13.9 and 11.8 s before, and **9.8 and 23.5 s** after. Other jobs shared those cores unevenly: the series' first, lone close took twice as long in the last run. Relative to that close, pacing gained nothing there.
+
 ## Stopped members
 
-A simulated quarter of 1,000 members stops between the snapshots and the result. Three waits were for a timeout, although the peer was known to be absent or late:
+A simulated quarter of 1,000 members stops between the snapshots and the result. These waits were needless:
 
 | Wait | Change | Saves |
 |---|---|---|
 | A group needs 6 of 8 signers, so with 30% absent both first groups fail in one offer of five | The proposer probes the signers that it awaits | 0.4 s of a burst |
 | Both collectors of the result are absent in 9% of the slots | Three collectors | 0.8 s in 6% of the slots (computed) |
 | A backup that has certified the prepare votes waited again for the leader's commit certificate | It certifies at once | 1 round trip |
+| The neighbors skipped a coordinator that was silent for 2 round trips after its proposal, while its backup was about to certify. A slow coordinator that was only busy with the votes was skipped too | It gets 4 more after each step | 0.2 to 0.4 s and a third of the CPU time, in 3 of 6 cases, and nothing in 2. In one, the skips had found a faster coordinator: 0.17 s lost. If the backup stops too, it costs 0.4 s |
+| A refusal's relayed votes overtook the collector's decision, and were dropped | They queue behind it | 0.8 s in 1 of 5 cases (the fix was not simulated again) |
+
+## The summation's polls
+
+A holder polls about 130 sources before the manifest. At the freeze that competed with the other closes and the reports, so it now happens at the first certificate, while the coordinator builds its proposal.
+With 1,000 simulated members and 105 us per frame, the manifest came 0.08 s earlier for one session and 0.05 s for ten. With a slow coordinator it came 0.01 and 0.06 s later.
 
 ## What remains
 
 - The closes of a burst take 0.25 to 0.35 s to reach all holders, against 0.05 s for one. They are 40 HTTP requests, and each costs every member a signature check, a write and a log line.
+- The strategy `slow` still adds about 1 s: it delays its proposal for 5 round trips, and forces a second slot. Its neighbors could skip a proposal that omits complete sessions, for about 0.4 s (computed). That was not built.
 - If both first proposers of a shard answer probes but withhold their offers, a burst waits 6 round trips. Two silent ones are replaced sooner.
 - 20 invalid votes cost a collector about 130 pairings (computed), once per slot.
 - A coordinator that stalls an admission still costs 24 round trips.

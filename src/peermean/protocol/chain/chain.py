@@ -428,7 +428,7 @@ class Chain:
         self.pool.add_certificate(certificate)
 
     def _handle_certificate(self, certificate: SnapshotCertificate) -> None:
-        self.pipeline.snapshots.handle_certificate(certificate)
+        self.pipeline.handle_certificate(certificate)
         self.queue_update()
         if any(map(self.pool.is_complete, certificate.snapshots)):
             self._services.lineage.update_chains()  # An earlier chain may have to defer a session.

@@ -41,6 +41,10 @@ class Pipeline:
 
     def freeze_sessions(self, session_ids: Sequence[bytes]) -> None:
         self.snapshots.close_sessions(session_ids)
+
+    def handle_certificate(self, certificate: SnapshotCertificate) -> None:
+        """The polls use the idle time before the proposal. At the freeze they would delay the reports."""
+        self.snapshots.handle_certificate(certificate)
         self.summation.poll_sources()
 
     def start_summation(self, slot_number: int, manifests: Sequence[SessionManifest | None]) -> None:
