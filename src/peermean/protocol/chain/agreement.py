@@ -37,7 +37,7 @@ MANIFEST_ROUND_TRIPS = ANSWER_ROUND_TRIPS
 TIMED_VIEW_COUNT = 4
 """`MANIFEST_ROUND_TRIPS` applies in the first views only. Later ones have just the longer view timeout."""
 BURST_HOLD_ROUND_TRIPS = 1.5
-"""A coordinator waits this long for the snapshots of other recent closes, to save them a second slot."""
+"""A coordinator waits this long for the snapshots of recent closes, to save them the wait for a further slot."""
 
 
 class AgendaAgreement(Subject[SlotValue]):
@@ -181,7 +181,7 @@ class AgendaAgreement(Subject[SlotValue]):
     def _is_burst_incomplete(self) -> bool:
         """Return whether the proposal should wait for further snapshots. The first True starts a timer."""
         context, rules = self.context, self.rules
-        if not (rules.pool.expects_certificates() and rules.has_ready_manifest()):
+        if not rules.pool.expects_certificates(rules.has_ready_manifest()):
             return False
         if self._is_holding is None:
             self._is_holding = True

@@ -114,14 +114,17 @@ class CertificatePool(Component):
         """Return the frozen sessions that lack a certificate."""
         return [key for key in self._sessions.list_sessions(SessionStage.FROZEN) if not self.is_complete(key)]
 
-    def expects_certificates(self) -> bool:
+    def expects_certificates(self, has_ready_manifest: bool) -> bool:
         """Return whether a recently frozen session should soon be complete.
 
-        In a series of slots the holders pace their reports, so that needs one shard's certificate.
+        In a series of slots the holders await the result of a ready manifest before their next report. A
+        session then counts only with one shard's certificate.
         """
-        is_series = self.services.clock.count_round_trips() < self._series_end_round_trips
+        is_paced = (
+            has_ready_manifest and self.services.clock.count_round_trips() < self._series_end_round_trips
+        )
         return any(
-            not self._is_overdue(session_id) and (session_id in self._certificates or not is_series)
+            not self._is_overdue(session_id) and (session_id in self._certificates or not is_paced)
             for session_id in self.list_awaited_sessions()
         )
 
