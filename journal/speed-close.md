@@ -85,6 +85,7 @@ Shorter view timeouts would have traded this delay for false view changes. So th
 ## Slots
 
 Two sessions that closed together took two slots, since a holder batches only from 8 sessions on. A coordinator now waits up to 1.5 round trips while another recently frozen session lacks a snapshot. A lone session does not wait.
+An amendment or admission waits likewise. Without that, a close during a queue of amendments took a third slot with 2 of 8 sets of keys, and now with none of 24.
 A holder also batches before its witness round instead of after it, so a burst has one such round.
 
 ## Saturation

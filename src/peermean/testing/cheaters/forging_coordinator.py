@@ -10,11 +10,7 @@ from peermean.protocol.chain.checkpoint import Checkpoint, SequenceRange
 from peermean.protocol.chain.values import SlotValue
 from peermean.protocol.core.participant import Participant
 from peermean.testing.cheaters._engine import BaseCheater
-from peermean.testing.cheaters._leadership import (
-    CheatingAgreement,
-    create_generator,
-    create_slot_class,
-)
+from peermean.testing.cheaters._leadership import CheatingAgreement, create_slot_class
 from peermean.testing.cheaters.false_certificates import clear_inputs
 
 UNKNOWN_ID = bytes(32)
@@ -44,7 +40,9 @@ def list_forgeries(value: SlotValue) -> list[SlotValue]:
 
 class _Agreement(CheatingAgreement):
     def forge_value(self, value: SlotValue) -> SlotValue:
-        return create_generator(self.context).choice(list_forgeries(value))
+        """The slots take turns. A voter cannot refute an unknown ID, so the first slots have none."""
+        forgeries = list_forgeries(value)
+        return forgeries[(self.rules.slot_number + self.consensus.clock.view) % len(forgeries)]
 
 
 class CheatingEngine(BaseCheater):
