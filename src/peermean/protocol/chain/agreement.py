@@ -37,7 +37,7 @@ MANIFEST_ROUND_TRIPS = ANSWER_ROUND_TRIPS
 TIMED_VIEW_COUNT = 4
 """`MANIFEST_ROUND_TRIPS` applies in the first views only. Later ones have just the longer view timeout."""
 BURST_HOLD_ROUND_TRIPS = 1.5
-"""A coordinator waits this long for the snapshots of recent closes, to save them the wait for a further slot."""
+"""A coordinator waits this long for the snapshots of recent closes, so that they need no further slot."""
 
 
 class AgendaAgreement(Subject[SlotValue]):
