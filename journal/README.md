@@ -74,6 +74,7 @@ A superseded entry names its replacement in its first line.
 | [price-review](price-review.md) | A model-made check of the table and its margins on other markets | |
 | [light-threshold](light-threshold.md) | A lane needs enough full members, because a quarter of the light members may collude; how many lanes that withholds | |
 | [linked-costs](linked-costs.md) | Private costs that link a member's lanes take several passes, each an ordinary session | |
+| [price-targets](price-targets.md) | The price targets that were still missed: one liar on split lanes, margins of linked lanes, weighted prices, and lost profit with liars | |
 
 ## Node and interfaces
 
@@ -86,7 +87,7 @@ A superseded entry names its replacement in its first line.
 | [node-runtime](node-runtime.md) | Shares are erased by overwriting their keys | In part |
 | [store-damage](store-damage.md) | The log store keeps two copies of what peers cannot resupply | |
 | [archive](archive.md) | Finished sessions move to two SQLite files, as differences from earlier periods | |
-| [upgrade](upgrade.md) | Old outcome formats get separate verifiers; stored inputs migrate behind a barrier; an interrupted slot is never opened again | |
+| [upgrade](upgrade.md) | Old outcome formats get separate verifiers; stored inputs migrate behind a barrier; an interrupted slot is never opened again; the fixtures of 0.5.0 | |
 | [input-files](input-files.md) | The reader infers only what a file proves | |
 | [file-layouts](file-layouts.md) | Charges, rates, hidden cells and further sheets are read correctly or refused | |
 | [reports](reports.md) | Own costs go into a separate report, never into the result's export | |
@@ -122,9 +123,9 @@ A superseded entry names its replacement in its first line.
 | [speed-many-machines](speed-many-machines.md) | The questions that one machine could not answer, and their runs on many | |
 | [speed-close](speed-close.md) | From the close to the manifest: certificates to the coordinator, a backup collector, and timeouts under saturation | |
 | [speed-summation](speed-summation.md) | Digests in place of most shares, polls at the freeze, a limit on summing slots, and announcements as deltas | |
-| [speed-entry](speed-entry.md) | Why submissions got 503; issuer timeouts, one stored value per sharing, slow uplinks, and why a lone entry cannot reach 190 ms | |
+| [speed-entry](speed-entry.md) | Why submissions got 503; issuer timeouts, one stored value per sharing, slow uplinks, the profile of 1,000 nodes, and why a lone entry cannot reach 190 ms | |
 | [speed-fan-out](speed-fan-out.md) | A node with hundreds of links: shared TLS buffers, standing links, replies without pings, and quiet rounds | |
-| [speed-overload](speed-overload.md) | Why a series of sessions collapsed, the rate that holds, and the slowest acknowledgements of a burst | |
+| [speed-overload](speed-overload.md) | Why a series of sessions collapsed, the priority of entries under overload, the rate that holds, stopped issuers, and the slowest acknowledgements of a burst | |
 | [roster-growth](roster-growth.md) | What grows with 10,000 members, 4,000 full members and a year of versions | |
 | [sustained-load](sustained-load.md) | The backlog at 3 sessions a second no longer grows, but p99 is 43 s instead of 20 | In part |
 

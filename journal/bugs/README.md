@@ -21,6 +21,7 @@
 | [catalog-rows](catalog-rows.md) | Catalogs lost lanes, and announced hidden ranges and totals |
 | [certificate-replay](certificate-replay.md) | A replayed refusal certificate stopped a decided batch |
 | [charge-hides-unit](charge-hides-unit.md) | A row's charge word hid its unit |
+| [checker-caps-revisions](checker-caps-revisions.md) | The burst benchmark reported a right mean as wrong |
 | [checker-concurrent-band](checker-concurrent-band.md) | The checker ignored concurrent histories as the origin of a band |
 | [checker-ignores-substitutes](checker-ignores-substitutes.md) | The fault checker reported a right price as wrong |
 | [client-casts-arrays](client-casts-arrays.md) | The Python client changed the arrays of a submission |
