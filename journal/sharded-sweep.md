@@ -68,6 +68,15 @@ It adds [every cheater strategy](sharded-cheaters.md), forking organizers and da
 | Shortly after it | `--members 40 --absent 0.25` | 2000 to 2009 | 0 | |
 | 43de843c | | 560 to 639 | 1 | 11 |
 | ae1f1607 | `--members 40 --absent 0.25` | 50000 to 50119 | 0 | |
+| 9a691ada | | 200 from 2000000 | 0 | |
+| The same | `--read-faults 3` | 300 from 2100000 | 1 | An error of the checker |
+| The same | `--excess-disks 2`, which checks only safety | 200 from 2200000 | 0 | |
+| b1a36280 | `--members 40 --absent 0.25` | 200 from 1100000 | 0 | |
+| 745fa3c3 | `--members 10 --incidents 8` | 240 from 2300000 | 0 | |
+| cdb239cb | `--incidents 6` | 260 from 2400000 | 0 | |
+| 0c294bbf | `--incidents 6` | 320 from 2500000 | 0 | |
+| The same | `--read-faults 3` | 140 from 2600000 | 0 | |
+| The same | `--members 40 --absent 0.25` | 20 from 2700000 | 1 | 12 |
 
 No seed had a wrong sum, lost an acknowledged request or counted a member twice. A seed gives another trace on each commit.
 
@@ -77,9 +86,12 @@ No seed had a wrong sum, lost an acknowledged request or counted a member twice.
 | 9 | A damaged value reset the store, which keeps submissions but not the writer's record. The node then showed `none` for an input that counted | Fixed |
 | 10 | The repair of 8 also cleared `has_input` if only a correction was pending. A seed of the tests found it | Fixed |
 | 11 | A proposal is not witnessed. A coordinator that lost its disk proposed again in the same view, and `observations` named it | [Mostly fixed](bugs/restored-coordinator-named.md). Votes are witnessed, so no value is decided twice |
+| 12 | Damage reset a store that was also old. The node showed `committed` for the holders' later entry, and let the owner read its earlier copy as that input | Fixed: while that copy is readable, the state is `pending`, until a new request or the close. The reset loses the copy's version, so a current copy is `pending` too |
 
 The harness had no answer for an outcome that is being fetched again, and one cheater sent an encrypted frame in plain. The checker took a submission for withdrawn if it had started between two overlapping withdrawals.
 It also reported a lost input if a submission's answer arrived after the owner had started a withdrawal (seed 2100073). That submission is now treated like one that was answered before the withdrawal.
+
+The [runs with amendments](amendments.md) passed 154 further seeds. A seed's profile is flat: only a holder's key exchange, which it repeated for each of its share indexes, had over 4%. Computing it once saves about 8% (computed).
 
 `benchmarks.fuzz_frames` now mutates and generates the components' frames too, also inside the encrypted channel: 75,294 frames in 16 runs raised only violations.
 

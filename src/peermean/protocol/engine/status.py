@@ -148,10 +148,13 @@ class StatusBuilder:
 
     def _follows_register(self, record: SessionRecord) -> bool:
         """Return whether the holders have answered, and no stored request could be taken for theirs."""
+        reader = self._chain.pipeline.entry.reader
+        # Until the close, the owner can read a discarded submission, which may precede the committed one.
+        includes_discarded = record.is_open and reader.get_input_state(record.session_id).value == "committed"
         return (
-            self._chain.pipeline.entry.reader.is_register_known(record.session_id)
+            reader.is_register_known(record.session_id)
             and not self._submissions.is_withdrawn(record)
-            and self._submissions.read_submission(record) is None
+            and self._submissions.read_submission(record, includes_discarded) is None
         )
 
     def _get_running_state(self, record: SessionRecord) -> RunningState:
