@@ -1,5 +1,9 @@
 """A queue of approved changes of light members delays no close, and drops no input."""
 
+import random
+
+import pytest
+
 from peermean.membership.identity import Identity
 from tests.protocol.amendments.support import MEMBERS, Network
 
@@ -7,13 +11,16 @@ PROPOSAL_COUNT = 25
 CHANGES_PER_PROPOSAL = 4
 
 
-def create_records(prefix, count):
-    return [Identity.generate(f"{prefix}-{index}").describe_light_member() for index in range(count)]
+def create_records(prefix, generator):
+    names = (f"{prefix}-{index}" for index in range(PROPOSAL_COUNT * CHANGES_PER_PROPOSAL))
+    return [Identity.from_seed(name, generator.randbytes(32)).describe_light_member() for name in names]
 
 
-def test_sessions_close_within_two_slots_during_100_joins_and_100_departures():
-    network = Network()
-    old, new = (create_records(prefix, PROPOSAL_COUNT * CHANGES_PER_PROPOSAL) for prefix in ("old", "new"))
+@pytest.mark.parametrize("seed", range(1, 3))
+def test_sessions_close_within_two_slots_during_100_joins_and_100_departures(seed):
+    """With seed 1, a close takes a third slot unless the amendment awaits its snapshots."""
+    network, generator = Network(), random.Random(seed)
+    old, new = (create_records(prefix, generator) for prefix in ("old", "new"))
     network.wait_for_version(network.amend_roster(added=old).version)
     session_ids = [network.announce_session(str(period)) for period in range(4)]
     for session_id in session_ids:
