@@ -3,8 +3,9 @@
 python -m benchmarks.light_faults --seed 1
 
 Each round has one exact session. Owners submit, correct and withdraw at random, and light members lose their
-state. Nodes are killed and paused, and each round adds one of `ROUND_FAULTS`. The check shares no code with
-the product: some choice of one possible request per member must give the result's members and means.
+state. Nodes are killed and paused, and each round adds one of `ROUND_FAULTS`. Right after its close, a fifth
+of the nodes, half or all are killed. The check shares no code with the product: some choice of one possible
+request per member must give the result's members and means.
 """
 
 import argparse
@@ -20,14 +21,24 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from peermean.api.config import CONFIG_FILE_NAME, load_config
 from peermean.client import Client
-from peermean.cluster.plan import create_plan
+from peermean.cluster.nodes import ClusterLightMember, ClusterNode, save_nodes
+from peermean.cluster.plan import LOOPBACK_HOST, allocate_ports, create_plan
 from peermean.cluster.processes import Cluster, create_cluster
 from peermean.errors import PeermeanError
 from tests.cli.support import run_command
 from tests.node.support import TIMEOUT_SECONDS, wait_until
 
-ROUND_FAULTS = ("empty disk", "kill all", "suspend a node", "suspend a light member", "pause half")
+ROSTER_CHANGES = tuple(
+    f"{action} {member}" for action in ("add", "rekey", "suspend") for member in ("node", "light member")
+)
+ROUND_FAULTS = (*ROSTER_CHANGES, "empty disk", "kill all", "pause half")
+KILLED_SHARES = (0.2, 0.5, 1.0)
+MAX_KILL_DELAY_SECONDS = 0.3
+"""From the acknowledgement of a close."""
 LANE_NAMES = "ab"
 MAX_COST = 100_000
 
@@ -59,9 +70,10 @@ class LightFaultRun:
             }
             self._apply_faults(fault, deadline_seconds)
             wait_until(lambda: organizer.close_session(session_id) or True)
+            self._kill_closing_nodes(session_id)
         candidates = {name: future.result() for name, future in futures.items()}
         results = []
-        for member in [*self._nodes, *self._light_members]:
+        for member in (item for item in [*self._nodes, *self._light_members] if item.name in candidates):
             with Client.from_config(member.config_file) as client:
                 results.append(client.wait_for_result(session_id, TIMEOUT_SECONDS))
         self.counts["results"] += len(results)
@@ -105,8 +117,8 @@ class LightFaultRun:
             self.counts[kind] += 1
             count = len(self._nodes) // 2 if kind == "pause half" else 1 if kind == "empty disk" else 2
             nodes = self._nodes if kind == "kill all" else self._random.sample(self._nodes[1:], count)
-            if kind.startswith("suspend"):
-                self._suspend_member(self._nodes if kind == "suspend a node" else self._light_members)
+            if kind in ROSTER_CHANGES:
+                self._change_roster(*kind.split(maxsplit=1))
                 continue
             for node in nodes:
                 node.send_signal(signal.SIGSTOP if kind.startswith("pause") else signal.SIGKILL)
@@ -117,14 +129,64 @@ class LightFaultRun:
                     shutil.rmtree(node.state_directory)
             self._cluster.start([node.name for node in nodes])
 
-    def _suspend_member(self, members: list) -> None:
-        organizer = self._nodes[0]
-        arguments = "--suspend", members.pop().name, "--config", organizer.config_file
-        proposal_id = run_command("roster", "propose", *arguments).strip()
+    def _kill_closing_nodes(self, session_id: str) -> None:
+        share = self._random.choice(KILLED_SHARES)
+        nodes = self._random.sample(self._nodes, round(share * len(self._nodes)))
+        time.sleep(self._random.uniform(0, MAX_KILL_DELAY_SECONDS))
+        with self._nodes[0].create_client() as organizer:
+            self.counts[f"kills of {share:.0%} while {organizer.get_session(session_id).status}"] += 1
+        for node in nodes:
+            node.send_signal(signal.SIGKILL)
+        time.sleep(self._random.uniform(1, 4))
+        self._cluster.start([node.name for node in nodes])
+
+    def _change_roster(self, action: str, member_kind: str) -> None:
+        members = self._nodes if member_kind == "node" else self._light_members
+        if action == "add":
+            members.append(self._add_member(is_light=member_kind != "node"))
+        elif action == "rekey":
+            config_file = self._random.choice(members[1:]).config_file
+            self._wait_for_proposal(run_command("member", "rotate-key", "--propose", "-c", config_file))
+        else:
+            self._approve_changes("--suspend", members.pop(self._random.randrange(1, len(members))).name)
+
+    def _add_member(self, is_light: bool) -> ClusterNode | ClusterLightMember:
+        """The new member takes part from the next round on."""
+        name = "light-added" if is_light else "member-added"
+        directory, port = self._cluster.directory / name, allocate_ports(2)
+        config_file, roster_file = str(directory / CONFIG_FILE_NAME), directory / "roster.json"
+        addresses = "--address", f"{LOOPBACK_HOST}:{port}", "--api-address", f"{LOOPBACK_HOST}:{port + 1}"
+        run_command("init", name, "--directory", directory, *(["--light"] if is_light else addresses))
+        self._approve_changes("--add", directory / f"{name}.request.json")
+        run_command("roster", "export", "--output", roster_file, "--config", self._nodes[0].config_file)
+        run_command("roster", "install", roster_file, "--config", config_file)
+        if is_light:
+            return ClusterLightMember(name, config_file)
+        config = load_config(Path(config_file))
+        node = ClusterNode(
+            name=name,
+            api_url=f"http://{config.api_address}",
+            token=config.token,
+            state_directory=str(config.state_directory),
+            neighbors=[],
+            cheater=None,
+            config_file=config_file,
+        )
+        save_nodes(self._cluster.directory, [*self._cluster.nodes, node])
+        self._cluster.nodes.append(node)
+        self._cluster.start([name])
+        return node
+
+    def _approve_changes(self, *options: object) -> None:
+        proposal_id = run_command("roster", "propose", *options, "--config", self._nodes[0].config_file)
         for node in self._nodes:
             with suppress(AssertionError):  # A quorum may have applied it already.
-                run_command("roster", "approve", proposal_id, "--yes", "--config", node.config_file)
-        status = organizer.create_client().wait_for_proposal(proposal_id, TIMEOUT_SECONDS).status
+                run_command("roster", "approve", proposal_id.strip(), "--yes", "--config", node.config_file)
+        self._wait_for_proposal(proposal_id)
+
+    def _wait_for_proposal(self, proposal_id: str) -> None:
+        with self._nodes[0].create_client() as organizer:
+            status = organizer.wait_for_proposal(proposal_id.strip(), TIMEOUT_SECONDS).status
         self.counts[f"proposals {status}"] += 1
 
 
@@ -151,7 +213,7 @@ def main() -> int:
     options = parser.parse_args()
     directory = Path(tempfile.mkdtemp(prefix="light-faults-", dir=options.directory))
     plan = create_plan(options.nodes, seed=options.seed, light_member_count=options.light_members)
-    cluster = create_cluster(directory, plan)
+    cluster = create_cluster(directory, replace(plan, shares_rosters=False))
     run = LightFaultRun(cluster, options.seed, options.open_seconds)
     try:
         cluster.start()
