@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from peermean.protocol.snapshot.report_batcher import SERIES_INTERVAL_SECONDS
+from peermean.protocol.snapshot.report_batcher import MIN_BURST_SESSION_COUNT, SERIES_INTERVAL_SECONDS
 from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.resources import CostModel, Resources
 from tests.protocol.engine.test_close_delays import MEMBER_COUNT, admit_sessions
@@ -44,3 +44,19 @@ def test_slots_of_a_series_overlap_on_distant_idle_members():
     network.simulation.random.random = lambda: 1.0  # Each hop takes its longest time.
     lone_seconds, series_seconds = measure_lone_close_and_series(network)
     assert series_seconds < lone_seconds + 1.5 * SERIES_INTERVAL_SECONDS
+
+
+def test_sessions_that_are_cancelled_while_their_reports_are_held_delay_no_later_close():
+    network = CheckedNetwork(MEMBER_COUNT, seed=7)
+    *session_ids, later_id = admit_sessions(network, SERIES_LENGTH)
+    simulation, organizer = network.simulation, network.simulation.nodes[0]
+    simulation.run_for(10)
+    for session_id in session_ids[:MIN_BURST_SESSION_COUNT]:
+        network.close_session(session_id)
+        simulation.run_for(0.01)
+        organizer.execute(organizer.host, partial(organizer.engine.owner.cancel_session, session_id))
+        simulation.run_for(0.39)
+    simulation.run_for(0.3)
+    assert measure_slowest_result(network, [later_id]) < SERIES_INTERVAL_SECONDS
+    for engine in map(network.get_engine, network.members):
+        assert not engine.chain.pipeline.snapshots._batcher._running_batches

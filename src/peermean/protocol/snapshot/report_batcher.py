@@ -68,10 +68,11 @@ class ReportBatcher:
         self.release_due_sessions()
 
     def finish_session(self, session_id: bytes) -> None:
+        """A cancelled session may still be held. No outcome would end a later batch of it."""
         self._running_batches = {
             ids: at for ids, at in self._running_batches.items() if session_id not in ids
         }
-        self.release_due_sessions()
+        self.remove_session(session_id)
 
     def add_sessions(self, session_ids: Iterable[bytes]) -> None:
         now_seconds, round_trip_seconds = self._clock.get_seconds(), self._clock.round_trip_seconds
