@@ -123,7 +123,9 @@ def test_infeasible_constraints_of_a_cheating_organizer_end_with_withheld_prices
     simulation = Simulation(MEMBER_COUNT, seed=1)
     session = open_linked_session(simulation, limit=1)
     session.close()
-    assert list_withheld_lanes(session.wait_for_result(MEMBERS)) == LANE_NAMES[:2]
+    result = session.wait_for_result(MEMBERS)
+    assert list_withheld_lanes(result) == LANE_NAMES[:2]
+    assert [lane.withheld_reason for lane in result.lanes[:2]] == ["solver_failed"] * 2
 
 
 def test_constraints_beyond_the_solver_limits_are_rejected_at_the_announcement(monkeypatch):
