@@ -123,3 +123,7 @@ One machine loses power during the submissions, 5 are cut off, half are cut off 
 
 The checker now [solves for the counted revisions](bugs/checker-caps-revisions.md), and amendments cost less. One machine holds neither alliance.
 4,000 nodes saturate the 32 machines, so only their CPU time and bytes count, against 1,000 nodes with the same load per core.
+
+## Question 9: what are the release's figures, against 0.4.0 on the same machines?
+
+The goals name 1,000 nodes on 32 machines, and no run there has alternated with 0.4.0. Three pairs run with new seeds. One more series has the failures, and delays and bandwidth limits that the network applies, so that they include handshakes.
