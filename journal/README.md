@@ -155,4 +155,5 @@ A superseded entry names its replacement in its first line.
 | [recovery-review](recovery-review.md) | A model attacked lost sessions, copied keys, light members and rolling exports: 8 fixed faults, and an open one | |
 | [speed-review](speed-review.md) | A model attacked the speed changes: a repeated nonce, three overloads and skipped honest coordinators, but no wrong sum | |
 | [profit-review](profit-review.md) | A model attacked the profit sessions, and measured the price bounds on unused seeds and with lying light members | |
+| [release-review](release-review.md) | A model-made review of the last changes of 0.5.0: three fixed faults, closes without the certificate flood, and the changed tests | |
 | [sharded-cheaters](sharded-cheaters.md) | Each strategy against the sharded engine, its defense and its delay; what `observations` may name | |
