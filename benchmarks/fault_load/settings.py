@@ -12,6 +12,9 @@ from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.slots import MANIFEST_ROLE
 from peermean.testing.cheaters import ORGANIZER_STRATEGY
 from peermean.testing.engine_adapter import get_slot_leader
+from peermean.testing.placement import place_cheaters
+
+MAX_PLACEMENT_ATTEMPTS = 50
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True, dict=True):
@@ -77,7 +80,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         if not host.startswith("127."):
             return self.plan
         plan = msgspec.structs.replace(self.plan, api_host=host)
-        plan.strategies.update(self.plan.strategies)  # The cheating leaders are not among its fields.
+        plan.strategies.clear()  # Its fields determine neither the cheating leaders nor the moved cheaters.
+        plan.strategies.update(self.plan.strategies)
         return plan
 
     def get_close_seconds(self, wave: int) -> float:
@@ -94,6 +98,24 @@ def can_add_faulty_member(plan: ClusterPlan, faulty_members: set[int], member: i
 
 
 def _place_cheating_leaders(plan: ClusterPlan, strategies: tuple[str, ...]) -> None:
+    """Add `strategies` to `plan.strategies`, and move the other cheaters if they exclude every leader.
+
+    The graph and the leaders depend on the addresses, so a few values of `first_port` need that.
+    """
+    organizers, other_strategies = range(plan.organizer_count), list(plan.strategies.values())
+    cheating_organizers = [member for member in plan.strategies if member in organizers]
+    for attempt in range(MAX_PLACEMENT_ATTEMPTS):
+        if _try_add_cheating_leaders(plan, strategies):
+            return
+        members = place_cheaters(
+            plan.roster.neighbors, len(other_strategies), attempt, organizers, cheating_organizers
+        )
+        plan.strategies.clear()
+        plan.strategies.update(zip(members, other_strategies, strict=True))
+    raise ValueError(f"cannot place leader strategies {strategies} among {plan.node_count} nodes")
+
+
+def _try_add_cheating_leaders(plan: ClusterPlan, strategies: tuple[str, ...]) -> bool:
     """Add first leaders of odd slots to `plan.strategies`. At random indexes, they would rarely lead."""
     slot_numbers = iter(range(1, 100 * len(strategies), 2))
     for strategy in strategies:
@@ -104,4 +126,5 @@ def _place_cheating_leaders(plan: ClusterPlan, strategies: tuple[str, ...]) -> N
                 plan.strategies[leader] = strategy
                 break
         else:
-            raise ValueError(f"cannot place leader strategy {strategy!r} among {plan.node_count} nodes")
+            return False
+    return True

@@ -441,6 +441,16 @@ def test_cheating_leaders_lead_early_slots():
     assert plan.strategies[get_slot_leader(plan.roster, 3, "manifest")] == "refusing-coordinator"
 
 
+def test_cheaters_that_exclude_every_leader_are_moved():
+    settings = Settings(first_port=18529)
+    plan, initial_plan = settings.plan, Settings(first_port=18529, leader_strategies=()).plan
+    assert not initial_plan.strategies.items() <= plan.strategies.items()
+    assert sorted(plan.strategies.values()) == ["drift", "equivocating-organizer", "equivocating-proposer"]
+    assert plan.strategies[settings.cheating_organizer] == "equivocating-organizer"
+    assert max(len(plan.strategies.keys() & neighbors) for neighbors in plan.roster.neighbors) <= FAULT_BOUND
+    assert settings.get_host_plan(0).strategies == plan.strategies
+
+
 def test_events_are_readable_without_a_close_and_after_a_partial_write(tmp_path):
     with contextlib.closing(record.Recorder(tmp_path, record.Start(Settings(), 3, 0.0))) as recorder:
         recorder.write_event(record.DiskLoss(1))
