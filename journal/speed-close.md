@@ -133,7 +133,7 @@ It is needed if a shard's first 4 proposers are all absent, if a stopped coordin
 40 closes over 10 s took 9.7 s on 1,000 nodes, and 4.6 s on better machines. A slot costs a member about 100 ms whatever its size, spread over frames, commits and signatures, with no item above 10%.
 At 4 nodes per core, and half the speed on some machines, two slots a second exceed the capacity. Overlapping slots then only lengthen each other.
 
-So from the third batch of a series on, a holder reports only once its previous batch has a result. The batches grow until the members keep up, and the worst case is two slots' time.
+So from the third batch of a series on, a holder reports only once its previous batch has a result. The batches grow until the members keep up.
 On distant members a slot mostly waits for the network, so one more batch may overlap for each 0.5 s in 15 unloaded round trips. With 80 ms those are three.
 
 320 simulated members with 175 us per frame, 4 per core, a quarter of the machines at half speed and 5% paused. 40 sessions with 10 inputs close over 10 s, one run each:
@@ -149,6 +149,17 @@ On distant members a slot mostly waits for the network, so one more batch may ov
 
 *Wrong guess:* the flood was taken for the main cause. Without it the members were still saturated.
 The last row shows how little slack there is: the slow machines are about 95% busy. A machine that is slower still falls behind until the series ends.
+
+*Wrong guess:* the worst case was taken to be two slots' time, and a test's limit of 3 lone closes was fitted to one seed. The gain depends on the seed, so the table's small differences may be noise.
+12 simulated members share one machine, where a lone close takes 0.7 s. 24 sessions without inputs close over 6 s, on 20 seeds:
+
+| Version | Slowest result: best, median and worst seed, s | Most batches of one holder without any result |
+|---|---|---|
+| Not paced by the result | 3.0, 3.6, 4.3 | 5 to 8 |
+| Paced | 1.4, 1.8, 2.8 | 2 |
+
+Pacing is faster on each seed: it takes 0.37 to 0.85 of the time, and at most 0.77 over any four seeds.
+On the slow seeds a batch's sessions finish in different slots. The first result already releases the next batch, so slots still overlap. Waiting for the last result was not tried.
 
 On 24 node processes with 200 lanes and 6 cores of a busy host, both versions at the same time, the p99 fell from 5.0 and 5.7 s to 1.9 and 2.6 s. A burst took 3.0 and 3.3 s there.
 On 3 cores, far beyond the capacity, it was 13.9 and 11.8 s before, and **9.8 and 23.5 s** after. Other jobs shared those cores unevenly: the series' first, lone close took twice as long in the last run. Relative to that close, pacing gained nothing there.

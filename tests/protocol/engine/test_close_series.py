@@ -1,7 +1,9 @@
 """A long series of closes is paced by the members' load, but not by the network's latency."""
 
+import math
 from functools import partial
 
+from peermean.protocol.snapshot import report_batcher
 from peermean.protocol.snapshot.report_batcher import MIN_BURST_SESSION_COUNT, SERIES_INTERVAL_SECONDS
 from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.resources import CostModel, Resources
@@ -32,11 +34,41 @@ def measure_lone_close_and_series(network):
     return measure_slowest_result(network, [first_id]), measure_slowest_result(network, other_ids)
 
 
-def test_series_on_saturated_members_takes_a_few_times_a_lone_close():
+def create_saturated_network(seed):
     costs = CostModel(measured_factor=0, step_seconds=1e-4, frame_seconds=1e-4)
-    network = CheckedNetwork(MEMBER_COUNT, seed=7, resources=Resources(costs, members_per_machine=12))
-    lone_seconds, series_seconds = measure_lone_close_and_series(network)
-    assert series_seconds < 3 * lone_seconds
+    return CheckedNetwork(MEMBER_COUNT, seed=seed, resources=Resources(costs, members_per_machine=12))
+
+
+def record_overlaps(chain):
+    """Return a list that receives, for each reported batch, the number of batches without any outcome."""
+    batcher, batches, batch_counts = chain.pipeline.snapshots._batcher, [], []
+    report_batch = batcher._on_batch
+
+    def record_batch(session_ids):
+        batches.append(session_ids)
+        batch_counts.append(sum(all(map(chain.sessions.is_unfinished, batch)) for batch in batches))
+        report_batch(session_ids)
+
+    batcher._on_batch = record_batch
+    return batch_counts
+
+
+def measure_saturated_series(seed):
+    return measure_lone_close_and_series(create_saturated_network(seed))[1]
+
+
+def test_saturated_holder_has_at_most_two_batches_without_an_outcome():
+    network = create_saturated_network(seed=7)
+    overlaps = [record_overlaps(network.get_engine(member).chain) for member in network.members]
+    measure_lone_close_and_series(network)
+    assert max(map(max, overlaps)) == 2
+
+
+def test_pacing_shortens_a_series_on_saturated_members(monkeypatch):
+    """One seed's ratio varies from 0.37 to 0.85 (journal/speed-close.md), so four seeds are summed."""
+    paced_seconds = sum(map(measure_saturated_series, range(4)))
+    monkeypatch.setattr(report_batcher, "UNPACED_BATCH_COUNT", math.inf)
+    assert paced_seconds < 0.8 * sum(map(measure_saturated_series, range(4)))
 
 
 def test_slots_of_a_series_overlap_on_distant_idle_members():
