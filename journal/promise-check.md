@@ -500,3 +500,57 @@ The test names of 17 deleted files were compared with today's, and the doubtful 
 - A member's first 4 issuers stop during its entry, or all 8 before it.
 - The states on the links follow the Laplacian step.
 - A ciphertext is bound to its sender, its recipient and their direction.
+
+## The released commit
+
+A further model that wrote none of the product repeated the check after the last fixes, with new seeds. It found no violation, and changed nothing in `src/`.
+All runs shared one busy host, so they measure no speed, and no kill dropped unsynced writes.
+
+| The check lacked | Now |
+|---|---|
+| Amendments that add or rekey a member under load | `light_faults` adds, rekeys and suspends a node and a light member, each during an open session |
+| Kills between a close and its result, with light members | After each close it kills a fifth, half or all of the nodes within 0.3 s |
+| Corrupted replies and join requests | `tests/node/test_fuzzed_replies.py` |
+
+Each `fault_load` run also had single kills and pauses, a cheating organizer and a cheating leader. Its mass kills and its pause of half began within 1 s of a close.
+
+| Load, at 62cfca04 | Seed | Nodes; cheaters | `--amendments` | Mass faults | Old disks; empty disks; running copies | Sessions; done |
+|---|---|---|---|---|---|---|
+| `fault_load` | 501 | 32; 3 | 2 | A fifth cut off, half paused, all killed, a fifth killed | 8; 8; 4 | 82; 74 |
+| Likewise on 4 loopback hosts | 502 | 32; 3 | 2 | Half paused, a fifth cut off, a fifth killed, one host lost twice, all lost | 3; 4; 4 | 82; 71 |
+| `fault_load` | 503 | 40; 5 | 3 | A fifth killed, all killed, a quarter paused throughout, a fifth cut off | 3; 4; 3 | 85; 72 |
+| `light_faults` | 51, 52 | 16, and 8 light members; 0 | 6 each | All killed, half paused, 18 kills after a close | 0; 2; 0 | 18; 18 |
+
+In 13 of those 18 kills, the organizer had no result yet. No lost host of seed 502 hit a closed session.
+Seed 401 of `fault_load` and seeds 41 to 43 of `light_faults` ran before the last fix, also without a violation.
+
+| Promise | Verdict | Evidence of the three `fault_load` runs |
+|---|---|---|
+| 1. Each input is fully counted or excluded, and the result says which | Held | Each of 217 results follows from one whole submission per counted member |
+| 2. Results are within their bounds | Held | 37,606 means and 7,236 prices |
+| 3. One result, which never changes | Held | 6,725 results were equal, and equal again at the end. 4,824 more were read after a restart, and 2,437 certificates verified |
+| 4. An eavesdropper cannot narrow an input | Not shown by a record | `tests/privacy` passes. This check added no attack |
+| 5. Delayed or refused, never wrong | Held | Each of 896 `delayed` statuses had a reason, and all 249 sessions ended. Of 32 refusals, 23 had too few inputs, 8 were cancellations, and an amendment overtook one |
+| The latest acknowledged request holds | Held | All 5,598 inputs, and 88 corrections and withdrawals between a backup and its restore |
+| No period or exact data counts twice | Held | 694 repeats were rejected |
+| `closes_at`, cancellations, `grace_seconds`, the exposure count, the bands' origin, and a member's view of its exclusion | Held | Their checks ran on every record |
+
+The fault after [a joint restore](lost-sessions.md#open-a-new-session-before-an-intact-node-returns) is still open. No load here restores that many disks.
+
+### Fuzzing of the released commit
+
+`benchmarks.fuzz_frames` made 134 runs from seed 993000, with 595,492 frames. Seed 993122 failed on its own data: a member with one lane drew 2,084.76 and then 2,086.11, which counts as a repeat, as documented.
+That run passes with the repeat check disabled. The fuzzer is unchanged, so it can report this again.
+
+With three more seeds and larger counts, the new test corrupted 9,000 rosters, 9,000 outcomes and 2,400 join requests, and the replies of two gateways to a light member. None caused an undeclared exception or another answer.
+Rosters and outcomes go to the functions that verify a reply, not to a node process. Nodes' replies that list sessions, results or a status are not fuzzed.
+
+### Readings of the last fixes
+
+| Subject | Verdict |
+|---|---|
+| All chains share the exposure count; the next chain's start writes the postponed histories | No finding |
+| The checker exempts `conflicting_curves` and `outside_table` from the interval | Sound: it derives both reasons from the contributions |
+| The checker narrows the candidate inputs by the members' reports first | Sound: that only removes candidates, and a report that matches none is a violation |
+| An amendment waits for a fresh close | Without it, 1 of 6 sets of keys took a third slot, and with it none of 40. That set is now the test's first seed. The wait is 1.5 round trips, so slower snapshots can still take a third slot |
+| The forging coordinator takes its forgeries in turn | Its test no longer reaches the unknown session. Each of the 7 forgeries was forced once, and none changed a result. The unknown session delays it by 0.7 s and names no cheater |
