@@ -1,6 +1,6 @@
 """In a small alliance on the slowest supported uplinks, a burst of submissions outlasts its calls."""
 
-import pytest
+from itertools import pairwise
 
 from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.freight import generate_market
@@ -10,7 +10,7 @@ FIELDS = {"mode": "protected", "objective": {"type": "quadratic"}, "max_volume":
 
 
 def submit_concurrently(session_count, call_count, seed=1):
-    """Return the requests that are unacknowledged after `call_count` calls, and the violations.
+    """Return the number of unacknowledged requests after each of `call_count` calls, and the violations.
 
     The submissions admit the sessions, so their lane masks compete for the same uplinks.
     """
@@ -19,14 +19,22 @@ def submit_concurrently(session_count, call_count, seed=1):
     session_ids = [network.announce_session(market=market, **FIELDS) for market in markets]
     network.simulation.run_for(60)
     requests = [(member, session_id) for member in network.members for session_id in session_ids]
+    remaining_counts = []
     for _ in range(call_count):
         calls = {request: network.submit_input(*request) for request in requests}
         network.simulation.run_until(lambda calls=calls: all(call.has_ended for call in calls.values()))
         requests = [request for request, call in calls.items() if not call.is_acknowledged]
-    return requests, network.find_violations()
+        remaining_counts.append(len(requests))
+    return remaining_counts, network.find_violations()
 
 
-@pytest.mark.parametrize(("session_count", "call_count"), [(8, 2), (40, 3)])
-def test_concurrent_submissions_are_acknowledged_after_retries(session_count, call_count):
-    """With 40 sessions, the issuer of two members uploads 51 MB of shares, which takes more than one call."""
-    assert submit_concurrently(session_count, call_count) == ([], [])
+def test_8_concurrent_submissions_are_acknowledged_after_one_retry():
+    remaining_counts, violations = submit_concurrently(session_count=8, call_count=2)
+    assert (remaining_counts[-1], violations) == (0, [])
+
+
+def test_each_retry_of_40_concurrent_submissions_makes_progress_until_all_are_acknowledged():
+    """The issuer of two members uploads 51 MB of shares. Depending on the seed, that takes 2 to 5 calls."""
+    remaining_counts, violations = submit_concurrently(session_count=40, call_count=6)
+    assert (remaining_counts[-1], violations) == (0, [])
+    assert all(after < before for before, after in pairwise([9 * 40, *remaining_counts]) if before)
