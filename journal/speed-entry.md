@@ -82,7 +82,7 @@ Nine simulated members with 20 Mbit/s each submit 40 new price sessions at once,
 | Batches are halved after a slow one | 84, 0 | 78, 0 | 162, 9, 0 | 222, 36, 0 |
 
 *Wrong guess:* three calls were taken to be enough. Of 16 seeds, 7 need two calls, 6 need three, 2 need four and 1 needs five. Each call makes progress, and no promise is broken.
-An unrelated change of the view timers moved seed 1 from at most three calls to four, improved seed 3, and left the others' counts unchanged. Three calls are now an open bug, and the test requires progress in each of at most six.
+An unrelated change of the view timers moved seed 1 from at most three calls to four, improved seed 3, and left the others' counts unchanged. That change was reverted, so the test keeps its limit of three. The other seeds are an open bug, and a second test requires progress in each call.
 
 Lane masks first waited for any entry. Under a series of short ones they accumulated, and the batch then blocked a call. They now wait only for bursts and long entries.
 Starting the next batch at the previous one's read quorum left 231, 201, 114 and 33 requests after the first call, and was not kept.

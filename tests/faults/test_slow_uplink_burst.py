@@ -2,6 +2,8 @@
 
 from itertools import pairwise
 
+import pytest
+
 from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.freight import generate_market
 from peermean.testing.resources import Resources
@@ -28,13 +30,15 @@ def submit_concurrently(session_count, call_count, seed=1):
     return remaining_counts, network.find_violations()
 
 
-def test_8_concurrent_submissions_are_acknowledged_after_one_retry():
-    remaining_counts, violations = submit_concurrently(session_count=8, call_count=2)
+@pytest.mark.parametrize(("session_count", "call_count"), [(8, 2), (40, 3)])
+def test_concurrent_submissions_are_acknowledged_after_retries(session_count, call_count):
+    """With 40 sessions, the issuer of two members uploads 51 MB of shares, which takes more than one call."""
+    remaining_counts, violations = submit_concurrently(session_count, call_count)
     assert (remaining_counts[-1], violations) == (0, [])
 
 
 def test_each_retry_of_40_concurrent_submissions_makes_progress_until_all_are_acknowledged():
-    """The issuer of two members uploads 51 MB of shares. Depending on the seed, that takes 2 to 5 calls."""
-    remaining_counts, violations = submit_concurrently(session_count=40, call_count=6)
+    """Seed 15 needs the most calls of 16 seeds, which is an open bug."""
+    remaining_counts, violations = submit_concurrently(session_count=40, call_count=6, seed=15)
     assert (remaining_counts[-1], violations) == (0, [])
     assert all(after < before for before, after in pairwise([9 * 40, *remaining_counts]) if before)

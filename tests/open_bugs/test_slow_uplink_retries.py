@@ -7,7 +7,7 @@ from tests.open_bugs.support import require_condition
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few of the 360 requests remain")
-@pytest.mark.parametrize(("call_count", "seeds"), [(2, (2, 3, 1, 4)), (3, (1, 9, 15))])
+@pytest.mark.parametrize(("call_count", "seeds"), [(2, (2, 3, 1, 4)), (3, (9, 15))])
 def test_concurrent_submissions_are_acknowledged_after_few_retries(call_count, seeds):
     for seed in seeds:
         remaining_counts, violations = submit_concurrently(session_count=40, call_count=call_count, seed=seed)

@@ -72,27 +72,6 @@ def test_stopped_coordinator_costs_a_few_round_trips(network, fail_after_seconds
     assert len(slots) == 1
 
 
-@pytest.mark.parametrize(("backup_pause_seconds", "expected_view"), [(0.4, 0), (60, 2)])
-def test_coordinator_that_stops_after_its_proposal_keeps_its_view_while_the_backup_is_only_busy(
-    backup_pause_seconds, expected_view
-):
-    network = CheckedNetwork(20, seed=7)
-    simulation, session_ids = network.simulation, admit_sessions(network)
-    consensus = network.get_engine(get_coordinator(network)).chain.head.agreement.consensus
-    coordinator, backup = map(consensus.clock.get_leader, (0, 1))
-
-    def propose_and_stop(proposal):
-        consensus.publish_message(proposal)
-        simulation.pause(backup)
-        simulation.call_later(0.001, partial(simulation.pause, coordinator))
-        simulation.call_later(backup_pause_seconds, partial(simulation.resume, backup))
-
-    consensus.proposer.send_proposal = propose_and_stop
-    seconds, (slot,) = close_until_decided(network, session_ids)
-    assert slot.agreement.consensus.clock.view == expected_view
-    assert seconds < 1
-
-
 def test_coordinators_that_stop_together_cost_one_detection():
     network = CheckedNetwork(20, seed=7)
     session_ids = admit_sessions(network)

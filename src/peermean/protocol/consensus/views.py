@@ -34,8 +34,6 @@ PREPARATION_FACTOR = 3
 """Per second that this member took to become ready, the leader gets this many to wait for slower ones."""
 VOTING_TIMEOUT_SHARE = 0.35
 """Of the view's timeout. After its proposal, a leader only collects votes."""
-VOTING_SILENCE_ROUND_TRIPS = 4
-"""A silent leader gets these too after each step: it may be busy with votes, and its backup can certify."""
 WATCHED_VIEW_COUNT = 4
 """The neighbors of this many first leaders probe them from the start."""
 VIEW_WINDOW = 8
@@ -84,7 +82,6 @@ class ViewClock(Step):
         self._backoff_factor = 1
         self._timeout_share = proposal_timeout_share
         self._is_ready = False
-        self._is_voting = False
         self._is_stopped = False
         self._is_overdue = False
         self._started_at_seconds = self._preparation_seconds = 0.0
@@ -140,9 +137,8 @@ class ViewClock(Step):
     def restart_timer(self) -> None:
         """Give the leader the time for one round of votes, because it has made verified progress."""
         self._cancel_timer()
-        self._timeout_share, self._is_voting, self._suspicion = VOTING_TIMEOUT_SHARE, True, None
+        self._timeout_share = VOTING_TIMEOUT_SHARE
         self._start_timer()
-        self.handle_peer_change()
 
     def request_skip(self, view: int) -> None:
         """Skip `view` as its leader, or report it as faulty as its neighbor. Others do nothing."""
@@ -170,7 +166,6 @@ class ViewClock(Step):
         elif self._suspicion is None:
             self._suspicion = object()
             round_trip_count = 2 ** min(self.view, MAX_BACKOFF_FACTOR.bit_length())
-            round_trip_count += VOTING_SILENCE_ROUND_TRIPS if self._is_voting else 0
             hedge_seconds = min(HEDGE_SHARE * self._preparation_seconds, IDLE_ROUND_SECONDS)
             round_trip_count += int(hedge_seconds / self.context.get_round_trip_seconds())
             self.context.call_after_round_trips(
@@ -205,7 +200,6 @@ class ViewClock(Step):
 
     def _enter_view(self, view: int) -> None:
         self.view, self._timeout_share, self._suspicion = view, self._proposal_timeout_share, None
-        self._is_voting = False
         self._skip_signers = {key: signers for key, signers in self._skip_signers.items() if key >= view}
         self._cancel_timer()
         if not self.is_running:
