@@ -140,7 +140,7 @@ A superseded entry names its replacement in its first line.
 | [restructuring](restructuring.md) | Shared collectors, one owner of period locks, a test of the import layers, and why `protocol/` stays above 16,000 lines | |
 | [acceptance](acceptance.md) | An outside client confirmed the documented interface | |
 | [protected-acceptance](protected-acceptance.md) | A contribution is reproduced from the outcome, the key and the submission | In part |
-| [promise-check](promise-check.md) | The promises were checked under faults: on 1,000 nodes with the earlier engine, and on up to 40 with the sharded one | In part |
+| [promise-check](promise-check.md) | The promises were checked under faults: on up to 1,000 nodes, with both engines | In part |
 | [suspected-bugs](suspected-bugs.md) | Verdicts on faults that were seen once or only read | |
 | [security-review](security-review.md) | A model reviewed the proof, the dealing and the agreement | In part |
 | [batch-security-review](batch-security-review.md) | A model reviewed seed dealings, batches and guests | Yes |

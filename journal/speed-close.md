@@ -173,7 +173,7 @@ A simulated quarter of 1,000 members stops between the snapshots and the result.
 | A group needs 6 of 8 signers, so with 30% absent both first groups fail in one offer of five | The proposer probes the signers that it awaits | 0.4 s of a burst |
 | Both collectors of the result are absent in 9% of the slots | Three collectors | 0.8 s in 6% of the slots (computed) |
 | A backup that has certified the prepare votes waited again for the leader's commit certificate | It certifies at once | 1 round trip |
-| The neighbors skipped a coordinator that was silent for 2 round trips after its proposal, while its backup was about to certify. A slow coordinator that was only busy with the votes was skipped too | It gets 4 more after each step | 0.2 to 0.4 s and a third of the CPU time, in 3 of 6 cases, and nothing in 2. In one, the skips had found a faster coordinator: 0.17 s lost. If the backup stops too, it costs 0.4 s |
+| The neighbors skipped a coordinator that was silent for 2 round trips after its proposal, while its backup was about to certify. A slow coordinator that was only busy with the votes was skipped too | It gets 4 more after each step (6dca9d3f). **Reverted,** because a [burst on slow uplinks](speed-entry.md) then needed a fourth call | 0.2 to 0.4 s and a third of the CPU time, in 3 of 6 cases, and nothing in 2. In one, the skips had found a faster coordinator: 0.17 s lost. If the backup stops too, it costs 0.4 s |
 | A refusal's relayed votes overtook the collector's decision, and were dropped | They queue behind it | 0.8 s in 1 of 5 cases (the fix was not simulated again) |
 
 ## The summation's polls
