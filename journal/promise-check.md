@@ -537,7 +537,9 @@ Seed 401 of `fault_load` and seeds 41 to 43 of `light_faults` ran before the las
 
 The fault after [a joint restore](lost-sessions.md#open-a-new-session-before-an-intact-node-returns) is still open. No load here restores that many disks.
 
-### Fuzzing of the released commit
+One timeout was [reverted](speed-close.md) after these runs. At d2a7ed88, a further `fault_load` on 32 nodes (seed 601, 82 sessions) and `light_faults` (seed 61) had no violation.
+
+### Fuzzing of the release candidate
 
 `benchmarks.fuzz_frames` made 134 runs from seed 993000, with 595,492 frames. Seed 993122 failed on its own data: a member with one lane drew 2,084.76 and then 2,086.11, which counts as a repeat, as documented.
 That run passes with the repeat check disabled. The fuzzer is unchanged, so it can report this again.

@@ -77,6 +77,10 @@ It adds [every cheater strategy](sharded-cheaters.md), forking organizers and da
 | 0c294bbf | `--incidents 6` | 320 from 2500000 | 0 | |
 | The same | `--read-faults 3` | 140 from 2600000 | 0 | |
 | The same | `--members 40 --absent 0.25` | 20 from 2700000 | 1 | 12 |
+| 004ae503 | | Over 1,000 from 1000000, stopped early | 0 | |
+| cdb239cb | | Over 2,000 from 1010000, stopped early | 0 | |
+| b8658218 | | 3,000 from 1200000 | 0 | |
+| The same | `--members 40 --absent 0.25` | 1,000 from 1300000 | 0 | |
 
 No seed had a wrong sum, lost an acknowledged request or counted a member twice. A seed gives another trace on each commit.
 

@@ -189,3 +189,8 @@ With 1,000 simulated members and 105 us per frame, the manifest came 0.08 s earl
 - 20 invalid votes cost a collector about 130 pairings (computed), once per slot.
 - A coordinator that stalls an admission still costs 24 round trips.
 - On 20 Mbit/s uplinks a burst's proposal may take longer than 3 round trips, and the late deliveries then follow. This was not measured.
+
+## Who notes a withheld certificate
+
+A test on 10 node processes expected a fixed member to note a coordinator that withholds its commit certificate. It failed in 3 of 11 runs, which were exactly those in which the ports made that member the coordinator's only non-neighbor.
+Such a member notes only views of 6 round trips or more, and the backup certifies sooner. The test now asks a neighbor, and the manual states the limit.

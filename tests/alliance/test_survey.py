@@ -114,9 +114,11 @@ def test_report_names_a_coordinator_that_only_wastes_time(tmp_path):
     with run_cluster(tmp_path, cheaters={"stalling-leader": 1}) as cluster:
         (cheater,) = [node for node in cluster.nodes if node.cheater]
         clients = [node.create_client() for node in cluster.nodes if node is not cheater]
+        # Only its neighbors can tell a coordinator that withholds a certificate from one that is down.
+        observer = next(client for client in clients if cheater.name in client.get_node().neighbors)
         for seed in range(40):  # Each session has two slots, whose first coordinators are drawn.
             finish_session(clients, *open_session(clients, seed, lane_count=10))
-            records = {member.name: member for member in clients[1].get_report(1).members}
+            records = {member.name: member for member in observer.get_report(1).members}
             if cheater.name in records and records[cheater.name].delays.get("coordinator"):
                 break
         else:
