@@ -81,6 +81,7 @@ It adds [every cheater strategy](sharded-cheaters.md), forking organizers and da
 | cdb239cb | | Over 2,000 from 1010000, stopped early | 0 | |
 | b8658218 | | 3,000 from 1200000 | 0 | |
 | The same | `--members 40 --absent 0.25` | 1,000 from 1300000 | 0 | |
+| d2a7ed88, the released engine | | 500 from 1211500 | 0 | |
 
 No seed had a wrong sum, lost an acknowledged request or counted a member twice. A seed gives another trace on each commit.
 
