@@ -17,6 +17,7 @@ from peermean.protocol.core.host import Host
 from peermean.protocol.core.quorum import HONEST_MAJORITY_COUNT
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.liveness.epoch import EPOCH_SIZE
+from peermean.store_keys import OWN_KEY
 
 SUBSTITUTE_GROUP_COUNT, HOLDER_SUBSTITUTE_GROUP_COUNT = 2, 3
 """Each group adds tolerance in an outage, and costs some at a restart (journal/substitute-witnesses.md)."""
@@ -25,6 +26,8 @@ MAX_RECORD_BYTES = 65_536
 _PEERS_PREFIX = "witness/peers/"
 COMPLETE_KEY = _PEERS_PREFIX + "complete"
 """Present if this disk has every record that was ever acknowledged."""
+_FIRST_NEW_GROUP_KEY = _PEERS_PREFIX + "first-new-group"
+"""The release that this disk ran before had no group from this index on, and no wide group."""
 _COPY_PREFIX = _PEERS_PREFIX + "copy/"
 _RESTORED_PREFIX = "witness/restored-peers/"
 _NO_RECORD = WitnessStore(0, b"")
@@ -82,6 +85,12 @@ def get_group_suffix(group_index: int) -> str:
     return f"-{group_index}" if group_index else ""
 
 
+def mark_new_groups_complete(host: Host, had_substitutes: bool) -> None:
+    """Call it when upgrading a store from before release 0.5.0. It has lost no record of a later group."""
+    if host.read(OWN_KEY) is not None:
+        host.write(_FIRST_NEW_GROUP_KEY, b"%d" % (1 + SUBSTITUTE_GROUP_COUNT * had_substitutes))
+
+
 class Witness:
     def __init__(self, roster: Roster, own_index: int, host: Host) -> None:
         self._roster = roster
@@ -118,7 +127,7 @@ class Witness:
     def read_record(self, member: int, group_index: int) -> tuple[bytes | None, bool]:
         """Return the `record` and `is_copy` of a `WitnessAnswer`."""
         record = self._load_record(member, group_index).record
-        if record or self.is_complete:
+        if record or self.is_complete or self._is_new_group(member, group_index):
             return record, False
         copy = None if group_index else self._host.read(f"{_COPY_PREFIX}{member}")
         return copy, copy is not None
@@ -155,6 +164,12 @@ class Witness:
             is_first = self.is_complete and self._first_epochs.get(key) == frame.epoch
             answer = WitnessAnswer(frame.epoch, record, frame.group_index, is_copy, is_restored, is_first)
             self._send_reply(peer, answer)
+
+    def _is_new_group(self, member: int, group_index: int) -> bool:
+        if not group_index or (stored := self._host.read(_FIRST_NEW_GROUP_KEY)) is None:
+            return False
+        group = list_witness_groups(self._roster, member)[group_index]
+        return group_index >= int(stored) or len(group) > self._roster.policy.degree
 
     def _is_record_restored(self, member: int, group_index: int) -> bool:
         return not group_index and self._host.read(_get_restored_key(member)) is not None
