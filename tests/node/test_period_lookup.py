@@ -4,13 +4,18 @@ import asyncio
 from contextlib import nullcontext
 from unittest.mock import AsyncMock, MagicMock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from peermean.errors import ConflictError, UnavailableError
+from peermean.membership.member import compute_member_id
 from peermean.node.lookups.period_evidence import fetch_counted_names, has_successor
 from peermean.node.lookups.period_lookup import PeriodLookup, PeriodSession, list_attested_sessions
 from peermean.protocol.core.frames import encode
+from peermean.protocol.core.quorum import encode_bitmap
+from peermean.protocol.lineage.summaries import ChainSummary, SessionSummary, SummaryStore
+from peermean.protocol.sessions.registry import compute_period_digest
 from peermean.statistics.names import normalize_session_name
 from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.scenario import FreightSession
@@ -36,9 +41,12 @@ def test_session_has_the_latest_state_that_three_neighbors_report(replies, expec
 COUNTED = PeriodSession(bytes(32), 1, "counted")
 
 
-def fetch_sessions(replies, earlier_names=(), knows_all_versions=False):
+def fetch_sessions(replies, earlier_names=(), knows_all_versions=False, summary=None):
     """Ask the neighbors `0` to `7` of version 2, in that order. A name without a reply does not answer."""
-    engines, version = MagicMock(), MagicMock()
+    engines, version = MagicMock(own_name="member"), MagicMock()
+    engines.lineage.summaries = SummaryStore()
+    if summary is not None:
+        engines.lineage.summaries.add_summary(MagicMock(), summary)
     engines.versions, version.roster.version = [version], 2
     engines.installed_rosters = [version.roster]
     version.list_live_neighbors.return_value = set("01234567")
@@ -78,6 +86,18 @@ def test_three_replies_of_every_version_do_not_suffice(last_reply):
     replies = dict.fromkeys("012ab", ()) | ({} if last_reply is None else {"c": last_reply})
     with pytest.raises(UnavailableError):
         fetch_sessions(replies, "89abcdef", knows_all_versions=True)
+
+
+@pytest.mark.parametrize(
+    ("period", "counted", "expected"),
+    [("2027-01", [True], [COUNTED]), ("2026-12", [True], []), ("2026-12", None, []), ("2027-01", None, None)],
+)
+def test_summary_replaces_the_earlier_neighbors_unless_the_period_is_pending(period, counted, expected):
+    bitmap = counted and encode_bitmap(np.array(counted))
+    session = SessionSummary(COUNTED.session_id, compute_period_digest("van", period), bitmap)
+    summary = ChainSummary(1, 1, True, 1, compute_member_id("member"), (session,))
+    with pytest.raises(UnavailableError, match="version 1") if expected is None else nullcontext():
+        assert fetch_sessions(dict.fromkeys("01234", ()), "abcde", True, summary) == expected
 
 
 @pytest.mark.parametrize("flag_count", [2, 3])

@@ -16,6 +16,7 @@ from peermean.membership.roster import FAULT_BOUND, Roster, RosterDocument, comp
 from peermean.node.runtime.engines import UNCHECKED_MEMBERSHIP_KEY, EngineGroup
 from peermean.node.runtime.peer_requests import RosterRequest
 from peermean.protocol.core.frames import encode
+from peermean.protocol.lineage.succession import starts_chain
 
 REQUEST_TIMEOUT_SECONDS = 5.0
 MIN_RETRY_SECONDS = 30.0
@@ -52,13 +53,17 @@ class EarlierVersions:
         return self._engines.installed_rosters[0].version == 1 or 1 in self._neighbor_names
 
     def list_neighbor_groups(self) -> dict[int, set[str]]:
-        """Return the remaining neighbors in each known version that lists a key that this member lacks."""
+        """Return the remaining neighbors in each known version that lists a key that this member lacks.
+
+        A version that continues a chain has no sessions, and the keys of the chain's first version.
+        """
+        own_versions = {item.roster.version for item in self._engines.versions if not item.is_key_replaced}
+        rosters = self._engines.installed_rosters
         groups = self._neighbor_names | {
-            roster.version: self._list_neighbor_names(roster) for roster in self._engines.installed_rosters
+            roster.version: self._list_neighbor_names(roster)
+            for roster in rosters
+            if roster.version not in own_versions and (roster is rosters[0] or starts_chain(roster))
         }
-        for item in self._engines.versions:
-            if not item.is_key_replaced:
-                del groups[item.roster.version]
         return {version: set(self._filter_members(names)) for version, names in groups.items() if names}
 
     async def find_roster(self, version: int) -> Roster | None:

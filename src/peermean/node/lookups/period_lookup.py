@@ -2,11 +2,14 @@
 
 A node can lack such sessions for long: after a lost disk it fetches each version on its own, from neighbors
 that may have left, and with a replaced key it runs no earlier version at all. Until it has them, it asks
-before it takes an input or announces. It asks its neighbors in every version that lists it, and believes
-F + 1 of one version, of whom one is honest. It needs 2F + 1 answers from those of the version in which it
-wants to act, and of each version that it cannot run, as far as they are still members. If at most F of those
-remain, all may cheat, so only a first input awaits them, and only if the chain lacks a summary. A node that
-has lost state or a roster file may lack the newest versions, so it always asks about those.
+before it takes an input or announces. It believes F + 1 neighbors of one version, of whom one is honest, and
+needs 2F + 1 answers from those of the version in which it wants to act. A node that has lost state or a
+roster file may lack the newest versions, so it always asks about those.
+
+A chain's summary replaces that chain's neighbors, unless it has a pending session of the period. So the
+members that a node needs do not accumulate with the versions. Without a summary it asks those neighbors too,
+and if it cannot run the version, it needs 2F + 1 answers, as far as they are still members. If at most F of
+them remain, all may cheat, so only a first input awaits them, and only if the chain lacks a summary.
 
 Fewer answers do not suffice even if they are identical, because an honest neighbor may lack the version too.
 A report of fewer than F + 1 neighbors counts if `period_evidence` verifies it.
@@ -36,7 +39,7 @@ from peermean.node.runtime.state_loss import has_lost_state
 from peermean.protocol.core.frames import ForkRequest, encode
 from peermean.protocol.engine.engine_set import STARTED_KEY
 from peermean.protocol.sessions.outcome import read_contributors
-from peermean.protocol.sessions.registry import SessionRecord
+from peermean.protocol.sessions.registry import SessionRecord, compute_period_digest
 from peermean.statistics.names import normalize_session_name
 from peermean.statistics.spec import SessionSpec
 from peermean.storage.session_table import SessionFilter, SessionRow
@@ -192,9 +195,17 @@ class PeriodLookup:
         may_lack_sessions = self._may_lack_sessions(version, normalized_name)
         if not (may_lack_sessions or self._may_lack_versions()):
             return []
-        earlier_groups = self.earlier_versions.list_neighbor_groups()
+        period_digest = compute_period_digest(topic, period)
+        summarized_versions = self._list_summarized_versions(period_digest) - {version.roster.version}
+        earlier_groups = {
+            number: group
+            for number, group in self.earlier_versions.list_neighbor_groups().items()
+            if number not in summarized_versions
+        }
         groups = earlier_groups | {
-            item.roster.version: item.list_live_neighbors() for item in self._engines.versions
+            item.roster.version: item.list_live_neighbors()
+            for item in self._engines.versions
+            if item.roster.version not in summarized_versions
         }
         request = PeriodSessionsRequest(normalized_name)
         needs_every_reply = verifies_reports and (earlier_groups or self._may_lack_versions())
@@ -218,7 +229,36 @@ class PeriodLookup:
         }
         for number, required_count in required_counts.items() if needs_replies else ():
             _require_replies(number, len(groups[number] & replies.keys()), required_count)
+        sessions += self._list_summarized_sessions(period_digest, version.roster.version)
         return sessions + self._list_fetched_sessions(normalized_name)
+
+    def _list_summarized_versions(self, period_digest: bytes) -> set[int]:
+        """Return the versions of the chains whose summary has no pending session of the period."""
+        store = self._engines.lineage.summaries
+        sessions = store.iterate_sessions(period_digest, self._engines.installed_rosters[-1].version)
+        pending_versions = {summary.last_version for summary, item in sessions if item.counted is None}
+        return {
+            number
+            for summary in store.summaries.values()
+            if summary.last_version not in pending_versions
+            for number in range(summary.first_version, summary.last_version + 1)
+        }
+
+    def _list_summarized_sessions(self, period_digest: bytes, own_version: int) -> list[PeriodSession]:
+        """Return the period's results in the summaries of the other chains that list this member."""
+        store, own_id = self._engines.lineage.summaries, compute_member_id(self._engines.own_name)
+        sessions = store.iterate_sessions(period_digest, self._engines.installed_rosters[-1].version)
+        return [
+            PeriodSession(
+                item.session_id,
+                summary.first_version,
+                "counted" if own_id in summary.list_counted_ids(item) else "not-counted",
+            )
+            for summary, item in sessions
+            if item.counted is not None
+            and summary.first_version != own_version
+            and own_id in summary.list_member_ids()
+        ]
 
     async def _verify_reply(
         self, name: str, reply: list[PeriodSession], normalized_name: str
