@@ -118,3 +118,91 @@ def test_a_vetoed_proposal_does_not_apply_when_a_vetoer_changes_its_key(network)
     network.install_amendment(amendment, identity)
     network.simulation.run_for(10)
     assert list_approvers(network, proposal_id) == [1, 2]
+
+
+def propose_rotation(network, member, seed=b"n"):
+    record = network.roster.members[member]
+    identity = Identity.from_seed(record.name, seed * 32)
+    return identity, network.propose_changes(member, updated=[identity.describe_member(record.address)])
+
+
+def apply_changes(network, **changes):
+    network.give_verdicts(network.propose_changes(0, **changes), network.members)
+    network.install_amendment(network.wait_for_amendment())
+
+
+@pytest.mark.parametrize("vetoers", [[5, 6, 7], [1]], ids=["vetoed", "withdrawn"])
+@pytest.mark.parametrize("others_are_off", [False, True])
+def test_nodes_that_return_after_the_veto_period_learn_the_vetoes_first(network, vetoers, others_are_off):
+    simulation, absent_members = network.simulation, range(10, 24)
+    proposal_id = network.propose_changes(1, suspended=["member-0009"])
+    network.give_verdicts(proposal_id, [2])
+    advance_clocks(network, 1)
+    for member in absent_members:
+        simulation.crash(member)
+    network.give_verdicts(proposal_id, vetoers, Verdict.VETO)
+    advance_clocks(network, 60)
+    if others_are_off:
+        for member in range(10):
+            simulation.crash(member)
+        simulation.restart(20)
+        simulation.run_for(60)
+        for member in range(10):
+            simulation.restart(member)
+    for member in absent_members:
+        simulation.restart(member)
+    simulation.run_for(60)
+    assert list_approvers(network, proposal_id) == [1, 2]
+
+
+def test_a_board_needs_no_absent_node(network):
+    proposal_id = network.propose_changes(1, suspended=["member-0009"])
+    network.give_verdicts(proposal_id, [2])
+    for member in range(12, 16):
+        network.simulation.crash(member)
+    advance_clocks(network, 48)
+    assert network.wait_for_amendment().proposal.proposal_id == proposal_id
+
+
+@pytest.mark.parametrize("cause", ["approver's rotation", "proposer's rotation", "ended board"])
+def test_the_veto_period_starts_again_after_a_time_without_the_approval_of_the_board(network, cause):
+    proposal_id = network.propose_changes(1, suspended=["member-0009"])
+    network.give_verdicts(proposal_id, [2])
+    advance_clocks(network, 1)
+    if cause == "ended board":
+        apply_changes(network, policy={"board": []})
+        advance_clocks(network, 48)
+        apply_changes(network, policy={"board": BOARD})
+    else:
+        member = 2 if cause == "approver's rotation" else 1
+        identity, _ = propose_rotation(network, member)
+        amendment = network.wait_for_amendment()
+        network.simulation.crash(member)
+        network.install_amendment(amendment, identity)
+        advance_clocks(network, 48)
+        network._start_next_version(member)
+        network.wait_until_known(proposal_id, network.members)
+    advance_clocks(network, 47)
+    assert list_approvers(network, proposal_id) == [1, 2]
+    advance_clocks(network, 1)
+    assert network.wait_for_amendment().proposal.proposal_id == proposal_id
+
+
+@pytest.mark.parametrize("has_rotated_recently", [False, True])
+def test_a_rotation_applies_after_a_weekend_without_a_quorum(network, has_rotated_recently):
+    """A second rotation within a month could be backdated, so its member must repeat the request."""
+    if has_rotated_recently:
+        identity, _ = propose_rotation(network, 7, b"m")
+        network.install_amendment(network.wait_for_amendment(), identity)
+        advance_clocks(network, 8 * 24)
+    for member in range(10, 24):
+        network.simulation.crash(member)
+    _, proposal_id = propose_rotation(network, 7)
+    advance_clocks(network, 60)
+    for member in range(10, 24):
+        network.simulation.restart(member)
+    if has_rotated_recently:
+        network.simulation.run_for(60)
+        assert not network.get_component(20).list_amendments()
+        _, proposal_id = propose_rotation(network, 7)
+    assert network.wait_for_amendment().proposal.proposal_id == proposal_id

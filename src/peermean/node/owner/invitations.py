@@ -29,7 +29,7 @@ from peermean.node.runtime.engines import EngineGroup
 from peermean.protocol.core.frames import encode
 
 INVITATION_LIFETIME_SECONDS = 14 * 86_400
-"""Until its first use. It then lasts as long as its proposal, and this long again."""
+"""Until its first use. It makes one proposal, and delivers the roster for this long after that expires."""
 MAX_INVITATION_COUNT = 4096
 
 _PREFIX = "node/invitation/"
@@ -120,14 +120,15 @@ class InvitationService:
         component = get_proposal_component(self._engines)
         if issued.request and _lists_key(component.roster, request):
             return JoinReply("pending", "the inviter's node is installing the new roster version")
-        if (tally := component.tallies.get(issued.proposal_id)) is None:
+        if not issued.request:
             tally = component.propose_changes(RosterChanges(added=[request]))
             expires_at = time.time() + PROPOSAL_LIFETIME_SECONDS + INVITATION_LIFETIME_SECONDS
-            expires_at = issued.expires_at if issued.request else expires_at
             field = "full_request" if isinstance(request, Member) else "light_request"
             issued = replace(issued, expires_at=expires_at, proposal_id=tally.proposal_id, **{field: request})
             self._save_invitation(issued)
-        if tally.is_withdrawn:
+        if issued.proposal_id not in component.tallies:
+            raise ConflictError("the invitation's proposal has expired or is void; ask for a new invitation")
+        if (tally := component.tallies[issued.proposal_id]).is_withdrawn:
             self._save_invitation(replace(issued, expires_at=0.0))
             raise ConflictError("the inviter has withdrawn its proposal")
         return JoinReply(

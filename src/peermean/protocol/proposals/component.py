@@ -11,10 +11,16 @@ from peermean.membership.changes import RosterChanges
 from peermean.membership.proposals import Authority, Proposal, apply_proposal, create_proposal, sign_proposal
 from peermean.membership.roster import Roster
 from peermean.protocol.components.component import Component, FrameHandlers
-from peermean.protocol.proposals.delegation import find_approval_time, has_board_approval, is_vetoed
+from peermean.protocol.proposals.delegation import (
+    find_approval_time,
+    has_board_approval,
+    is_outdated_rotation,
+    is_vetoed,
+)
 from peermean.protocol.proposals.frames import Opinion, ProposalInventory, ProposalUpdate, Verdict
 from peermean.protocol.proposals.pool import ProposalPool
 from peermean.protocol.proposals.tally import Tally
+from peermean.protocol.proposals.veto_check import VetoCheck
 from peermean.protocol.services import Services
 
 SEED_SET_DELAY_ROUND_TRIPS = 20
@@ -28,6 +34,7 @@ class ProposalComponent(Component):
         """Called when `list_amendments` may have a new item."""
         self._pool = ProposalPool(services)
         self.tallies = self._pool.tallies
+        self._veto_check = VetoCheck(services, self._pool.gossip)
         self._is_stopped = False
         self._seeded_id = b""
         """The approved proposal that is next, and the clock's round trips at which it became that."""
@@ -78,7 +85,9 @@ class ProposalComponent(Component):
         )
         for tally in self.tallies.values():
             fields = {name: getattr(proposal, name) for name in ("base_version", "created_at", "signature")}
-            if replace(tally.proposal, **fields) == proposal and not tally.is_withdrawn:
+            if replace(tally.proposal, **fields) == proposal and not (
+                tally.is_withdrawn or is_outdated_rotation(tally, proposal.created_at)
+            ):
                 return tally
         if proposal.proposal_id in self.tallies:
             proposal = sign_proposal(replace(proposal, created_at=proposal.created_at + 1), services.identity)
@@ -130,7 +139,7 @@ class ProposalComponent(Component):
                 can_review &= tally.is_reviewed  # A review takes time in proportion to the roster.
                 applies = tally.review_proposal()[1] is None
                 self._update_veto_period(tally)
-                if applies and self._is_approval_due(tally):
+                if applies and self._is_approval_due(tally) and self._veto_check.has_all_vetoes(tally):
                     self._sign_opinion(tally, Verdict.APPROVAL)
                     self._advance_tally(tally)
         self._sign_seed()
@@ -153,6 +162,8 @@ class ProposalComponent(Component):
             self.tallies[tally.proposal_id] = tally
             self._restore_own_opinion(tally)
             self._advance_tally(tally)
+        elif tally.veto_period_started_at is not None:  # It is not listed until its proposer signs it again.
+            self._pool.storage.write_veto_period_start(tally, None)
 
     def _restore_own_opinion(self, tally: Tally) -> None:
         if tally.own_verdict is not None:
@@ -161,6 +172,7 @@ class ProposalComponent(Component):
     def _handle_inventory(self, peer: int, inventory: ProposalInventory) -> None:
         if self._accepts_frames(peer):
             self._pool.gossip.add_inventory(peer, inventory)
+            self._veto_check.record_inventory(peer, inventory, self.tallies.values())
 
     def _handle_update(self, peer: int, update: ProposalUpdate) -> None:
         if not self._accepts_frames(peer):
@@ -203,9 +215,10 @@ class ProposalComponent(Component):
 
     def _update_veto_period(self, tally: Tally) -> None:
         """It starts no review, so that a frame costs no time in proportion to the roster."""
-        if not (is_vetoed(tally) or (tally.is_reviewed and has_board_approval(tally))):
+        is_eligible = has_board_approval(tally) and not is_vetoed(tally)
+        if is_eligible and not tally.is_reviewed:
             return
-        is_running = not is_vetoed(tally) and tally.review_proposal()[1] is None
+        is_running = is_eligible and tally.review_proposal()[1] is None
         if is_running != (tally.veto_period_started_at is not None):
             started_at = self.services.host.get_unix_seconds() if is_running else None
             self._pool.storage.write_veto_period_start(tally, started_at)

@@ -7,6 +7,7 @@ from peermean.crypto.signatures import verify_signature
 from peermean.decoding import ProtocolViolationError
 from peermean.membership.amendments import compute_seed_statement, list_seed_sets
 from peermean.membership.proposals import MAX_PROPOSAL_BYTES, Proposal, find_void_reason
+from peermean.membership.subjects import compute_subjects
 from peermean.protocol.core.quorum import QuorumCertificate, verify_quorum
 from peermean.protocol.proposals.frames import Opinion, ProposalUpdate, Verdict
 from peermean.protocol.proposals.gossip import CERTIFICATE, PROPOSAL, SEED, ProposalGossip
@@ -42,8 +43,22 @@ class ProposalPool:
         )
 
     def is_void(self, proposal: Proposal) -> bool:
-        is_expired = self._host.get_unix_seconds() >= proposal.expires_at
-        return is_expired or find_void_reason(self.roster, proposal) is not None
+        return (
+            self._host.get_unix_seconds() >= proposal.expires_at
+            or find_void_reason(self.roster, proposal) is not None
+            or self._was_proposer_removed(proposal)
+        )
+
+    def _was_proposer_removed(self, proposal: Proposal) -> bool:
+        """Return whether a version after `base_version` has removed the proposer, even if it has returned.
+
+        It is no part of `find_void_reason`, because a stored version may have applied such a proposal.
+        """
+        subjects = compute_subjects({"membership": [proposal.proposer], "suspension": [proposal.proposer]})
+        return any(
+            item.version > proposal.base_version and not subjects.isdisjoint(item.subjects)
+            for item in self.roster.draft.get_extension().applied_proposals
+        )
 
     def is_stale_rotation(self, proposal: Proposal) -> bool:
         """Light members change within a chain, so an honest neighbor may have checked another key."""

@@ -59,7 +59,7 @@ class ProposalStorage:
         self._host.write(key, encode(_StoredOpinion(member.name, member.signing_key, opinion)))
 
     def write_veto_period_start(self, tally: Tally, unix_seconds: float | None) -> None:
-        tally.veto_period_started_at = unix_seconds
+        tally.veto_period_started_at, tally.veto_poll = unix_seconds, None
         value = b"" if unix_seconds is None else repr(unix_seconds).encode()
         self._host.write(_get_key(tally.proposal_id, "veto-period-start"), value)
 

@@ -1,5 +1,7 @@
 """One pending proposal and the verified signatures that a member has collected for it."""
 
+from dataclasses import dataclass, field
+
 import numpy as np
 
 from peermean.crypto.multisignatures import aggregate_signatures
@@ -12,6 +14,15 @@ from peermean.protocol.core.quorum import QuorumCertificate, encode_bitmap
 from peermean.protocol.proposals.frames import Holding, Opinion, Verdict
 
 
+@dataclass
+class VetoPoll:
+    """See `veto_check`."""
+
+    confirmed_peers: set[int] = field(default_factory=set)
+    confirmed_at_seconds: float | None = None
+    """The monotonic time at which `confirmed_peers` became sufficient."""
+
+
 class Tally:
     def __init__(self, roster: Roster, proposal: Proposal) -> None:
         self.proposal = proposal
@@ -20,6 +31,8 @@ class Tally:
         self.certificate: QuorumCertificate | None = None
         self.veto_period_started_at: float | None = None
         """The Unix time since which the proposal has the board's approvals, applies and is not vetoed."""
+        self.veto_poll: VetoPoll | None = None
+        """Set once this process has seen the end of the veto period."""
         self.own_verdict: Verdict | None = None
         """The operator's latest one. An approval by the node alone is none."""
         self._invalid_voters: set[int] = set()
