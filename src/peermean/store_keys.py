@@ -1,8 +1,55 @@
-"""The names in a node's store that the protocol writes and that backups must recognize."""
+"""The kinds of record in a node's store, and the names that backups must recognize."""
+
+import re
+from enum import Enum, auto
+from typing import NamedTuple
 
 EPHEMERAL_SEGMENT = "/ephemeral/"
-"""Backups omit the keys that contain it, so that no copy outlives their deletion."""
 OWN_KEY = "witness/own"
 """The member's progress record. Each roster version that has run on the disk has one."""
 RESTORED_KEY = "witness/backup"
 """Present in a backup, and after its restore until the first check has ended."""
+
+
+class LossAction(Enum):
+    """What an engine does at its start about a value without an intact copy."""
+
+    RESET = auto()
+    """The roster version starts as on an empty disk, but with the locks and submissions."""
+    DELETE = auto()
+    """The key is deleted. Peers resupply the value if it is needed."""
+    DELEGATE = auto()
+    """The key stays in `list_lost_keys` for the component that has written it."""
+
+
+class RecordKind(NamedTuple):
+    loss_action: LossAction = LossAction.RESET
+    is_replaceable: bool = False
+    """Whether a value that stays unreadable counts as lost. The archive's mirror has only its key."""
+    has_one_copy: bool = False
+    is_backed_up: bool = True
+
+
+RECORD_KINDS = {
+    # Every member has these, or derives them.
+    "outcome/": RecordKind(LossAction.DELEGATE, is_replaceable=True, has_one_copy=True),
+    "lock/history/.*/record$": RecordKind(LossAction.DELEGATE, is_replaceable=True, has_one_copy=True),
+    "node/figures/": RecordKind(is_replaceable=True, has_one_copy=True),
+    # A lost vote or register makes the member abstain, and a sharing survives only 28 lost shares.
+    "scratch/": RecordKind(LossAction.DELEGATE, is_replaceable=True),
+    "register/": RecordKind(LossAction.DELEGATE),
+    "entry/(?:shares|offsets|floor)/": RecordKind(LossAction.DELETE, is_replaceable=True),
+    "snapshot/list/|repair/": RecordKind(LossAction.DELETE, is_replaceable=True),
+    "submission/|lock/|counted-versions/|liars$": RecordKind(LossAction.DELEGATE),
+    # No copy of a prekey may outlive its deletion.
+    f"prekeys{EPHEMERAL_SEGMENT}": RecordKind(LossAction.DELEGATE, is_backed_up=False),
+}
+"""By the pattern of a key's start, after any namespace. Other keys have the defaults, which are safe."""
+
+_KINDS = list(RECORD_KINDS.values())
+_KEY_PATTERN = re.compile("(?:^|/)(?:" + "|".join(f"({pattern})" for pattern in RECORD_KINDS) + ")")
+
+
+def get_record_kind(key: str) -> RecordKind:
+    match = _KEY_PATTERN.search(key)
+    return _KINDS[match.lastindex - 1] if match and match.lastindex else RecordKind()

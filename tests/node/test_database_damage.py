@@ -12,7 +12,7 @@ from peermean.storage.database import DATABASE_FILE_NAME, Database
 from peermean.storage.store_format import PAGE_SIZE, read_headers, read_log
 from tests.node.test_database import commit_values, record_synchronized_images, write_image
 
-REPLACEABLE_KEYS = ("roster/outcome/1", "roster/scratch/2/shares")
+REPLACEABLE_KEYS = ("roster/outcome/1", "lock/history/2/3/record")
 
 
 @pytest.fixture(autouse=True)

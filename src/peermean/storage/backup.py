@@ -27,7 +27,7 @@ from peermean.storage.store_format import (
     read_log,
     read_value,
 )
-from peermean.store_keys import EPHEMERAL_SEGMENT
+from peermean.store_keys import get_record_kind
 
 MAX_BACKUP_ATTEMPTS = 20
 MAX_TRANSACTION_BYTES = 4_000_000
@@ -92,10 +92,11 @@ def _find_lost_archived_keys(copy_directory: Path) -> list[str]:
         raise StorageError(f"{error}, so the backup could not be restored") from error
 
 
-def back_up_database(directory: Path, output_file: Path) -> list[str]:
+def back_up_database(directory: Path, output_file: Path, keeps_all_keys: bool = False) -> list[str]:
     """Copy one committed state of the database in `directory`, which a running node may be changing.
 
-    The key of a damaged value is copied as lost. Return those keys. Ephemeral keys are omitted.
+    The key of a damaged value is copied as lost. Return those keys. `keeps_all_keys` includes the
+    prekeys, and is only for a copy that replaces the database.
     """
     with (
         translate_os_errors(),
@@ -103,7 +104,7 @@ def back_up_database(directory: Path, output_file: Path) -> list[str]:
         tempfile.TemporaryDirectory(dir=output_file.parent) as temporary_directory,
         closing(Database(Path(temporary_directory))) as copy,
     ):
-        copier = _Copier(source.fileno(), copy)
+        copier = _Copier(source.fileno(), copy, keeps_all_keys)
         for attempt_count in range(1, MAX_BACKUP_ATTEMPTS + 1):
             try:
                 copier.copy_changes()
@@ -117,9 +118,10 @@ def back_up_database(directory: Path, output_file: Path) -> list[str]:
 
 
 class _Copier:
-    def __init__(self, descriptor: int, copy: Database) -> None:
+    def __init__(self, descriptor: int, copy: Database, keeps_all_keys: bool) -> None:
         self._descriptor = descriptor
         self._copy = copy
+        self._keeps_all_keys = keeps_all_keys
         self._copied_entries: dict[str, Entry] = {}
         self._failed_entries: set[ValueLocation] = set()
 
@@ -129,7 +131,8 @@ class _Copier:
     def copy_changes(self) -> None:
         """Make the copy equal to the source. Raise CorruptionError if the index must be read again."""
         index = read_log(self._descriptor, read_headers(self._descriptor)[0]).index
-        index = {key: entry for key, entry in index.items() if EPHEMERAL_SEGMENT not in key}
+        if not self._keeps_all_keys:
+            index = {key: entry for key, entry in index.items() if get_record_kind(key).is_backed_up}
         values: Changes = {}
         size, failure = 0, None
         # The newest values come first, because they are the most likely to be deleted soon.

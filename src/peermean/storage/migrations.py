@@ -127,7 +127,7 @@ def _unpack_backup(directory: Path) -> None:
 
 def _replace_with_copy(directory: Path, is_backup: bool = False) -> None:
     copy_path = _create_work_directory(directory) / DATABASE_FILE_NAME
-    back_up_database(directory, copy_path)
+    back_up_database(directory, copy_path, keeps_all_keys=True)
     if is_backup:
         mark_as_backup(copy_path.parent)
     copy_path.replace(directory / DATABASE_FILE_NAME)

@@ -8,8 +8,8 @@ A large value is encrypted with AES-GCM under its own random key, which is part 
 nothing from a reader of the file. It makes erasure cheap: overwriting the log erases every value that was
 deleted from it. The authentication tag also detects damage.
 
-The header, the log and each large value have two copies on consecutive, disjoint ranges of pages. Only
-replaceable large values have one. Format version 1 has one copy of everything, and is otherwise the same.
+The header, the log and each large value have two copies on consecutive, disjoint ranges of pages. The kinds
+in `store_keys` can have one. Format version 1 has one copy of everything, and is otherwise the same.
 Version 3 differs from version 2 only in that further keys can be in the archive. Version 4 has the same
 layout, and keeps release 0.4.0 from reading a store whose sessions are migrated to shards.
 """
@@ -26,6 +26,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from peermean.errors import ConflictError
+from peermean.store_keys import get_record_kind
 
 FORMAT_VERSION = 4
 ARCHIVE_FILE_NAMES = ("archive.db", "archive-mirror.db")
@@ -38,8 +39,6 @@ MAX_INLINE_SIZE = 512
 CIPHER_KEY_SIZE = 16
 MARKER_SIZE = 16
 TAG_SIZE = 16
-REPLACEABLE_KEY_SEGMENTS = frozenset({"scratch", "outcome", "record", "figures"})
-"""Most bytes are under such keys. Peers resupply outcomes and histories, and the others are dispensable."""
 UNREADABLE_TIMEOUT_SECONDS = 60.0
 """A replaceable value that fails every read for this long, on a disk that is otherwise readable, is lost."""
 
@@ -132,11 +131,11 @@ def round_to_pages(size: int) -> int:
 
 
 def is_replaceable(key: str) -> bool:
-    return not REPLACEABLE_KEY_SEGMENTS.isdisjoint(key.split("/"))
+    return get_record_kind(key).is_replaceable
 
 
 def get_copy_count(key: str) -> int:
-    return 1 if is_replaceable(key) else COPY_COUNT
+    return 1 if get_record_kind(key).has_one_copy else COPY_COUNT
 
 
 def encode_record(marker: bytes, content: object) -> bytes:

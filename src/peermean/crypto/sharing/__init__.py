@@ -5,7 +5,7 @@
     issuer      `entry.deal_mask`, `encryption.encrypt_message`
     member      `entry.InputDealer`, `lane_masks.deal_lane_mask`
     holder      `holder.accept_share`, `holder.repair_share`, `receipts.create_receipt`, `fraud`,
-                `opening.sum_shares`, `prekeys.PrekeyBundle`
+                `blinding`, `opening.sum_shares`, `prekeys.PrekeyBundle`
     verifier    `verifier.verify_sharing`, `entry.verify_input`, `lane_masks.verify_lane_mask`
     replica     `opening.ShareDecoder`
 

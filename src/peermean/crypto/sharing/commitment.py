@@ -23,6 +23,10 @@ class Role(IntEnum):
     PACKED_LANE_MASK = 2
     UNPACKED_LANE_MASK = 3
 
+    @property
+    def row_count(self) -> int:
+        return 1 if self is Role.UNPACKED_LANE_MASK else ROW_COUNT
+
 
 @dataclass(frozen=True)
 class SharingContext:
@@ -66,7 +70,7 @@ class SharingContext:
 
     @property
     def row_count(self) -> int:
-        return 1 if self.role == Role.UNPACKED_LANE_MASK else ROW_COUNT
+        return self.role.row_count
 
     @property
     def basis_size(self) -> int:

@@ -93,6 +93,11 @@ class ShareDecoder:
             self._add_answer(share_index)
         return self.vector
 
+    def interpolate_shares(self, share_indexes: Sequence[int]) -> dict[int, FieldVector]:
+        """Return the true shares of `share_indexes`. `vector` must be known."""
+        rows = interpolate_rows(self._basis_indexes, self._basis_rows, share_indexes)
+        return dict(zip(share_indexes, rows, strict=True))
+
     @cached_property
     def _challenge(self) -> Challenge:
         return Challenge(self._random_seed, self._share_length)

@@ -7,6 +7,8 @@ them. A timeout discards nothing.
 | Lost key      | Consequence                                                                         |
 |---------------|-------------------------------------------------------------------------------------|
 | `scratch/`    | It may be a vote, so the member abstains in the slots it has joined                 |
+| `register/`   | Likewise, and in the sessions that it has joined as a holder                        |
+| A share       | It counts as absent, and the other holders supply it if the opening needs it        |
 | `outcome/`    | It is fetched from the neighbors and verified                                       |
 | `submission/` | The session has no input, and says why. Its locks stay                              |
 | `liars`       | Only release 0.2.0 reads it                                                         |
@@ -15,36 +17,30 @@ them. A timeout discards nothing.
 | any other     | The roster version starts as on an empty disk, but with the locks and submissions   |
 """
 
-from peermean.protocol.chain.counted_versions import COUNTED_VERSIONS_PREFIX
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.services import Services
-from peermean.protocol.sessions.outcome_store import OUTCOME_PREFIX
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore, set_submission_aside
+from peermean.store_keys import LossAction, get_record_kind
 
 _SCRATCH_PREFIX = "scratch/"
 _SUBMISSION_PREFIX = "submission/"
 _UNCHECKED_INPUT_PREFIX = "unchecked-input/"
 _RETAINED_PREFIXES = ("node/", LOCK_PREFIX, _SUBMISSION_PREFIX)
-_REPAIRABLE_PREFIXES = (
-    _SCRATCH_PREFIX,
-    OUTCOME_PREFIX,
-    _SUBMISSION_PREFIX,
-    LOCK_PREFIX,
-    COUNTED_VERSIONS_PREFIX,
-    "liars",
-)
 
 
 def reset_unrepairable_store(host: Host) -> None:
-    """Delete the roster version's keys if one is lost that `StoreRepair` cannot handle.
+    """Delete the dispensable lost keys, or all of the roster version if no component can handle one.
 
     No peer has the submissions, so they stay. Without their records, those to unfinished sessions cannot pass
     the disk check, and are set aside as discarded.
     """
-    lost_keys = host.list_lost_keys("")
-    if not all(key.startswith(_REPAIRABLE_PREFIXES) for key in lost_keys):
-        for key in [*lost_keys, *host.list_keys("")]:
+    actions = {key: get_record_kind(key).loss_action for key in host.list_lost_keys("")}
+    for key, action in actions.items():
+        if action is LossAction.DELETE:
+            host.delete_prefix(key)
+    if LossAction.RESET in actions.values():
+        for key in [*actions, *host.list_keys("")]:
             if key.startswith("unfinished/"):
                 set_submission_aside(host, _parse_id(key))
             if not key.startswith(_RETAINED_PREFIXES):

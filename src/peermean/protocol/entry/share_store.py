@@ -72,6 +72,8 @@ class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
         self._roster = roster
         self._expected = ExpectedSummands(roster, self.origins)
         self._false_ids: dict[bytes, set[SharingId]] = {}
+        self._recovered_shares: dict[bytes, dict[SharingId, tuple[int, Shares]]] = {}
+        """By session, those that other holders have supplied, with their shard index. They are not stored."""
         super().__init__(host, "shares", ShareRecord, dict[int, SharePart])
 
     def get_false_ids(self, session_id: bytes) -> Set[SharingId]:
@@ -80,7 +82,24 @@ class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
 
     def read_shares(self, session_id: bytes, sharing_id: SharingId) -> dict[int, FieldVector] | None:
         """Return the read-only share of each own share index without blinding, or None if one is missing."""
+        if recovered := self._recovered_shares.get(session_id, {}).get(sharing_id):
+            return recovered[1]
         return _decode_shares(self.read_part(session_id, sharing_id) or {})
+
+    def read_held_shares(self, session_id: bytes, shard_index: int, sharing_id: SharingId) -> Shares | None:
+        """Like `read_shares`, but return None if the sharing was dealt to another shard."""
+        if recovered := self._recovered_shares.get(session_id, {}).get(sharing_id):
+            return recovered[1] if recovered[0] == shard_index else None
+        is_held = sharing_id in self.origins and self.origins[sharing_id].shard_index == shard_index
+        return self.read_shares(session_id, sharing_id) if is_held else None
+
+    def get_recovered_ids(self, session_id: bytes) -> Set[SharingId]:
+        return self._recovered_shares.get(session_id, {}).keys()
+
+    def add_recovered_shares(
+        self, session_id: bytes, shard_index: int, sharing_id: SharingId, shares: Shares
+    ) -> None:
+        self._recovered_shares.setdefault(session_id, {})[sharing_id] = shard_index, shares
 
     def read_source(self, session_id: bytes, sharing_id: SharingId) -> ShareSource | None:
         record, parts = self.read_record(sharing_id), self.read_part(session_id, sharing_id)
@@ -118,6 +137,7 @@ class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
         self.sums.delete_session(session_id)
         self._expected.delete_session(session_id)
         self._false_ids.pop(session_id, None)
+        self._recovered_shares.pop(session_id, None)
 
     def write_recovered_share(
         self, session_id: bytes, sharing_id: SharingId, share_index: int, values: FieldVector

@@ -58,6 +58,7 @@ class RepairComponent(Component):
 
     def handle_round(self) -> None:
         self._compare_after_absence()
+        self.shares.lost_shares.handle_round()
         self.exchange.handle_round()
         self.fraud_reports.handle_round()
         self.shares.fetcher.send_due_requests()

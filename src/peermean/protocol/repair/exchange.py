@@ -28,6 +28,8 @@ class Kind(IntEnum):
     TABLE = 4
     TABLE_ROW = 5
     VERSION_LIST = 6
+    BLINDING = 7
+    BLINDED_SHARES = 8
 
 
 class FetchKey(NamedTuple):
@@ -114,10 +116,11 @@ class Exchange:
                 data = msgspec.msgpack.encode(value)
                 self._served_bytes[peer] += len(data)
                 items.append((key, data))
-        if any(self.providers[key.kind].is_secret for key, _ in items):
-            self._context.channel.send_encrypted(peer, FetchReply(tuple(items)))
-        elif items:
-            self._services.send_frame(peer, FetchReply(tuple(items)))
+        self._send_reply(peer, items)
+
+    def send_value(self, peer: int, key: FetchKey, value: object) -> None:
+        """Answer a request for which `Provider.serve_value` has returned None."""
+        self._send_reply(peer, [(key, msgspec.msgpack.encode(value))])
 
     def handle_reply(self, peer: int, reply: FetchReply) -> None:
         for key, data in reply.items[:MAX_KEYS_PER_FRAME]:
@@ -126,6 +129,12 @@ class Exchange:
                 if self.providers[key.kind].consume_value(peer, key, value):
                     self.fetcher.cancel_key(key)
                     self._services.counters[f"fetched_{key.kind.name.lower()}"] += 1
+
+    def _send_reply(self, peer: int, items: list[tuple[FetchKey, bytes]]) -> None:
+        if any(self.providers[key.kind].is_secret for key, _ in items):
+            self._context.channel.send_encrypted(peer, FetchReply(tuple(items)))
+        elif items:
+            self._services.send_frame(peer, FetchReply(tuple(items)))
 
     def _send_request(self, peer: int, keys: list[FetchKey]) -> None:
         if any(self.providers[key.kind].is_secret for key in keys):

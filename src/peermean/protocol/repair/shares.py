@@ -25,6 +25,7 @@ from peermean.protocol.entry.store import apply_writes
 from peermean.protocol.register.versions import Entry, verify_entry
 from peermean.protocol.repair.exchange import Exchange, FetchKey, Kind, Provider
 from peermean.protocol.repair.fraud import FraudRecovery
+from peermean.protocol.repair.lost_shares import LostShareRecovery
 
 _LANE_MASK_PREFIX = "repair/lane-mask/"
 
@@ -50,6 +51,7 @@ class ShareRepair:
         services = self._services = entry.services
         self.fetcher = KeyedFetcher(services.host, services.clock, services.can_reach, self._request_offsets)
         self.fraud = FraudRecovery(entry, exchange, self._handle_valid_share)
+        self.lost_shares = LostShareRecovery(entry, exchange, self._is_required, self._handle_recovered_share)
         self._entry = entry
         self._exchange = exchange
         self._requirements: defaultdict[bytes, list[_Requirement]] = defaultdict(list)
@@ -76,17 +78,20 @@ class ShareRepair:
         self._requirements.pop(session_id, None)
         self.fetcher.cancel_keys(lambda key: key[0] == session_id)
         self.fraud.finish_session(session_id)
+        self.lost_shares.finish_session(session_id)
 
     def has_share(self, session_id: bytes, sharing_id: SharingId) -> bool:
-        is_stored = self._entry.shares.has_part(session_id, sharing_id)
-        return is_stored and sharing_id not in self._entry.shares.get_false_ids(session_id)
+        shares = self._entry.shares
+        if shares.has_part(session_id, sharing_id) and sharing_id not in shares.get_false_ids(session_id):
+            return True
+        return sharing_id in shares.get_recovered_ids(session_id)
 
     def find_missing_shares(self, session_id: bytes, sharing_ids: Collection[SharingId]) -> set[SharingId]:
         """Return those of `sharing_ids` for which `has_share` is false."""
-        missing_ids = self._entry.shares.find_missing_parts(session_id, sharing_ids)
-        return missing_ids.union(
-            filter(sharing_ids.__contains__, self._entry.shares.get_false_ids(session_id))
-        )
+        shares = self._entry.shares
+        missing_ids = shares.find_missing_parts(session_id, sharing_ids)
+        missing_ids.update(filter(sharing_ids.__contains__, shares.get_false_ids(session_id)))
+        return missing_ids.difference(shares.get_recovered_ids(session_id))
 
     def require_shares(
         self,
@@ -95,7 +100,11 @@ class ShareRepair:
         list_sources: Callable[[int], Sequence[int]],
         on_complete: Callable[[], None],
     ) -> None:
-        """Call `on_complete` once `missing` are readable. `list_sources(shard_index)` are asked first."""
+        """Call `on_complete` once `missing`, of a final manifest, are readable.
+
+        `list_sources(shard_index)` are asked first.
+        """
+        self.lost_shares.helper.record_manifest(session_id)
         if not missing:
             on_complete()
             return
@@ -103,6 +112,9 @@ class ShareRepair:
         requirement = _Requirement({item.sharing_id for item in missing}, on_complete)
         self._requirements[session_id].append(requirement)
         for reference in missing:
+            self.lost_shares.add_sharing(
+                session_id, self._get_held_shard_index(reference), reference.sharing_id
+            )
             self.fetch_share(session_id, reference, list_sources(reference.shard_index))
 
     def fetch_share(self, session_id: bytes, reference: SharingReference, sources: Sequence[int]) -> None:
@@ -145,6 +157,12 @@ class ShareRepair:
                 self._services.host.delete_prefix(_LANE_MASK_PREFIX + digest.hex())
         if not session_ids:
             self._services.host.delete_prefix(_LANE_MASK_PREFIX)  # It includes the damaged ones.
+
+    def _get_held_shard_index(self, reference: SharingReference) -> int:
+        if reference.sharing_id.role is Role.MASK:
+            return self._services.roster.placements[reference.owner].mask_shard_index
+        is_unpacked = reference.sharing_id.role is Role.UNPACKED_LANE_MASK
+        return LANE_MASK_SHARD_INDEX if is_unpacked else reference.shard_index
 
     def _find_entry(self, key: FetchKey) -> Entry | None:
         if holder := self._entry.registers.holders.get(key.shard_index):
@@ -238,6 +256,10 @@ class ShareRepair:
             self.fetch_share(session_id, SharingReference(sharing_id, origin.verifier_shard_index, owner), ())
         else:
             self._handle_valid_share(session_id, sharing_id)
+
+    def _handle_recovered_share(self, session_id: bytes, sharing_id: SharingId) -> None:
+        self.fetcher.cancel_key((session_id, sharing_id))
+        self._handle_valid_share(session_id, sharing_id)
 
     def _handle_valid_share(self, session_id: bytes, sharing_id: SharingId) -> None:
         for requirement in self._requirements.get(session_id, ()):
