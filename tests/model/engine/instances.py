@@ -14,6 +14,7 @@ from tests.model.engine.batch_model import BatchModel, BatchRule
 from tests.model.engine.close_model import FALSE_SUM, HALF_COUNTED, TWO_OPENINGS, CloseModel, CloseRule
 from tests.model.engine.handover_model import HandoverModel, HandoverRule
 from tests.model.engine.linked_model import LinkedModel, LinkRule
+from tests.model.engine.lost_share_model import FALSE_SHARE, BlindedShareModel, LostShareModel, LostShareRule
 from tests.model.engine.migration_model import MigrationModel, MigrationRule
 from tests.model.engine.period_model import COUNTED_TWICE, STALE_ROSTER, PeriodModel, PeriodRule
 from tests.model.engine.register_model import (
@@ -93,6 +94,9 @@ SAFE_INSTANCES = {
     "repair: cheating dealer, 16 failures": Instance(
         RepairModel(remove_cheaters(SHARD_OF_64), 16, has_cheating_dealer=True)
     ),
+    "lost shares: 16 cheaters": Instance(LostShareModel(SHARD_OF_64, 36)),
+    "lost shares: no cheater": Instance(LostShareModel(remove_cheaters(SHARD_OF_64), 36)),
+    "lost shares: cheating dealer and helper": Instance(BlindedShareModel()),
     "period: 3 sessions, 2 amendments": Instance(PeriodModel(3, 2)),
     "linked: 4 sessions in 3 chains": Instance(LinkedModel((0, 0, 1, 2))),
     "linked: 4 sessions in 2 chains": Instance(LinkedModel((0, 0, 1, 1))),
@@ -160,6 +164,7 @@ EXCEEDED_BOUNDS = {
     "16 cheaters, 13 failures": Instance(
         RepairModel(SHARD_OF_64, 13, has_cheating_dealer=False), NO_PROGRESS
     ),
+    "35 shares of one sharing": Instance(LostShareModel(SHARD_OF_64, 35), NO_PROGRESS),
     "4 failed signers": Instance(
         RepairModel(SHARD_OF_64, 0, has_cheating_dealer=False, verifier_failure_limit=4), NO_PROGRESS
     ),
@@ -195,6 +200,8 @@ _MUTATED_MODELS = {
     BatchRule: partial(BatchModel, SHARD_OF_5, 2),
     CloseRule: partial(CloseModel, SHARD_OF_4),
     RepairRule: partial(RepairModel, SHARD_OF_64, 0, has_cheating_dealer=True),
+    LostShareRule: BlindedShareModel,
+    LostShareRule.LOST_SHARE_IS_RECOVERED: partial(LostShareModel, SHARD_OF_64, 36),
     PeriodRule: partial(PeriodModel, 2, 1),
     LinkRule: partial(LinkedModel, (0, 1, 1)),
     HandoverRule: partial(HandoverModel, 2),
@@ -221,6 +228,8 @@ _MUTATION_VIOLATIONS = {
     CloseRule.FROZEN_HOLDER_REPAIRS_SHARES: NO_PROGRESS,
     CloseRule.FROZEN_HOLDER_ACCEPTS_LANE_MASKS: NO_PROGRESS,
     RepairRule: NO_PROGRESS,
+    LostShareRule: FALSE_SHARE,
+    LostShareRule.LOST_SHARE_IS_RECOVERED: NO_PROGRESS,
     PeriodRule: COUNTED_TWICE,
     PeriodRule.RECEIPT_NEEDS_AN_ADMITTED_SESSION: LOST_REQUEST,
     PeriodRule.ADMISSION_NEEDS_THE_CURRENT_ROSTER: STALE_ROSTER,
@@ -238,6 +247,7 @@ RULES = (
     *BatchRule,
     *CloseRule,
     *RepairRule,
+    *LostShareRule,
     *PeriodRule,
     *LinkRule,
     *HandoverRule,

@@ -19,6 +19,7 @@ from peermean.protocol.repair.exchange import (
     FetchRequest,
     Kind,
 )
+from peermean.protocol.repair.lost_shares import LostShareRecovery
 from peermean.protocol.repair.shares import SharingReference
 from peermean.protocol.snapshot.frames import SnapshotOffer, SnapshotReport
 from tests.protocol.closing.network import ClosingNetwork, create_session
@@ -106,7 +107,8 @@ def test_holders_fetch_shares_of_every_role_for_a_decided_snapshot(outbound_only
     assert all(network.get_engine(victim).counters["repair_required_shares"] for victim in victims)
 
 
-def test_required_share_is_fetched_after_a_long_outage_of_its_verifiers():
+def test_required_share_is_fetched_after_a_long_outage_of_its_verifiers(monkeypatch):
+    monkeypatch.setattr(LostShareRecovery, "handle_round", lambda _: None)
     network, session_id, _ = create_session(input_count=0)
     victim, is_blocked = max(network.assignment.get_home_shard(0).holders), True
     network.drop_frames(network.members, OffsetOffer)

@@ -77,21 +77,26 @@ class PrekeyStore:
 
     def handle_round(self) -> None:
         now_seconds, publication = self._services.clock.get_seconds(), self._publication
-        if publication is None or now_seconds - self._checked_at_seconds < CHECK_SECONDS:
+        if publication is None:
+            return
+        position = self.get_chain_position()
+        slot_count = position.head_slot_number - publication.slot_number
+        if self._is_holder and slot_count >= ROTATION_SLOT_COUNT:  # The chain can skip past every prekey.
+            self._publish_bundle(publication.generation)
+            return
+        if now_seconds - self._checked_at_seconds < CHECK_SECONDS:
             return
         self._checked_at_seconds = now_seconds
         self._uptime_check_count += 1
-        position = self.get_chain_position()
         self._directory.apply_revocations(position.head_slot_number)
         self._oldest_slot_numbers.append(position.oldest_slot_number)
         self._delete_keys(min(self._oldest_slot_numbers))
-        slot_count = position.head_slot_number - publication.slot_number
         # An old disk must first get its later bundles from the neighbors, or it would not revoke them.
         is_old = (
             self._uptime_check_count >= STABLE_CHECK_COUNT
             and abs(self._host.get_unix_seconds() - publication.unix_seconds) >= ROTATION_SECONDS
         )
-        if self._is_holder and (slot_count >= ROTATION_SLOT_COUNT or (slot_count > 0 and is_old)):
+        if self._is_holder and slot_count > 0 and is_old:
             self._publish_bundle(publication.generation)
 
     def _revoke_if_lost(self, bundle: PrekeyBundle) -> None:

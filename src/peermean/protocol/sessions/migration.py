@@ -19,6 +19,7 @@ from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, MANIFEST_ROLE
 from peermean.protocol.instance.context import SCRATCH_PREFIX, get_scratch_prefix
+from peermean.protocol.liveness.witness import mark_new_groups_complete
 from peermean.protocol.sessions.announcement import convert_cancellation, sign_close
 from peermean.protocol.sessions.period_locks import (
     RECENT_PREFIX,
@@ -80,6 +81,7 @@ def migrate_store(
         return
     if not host.list_keys(RELEASED_SESSIONS_KEY) and not host.list_lost_keys(RELEASED_SESSIONS_KEY):
         host.write(RELEASED_SESSIONS_KEY, encode(list(registry.unfinished)))
+    mark_new_groups_complete(host, had_substitutes=stage is not None)
     if stage is None:
         _migrate_to_chain(roster, identity, host, registry)
     if host.read(LOCKS_MIGRATED_KEY) is None:
