@@ -114,6 +114,8 @@ def find_live_imports(imports):
         for module, name in imports
         if module.startswith("peermean.frozen.")
         and name.startswith(("peermean.statistics", "peermean.protocol"))
+        # Format 5 shares the vector; tests/upgrade/test_version5_derivations.py checks which modules it runs.
+        and not (module.startswith("peermean.frozen.version5.") and name.startswith("peermean.statistics"))
     ]
 
 

@@ -45,6 +45,7 @@ EDGE_CASES = {
     ),
     6: ("widths near the capacity", "flat curves", "infeasible substitutes", "slack constraints"),
     7: ("light members",),
+    8: ("two halves", "redundant constraints", "falling volumes", "zero costs"),
 }
 """The seeds of each of these thousands have its edge cases in turn."""
 
@@ -84,6 +85,23 @@ def apply_edge_case(document, edge_case):
     if edge_case == "slack constraints":
         constraints = [{"terms": {"L0": 1, "L1": 1, "L2": 1}, "max": 1e10}]
         return document | {"objective": {"type": "quadratic", "constraints": constraints}}
+    if edge_case == "redundant constraints":
+        lanes = [
+            lane | {"min": 0, "max": 10 ** (9 + index % 3)} for index, lane in enumerate(document["lanes"])
+        ]
+        constraints = [{"terms": {"L0": factor, "L1": factor}, "max": 3000 * factor} for factor in (1, 1, 2)]
+        constraints += [{"terms": {"L0": 1, "L1": 1}, "min": 3000}, {"terms": {"L2": 1, "L3": 1}, "max": 8e4}]
+        objective = document.get("objective", {"type": "quadratic"}) | {"couplings": []}
+        return document | {
+            "lanes": lanes,
+            "decimals": 0,
+            "objective": objective | {"constraints": constraints},
+        }
+    if edge_case == "falling volumes":
+        fields = {"statistics": ["mean", "weighted_mean"], "objective": {"type": "quadratic"}}
+        return document | fields | {"mode": "protected", "max_volume": 10**6}
+    if edge_case in ("two halves", "zero costs"):
+        return document | {"mode": "protected"}
     if edge_case == "large products":
         return document | {"mode": "exact", "statistics": ["weighted_mean"], "max_volume": 2**23 - 1}
     return document
@@ -147,10 +165,17 @@ def generate_submissions(generator, spec, centers, spread, lane_counts, edge_cas
     factors = generator.lognormal(0, spread, shape) * np.where(
         is_distant, choose_item(generator, 0.3, 2, 8), 1
     )
+    if edge_case in ("two halves", "zero costs"):
+        is_distant = np.broadcast_to(np.arange(shape[0])[:, np.newaxis] % 2 == 1, shape)
+        factors = generator.lognormal(0, 0.08, shape) * np.where(
+            is_distant, 3 * (edge_case == "two halves"), 1
+        )
     units = np.clip(centers * factors * spec.scale, *spec.bounds)
     costs, present = np.rint(units).astype(np.int64), np.arange(shape[0])[:, np.newaxis] < lane_counts
     weights = generator.lognormal(2, choose_item(generator, 0, 1, 2), shape)
     weights *= np.where(is_distant, choose_item(generator, 1, 30), 1) * choose_item(generator, 1, 1, 1, 20)
+    if edge_case == "falling volumes" and int(spec.period) < 2:
+        weights *= 50
     if not spec.needs_curves:
         columns = [present, costs, np.ceil(weights).astype(np.int64)]
         if hasattr(Submission, "remainders"):
@@ -310,7 +335,8 @@ def generate_cases(format_version, seed):
         case.digests = compute_digests(documents)
         yield case
         histories.append(topic.history)
-        cost_factor *= choose_item(generator, 1, 1.02, 1.02, 0.75, 1.3, 1.9, 0.3, 6)
+        if seed < 8000:
+            cost_factor *= choose_item(generator, 1, 1.02, 1.02, 0.75, 1.3, 1.9, 0.3, 6)
 
 
 def main(format_version, added_seeds):

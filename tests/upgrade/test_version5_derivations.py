@@ -3,6 +3,8 @@
 A failure means that a stored result would change. Raise the outcome's format instead of replacing a fixture.
 """
 
+import sys
+
 import msgspec
 
 from peermean.protocol.sessions.contributions import build_contribution_report
@@ -38,6 +40,37 @@ def test_results_histories_and_reports_are_unchanged():
     assert sum(case.light_liar_bound > 0 for case in cases) >= 20
     for case in cases:
         check_derivations(case)
+
+
+def test_derivations_run_no_replaced_module():
+    """Such a module is free to change. The exceptions define the shared vector, or compute nothing."""
+    replaced_names = {
+        name.replace("frozen.version5", "statistics") for name in sys.modules if "frozen.version5." in name
+    }
+    replaced_names -= {"peermean.statistics.plan"}
+    replaced_names |= {"peermean.statistics.pricing.constraints", "peermean.statistics.pricing.joint_problem"}
+    called_names = set()
+
+    def record_call(frame, event, _):
+        if event != "call" or (module_name := frame.f_globals.get("__name__")) not in replaced_names:
+            return
+        if frame.f_back.f_globals["__name__"] not in replaced_names:
+            name, instance = frame.f_code.co_name, frame.f_locals.get("self")
+            name = name if instance is None else f"{type(instance).__name__}.{name}"
+            called_names.add(f"{module_name.removeprefix('peermean.statistics.')}.{name}")
+
+    sys.setprofile(record_call)
+    try:
+        for case in read_cases(get_fixture_path(FORMAT_VERSION))[::5]:
+            check_derivations(case)
+    finally:
+        sys.setprofile(None)
+    assert called_names == {
+        "pricing.constraints.PriceConstraints.__init__",  # For `is_linked`.
+        "pricing.constraints.find_exposing_couplings",
+        "pricing.prices.PublishedPrices.__init__",
+        "protected.opening.merge_columns",
+    }
 
 
 def test_prices_and_passes_of_profit_sessions_are_unchanged():

@@ -27,6 +27,9 @@ class Plan:
     always the agreed proposal for the linked lanes, if there is one.
     """
 
+    exact_layout_type = ExactLayout
+    protected_layout_type = ProtectedLayout
+
     def __init__(
         self,
         spec: SessionSpec,
@@ -50,8 +53,8 @@ class Plan:
             self._history.read_bands(),
         )
         if self.spec.mode == "exact":
-            return ExactLayout(*arguments, bands.prices, self._light)
-        return ProtectedLayout(*arguments, bands, self._persistent_noise, self._light)
+            return self.exact_layout_type(*arguments, bands.prices, self._light)
+        return self.protected_layout_type(*arguments, bands, self._persistent_noise, self._light)
 
     def decode_lanes(self, totals: PassTotals, byzantine_bound: int, prices: bytes = b"") -> list[LaneResult]:
         return self.layout.decode_lanes(totals.total, totals.opened_groups, byzantine_bound, prices)

@@ -3,20 +3,28 @@
 from msgspec.structs import replace
 
 from peermean.errors import ConflictError
+from peermean.frozen import version5
 from peermean.frozen.histories import convert_version2_summary, is_version2_history
+from peermean.frozen.version5.plan import Version5Plan
 from peermean.membership.roster import Roster
 from peermean.protocol.instance.results import SessionOpening, SessionProgress
 from peermean.statistics.layout import Layout
 from peermean.statistics.plan import PassTotals, Plan
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.vector.threshold import LightPopulation
+from peermean.statistics.versions import FORMAT_VERSION
+
+PLAN_TYPES: dict[int, type[Plan]] = {version5.FORMAT_VERSION: Version5Plan, FORMAT_VERSION: Plan}
+"""By outcome format. A session keeps the format of its admission."""
 
 
-def create_plan(roster: Roster, spec: SessionSpec, history: bytes) -> Plan:
+def create_plan(
+    roster: Roster, spec: SessionSpec, history: bytes, format_version: int = FORMAT_VERSION
+) -> Plan:
     if is_version2_history(history):
         history = convert_version2_summary(history, spec.lane_names, spec.bounds, spec.decimals)
     policy = roster.policy
-    return Plan(
+    return PLAN_TYPES[format_version](
         spec,
         roster.total_member_count,
         policy.contributor_threshold,
@@ -31,7 +39,7 @@ class SessionPart:
 
     def __init__(self, roster: Roster, spec: SessionSpec, progress: SessionProgress) -> None:
         self.progress = progress
-        self.plan = create_plan(roster, spec, progress.history)
+        self.plan = create_plan(roster, spec, progress.history, progress.format_version)
 
     @property
     def layout(self) -> Layout:

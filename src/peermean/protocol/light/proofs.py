@@ -15,8 +15,8 @@ from peermean.membership.roster import Roster
 from peermean.protocol.chain.values import Admission, decode_slot_value
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.slots import MANIFEST_ROLE, compute_consensus_id
+from peermean.protocol.instance.session_part import PLAN_TYPES
 from peermean.protocol.sessions.history import HistoryRank, HistoryRecord, compute_summary_digest
-from peermean.statistics.versions import FORMAT_VERSION
 
 if TYPE_CHECKING:  # A light member starts faster without the engine of a node.
     from peermean.protocol.engine.lifecycle import SessionLifecycle
@@ -74,8 +74,8 @@ def verify_admission_proof(roster: Roster, session_id: bytes, proof: AdmissionPr
         raise ProtocolViolationError(f"the decision of slot {slot_number} has no valid quorum")
     admissions = decode_slot_value(decision.value).admissions
     admission = next((item for item in admissions if item.session_id == session_id), None)
-    if admission is None or admission.format_version != FORMAT_VERSION:
-        raise ProtocolViolationError(f"the decision does not admit the session in format {FORMAT_VERSION}")
+    if admission is None or admission.format_version not in PLAN_TYPES:
+        raise ProtocolViolationError("the decision does not admit the session in a supported format")
     if _list_digests(proof.histories) != admission.participant.summary_digests:
         raise ProtocolViolationError("the histories do not have the digests of the admission")
     return admission

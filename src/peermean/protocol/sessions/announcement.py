@@ -60,14 +60,18 @@ def decode_announcement(data: bytes) -> Announcement:
     return decode_peer_data(data, msgspec.msgpack.Decoder(Announcement), "announcement")
 
 
-def verify_announcement(roster: Roster, announcement: Announcement) -> SessionSpec:
-    """Return the specification of a correctly signed, valid announcement."""
+def verify_organizer_signature(roster: Roster, announcement: Announcement) -> None:
     if announcement.organizer not in roster.organizers or not verify_signature(
         roster.members[announcement.organizer].signing_key,
         announcement.compute_session_id(roster),
         announcement.signature,
     ):
         raise ProtocolViolationError("the announcement is not signed by an organizer of this roster")
+
+
+def verify_announcement(roster: Roster, announcement: Announcement) -> SessionSpec:
+    """Return the specification of a correctly signed, valid announcement."""
+    verify_organizer_signature(roster, announcement)
     try:
         return _verify_spec(roster, announcement.encoded_spec)
     except (ValueError, RecursionError, PeermeanError) as error:

@@ -1,6 +1,7 @@
 """The final outcome of a session with its certificate, as members store, exchange and export it.
 
-The package `frozen` verifies the outcomes of released formats, and derives everything from their sums.
+The package `frozen` verifies the outcomes of the formats 1 to 4, and derives everything from their sums.
+Formats 5 and 6 differ only in their `Plan`.
 """
 
 from collections.abc import Callable, Sequence
@@ -25,7 +26,7 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.certificate import ResultCertificate
 from peermean.protocol.instance.results import NO_INPUT_REASON, SessionOpening, SessionProgress
 from peermean.protocol.instance.session_part import SessionPart
-from peermean.protocol.sessions.announcement import Announcement, verify_announcement
+from peermean.protocol.sessions.announcement import Announcement, verify_organizer_signature
 from peermean.protocol.sessions.history import (
     HistoryRank,
     HistoryRecord,
@@ -194,6 +195,7 @@ def verify_outcome(roster: Roster, data: bytes) -> VerifiedOutcome:
 
 
 def _verify_certificate(roster: Roster, outcome: Outcome) -> None:
+    """The quorum vouches for the specification, so a later release's stricter limits do not apply to it."""
     if outcome.roster_id != roster.roster_id:
         raise ProtocolViolationError("the outcome belongs to another roster")
     progress = outcome.progress
@@ -202,7 +204,7 @@ def _verify_certificate(roster: Roster, outcome: Outcome) -> None:
     if progress.compute_digest() not in outcome.certificate.digests:
         raise ProtocolViolationError("the outcome does not match its certificate")
     outcome.certificate.verify(roster)
-    verify_announcement(roster, outcome.announcement)
+    verify_organizer_signature(roster, outcome.announcement)
 
 
 def describe_outcome(roster: Roster, outcome: Outcome | Version2Outcome) -> VerifiedOutcome:

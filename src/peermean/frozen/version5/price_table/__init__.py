@@ -1,0 +1,1 @@
+"""The prices that format 5 derives from the summed table of capped slopes."""

@@ -1,0 +1,258 @@
+"""The prices that minimize the members' summed costs under the public constraints, with their bounds.
+
+An independent lane's price is its cost's minimizer, cut to its bounds. Linked lanes take their prices
+from an agreed Solution.
+"""
+
+from abc import ABC, abstractmethod
+from functools import cached_property
+from typing import Protocol
+
+import numpy as np
+
+from peermean.frozen.statistics.pricing.constraints import PriceConstraints
+from peermean.frozen.statistics.pricing.joint_problem import JointProblem, Solution
+from peermean.frozen.version5.pricing.linked_margins import LaneErrors, estimate_linked_margins
+from peermean.statistics.pricing.slope_table import SlopeTable
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.vector.columns import Columns, Interval, LiarCounts, describe_statistic
+from peermean.statistics.vector.component import Totals
+
+# Covers floating-point rounding, relative to the magnitude of a lane's range.
+ROUNDING_TOLERANCE = 1e-12
+# The slope of a function is measured over this fraction of the lane's width on each side of a grid price.
+DIFFERENCE_STEP = 2**-20
+# The solver sees the interpolated slope as this many linear segments per grid cell.
+_SEGMENTS_PER_CELL = 3
+
+
+class WeightedAverage(Protocol):
+    """The quotient `sums / weights` on each lane, and what `liar_counts` members can have added to it."""
+
+    @property
+    def sums(self) -> FloatArray: ...
+
+    @property
+    def weights(self) -> FloatArray: ...
+
+    def compute_values(self) -> FloatArray: ...
+
+    def compute_interval(self, liar_counts: IntegerArray) -> Interval: ...
+
+    def compute_liar_weights(self, liar_counts: IntegerArray) -> FloatArray: ...
+
+    def compute_liar_gradients(self, liar_counts: IntegerArray) -> FloatArray:
+        """Bound the liars' share of `weights * price - sums` for any price in the range."""
+
+
+class SummedCost(ABC):
+    """The sum of the counted members' costs, as far as `totals` shows it."""
+
+    def __init__(self, spec: SessionSpec, constraints: PriceConstraints, totals: Totals) -> None:
+        self._spec = spec
+        self._constraints = constraints
+        self._totals = totals
+        self._linked = constraints.lanes
+
+    def get_problem(self, farkas_multipliers: FloatArray | None) -> JointProblem:
+        """Of rows that `farkas_multipliers` prove infeasible, those with substitutes are dropped."""
+        if farkas_multipliers is None:
+            return self._problem
+        return self._create_problem(self._problem.constraints.find_conflicting_rows(farkas_multipliers))
+
+    def compute_prices(self, solution: Solution | None) -> FloatArray:
+        """Return NaN on the withheld lanes, and without a `solution` on the linked ones."""
+        prices = np.clip(
+            self.estimate_minimizers(), self._constraints.min_prices, self._constraints.max_prices
+        )
+        prices[self._linked] = np.nan if solution is None else solution.prices
+        return np.where(self._totals.is_published, prices, np.nan)
+
+    def compute_columns(self, solution: Solution | None, byzantine_bound: LiarCounts) -> Columns:
+        """Return the `price` columns. All are NaN where `compute_prices` is."""
+        bounds = self._constraints.min_prices, self._constraints.max_prices
+        prices = self.compute_prices(solution)
+        margins = ROUNDING_TOLERANCE * np.maximum(np.abs(self._spec.minimums), np.abs(self._spec.maximums))
+
+        def compute_interval(liar_counts: IntegerArray) -> Interval:
+            lower, upper = self._bound_minimizers(liar_counts)
+            if solution is not None:
+                lower[self._linked], upper[self._linked] = self._bound_linked(solution, liar_counts)
+            return np.clip(lower - margins, *bounds), np.clip(upper + margins, *bounds)
+
+        columns = describe_statistic("price", prices, compute_interval, self._totals.counts, byzantine_bound)
+        columns["price_margin"] = self._compute_margins(solution, columns)
+        return {name: np.where(np.isnan(prices), np.nan, column) for name, column in columns.items()}
+
+    def _compute_margins(self, solution: Solution | None, columns: Columns) -> FloatArray:
+        """The members' costs entered the sums as they are, so the tolerance is the whole error."""
+        return columns["price_tolerance"]
+
+    @cached_property
+    def _problem(self) -> JointProblem:
+        return self._create_problem(is_conflicting=False)
+
+    def _create_problem(self, is_conflicting: BooleanArray | bool) -> JointProblem:
+        knots, slopes = self._tabulate_slopes()
+        constraints = self._constraints.resolve_withheld_lanes(self._totals.is_published, is_conflicting)
+        return JointProblem(constraints, knots[:, self._linked], self._select_linked(slopes))
+
+    def _select_linked(self, slopes: FloatArray) -> FloatArray:
+        return np.where(self._totals.is_published, slopes, 0.0)[..., self._linked]
+
+    @abstractmethod
+    def _tabulate_slopes(self) -> Interval:
+        """Return prices across each lane's range, and the slopes there; slopes are linear in between."""
+
+    @abstractmethod
+    def estimate_minimizers(self) -> FloatArray:
+        """Return each lane's minimizer without constraints."""
+
+    @abstractmethod
+    def _bound_minimizers(self, liar_counts: IntegerArray) -> Interval:
+        """Bound the honest members' minimizers without constraints."""
+
+    @abstractmethod
+    def _bound_linked(self, solution: Solution, liar_counts: IntegerArray) -> Interval:
+        """Bound the honest members' constrained minimizer on the linked lanes."""
+
+
+class EstimatedCost(SummedCost):
+    """A sum of costs after noise and caps. Its margin estimates the distance to the true costs' optimum."""
+
+    def _widen_to_price_bounds(self, columns: Columns) -> Columns:
+        """Only the lane's price bounds certainly enclose the optimum of the honest members' true costs."""
+        is_withheld = np.isnan(columns["price"])
+        return columns | {
+            "price_lower": np.where(is_withheld, np.nan, self._constraints.min_prices),
+            "price_upper": np.where(is_withheld, np.nan, self._constraints.max_prices),
+        }
+
+    def _compute_margins(self, solution: Solution | None, columns: Columns) -> FloatArray:
+        prices, ends = columns["price"], self._estimate_optimum()
+        if solution is not None:
+            (knots, slopes), minimizers = self._tabulate_slopes(), self.estimate_minimizers()
+            offsets = self._select_linked(np.abs(ends - minimizers))
+            errors = LaneErrors(
+                knots[:, self._linked],
+                self._select_linked(slopes),
+                self._select_linked(self._restore_slopes(knots, slopes)),
+                np.where(self._totals.is_published[self._linked], minimizers[self._linked], solution.prices),
+                offsets.max(axis=0),
+                np.ptp(offsets, axis=0),
+                self._totals.counts[self._linked].astype(np.float64),
+            )
+            distances = estimate_linked_margins(
+                self.get_problem(solution.farkas_multipliers), solution, errors
+            )
+            ends[:, self._linked] = solution.prices - distances, solution.prices + distances
+        ends = np.clip(ends, self._constraints.min_prices, self._constraints.max_prices)
+        margins: FloatArray = np.abs(ends - prices).max(axis=0)
+        return margins
+
+    @abstractmethod
+    def _estimate_optimum(self) -> FloatArray:
+        """Return two rows that enclose the true costs' unconstrained minimizer on about 95% of lanes."""
+
+    @abstractmethod
+    def _restore_slopes(self, knots: FloatArray, slopes: FloatArray) -> FloatArray:
+        """Estimate what the result of `_tabulate_slopes` would be without the caps."""
+
+
+class QuadraticCost(SummedCost):
+    """The sum of `volume * (price - cost)^2 / 2`, which is known exactly."""
+
+    def __init__(
+        self, spec: SessionSpec, constraints: PriceConstraints, totals: Totals, average: WeightedAverage
+    ) -> None:
+        super().__init__(spec, constraints, totals)
+        self._average = average
+
+    @property
+    def weights(self) -> FloatArray:
+        return self._average.weights
+
+    def _tabulate_slopes(self) -> Interval:
+        knots = np.stack([self._spec.minimums, self._spec.maximums]).astype(np.float64)
+        return knots, self._average.weights * knots - self._average.sums
+
+    def estimate_minimizers(self) -> FloatArray:
+        return self._average.compute_values()
+
+    def _bound_minimizers(self, liar_counts: IntegerArray) -> Interval:
+        return self._average.compute_interval(liar_counts)
+
+    def _bound_linked(self, solution: Solution, liar_counts: IntegerArray) -> Interval:
+        """Use strong convexity: changing the gradient by g moves the minimizer by at most |g| in the norm
+        that the weights define. The duality gap bounds the solver's error in the same norm.
+        """
+        spec, problem, linked = self._spec, self.get_problem(solution.farkas_multipliers), self._linked
+        weights, noise = self._average.weights, spec.noise_amplitudes.astype(np.float64)
+        liar_weights = self._average.compute_liar_weights(liar_counts)
+        honest_weights = weights - liar_weights
+        liar_gradients = self._average.compute_liar_gradients(liar_counts)
+        norms = np.sqrt(2 * problem.compute_gaps(solution) * problem.cost_scales)
+        for squares in (np.square(liar_gradients) / honest_weights, weights * np.square(noise)):
+            norms += np.sqrt(problem.add_over_clusters(self._select_linked(squares)))
+        distances = norms / np.sqrt(honest_weights[linked])
+        return solution.prices - distances, solution.prices + distances
+
+
+class TabulatedCost(SummedCost):
+    """A sum of convex costs, known by its slopes at grid prices."""
+
+    def __init__(
+        self, spec: SessionSpec, constraints: PriceConstraints, totals: Totals, table: SlopeTable
+    ) -> None:
+        super().__init__(spec, constraints, totals)
+        self._table = table
+        # How far from a grid price the slope that a member reports for it may really be.
+        self._offsets = spec.noise_amplitudes + DIFFERENCE_STEP * (spec.maximums - spec.minimums)
+        self._cells = np.repeat(np.arange(len(table.prices) - 1), _SEGMENTS_PER_CELL)
+
+    def _tabulate_slopes(self) -> Interval:
+        table, cells = self._table, self._cells
+        fractions = (np.arange(len(cells)) % _SEGMENTS_PER_CELL / _SEGMENTS_PER_CELL)[:, np.newaxis]
+        knots = table.prices[cells] + fractions * np.diff(table.prices, axis=0)[cells]
+        slopes = table.interpolate_slopes(cells[:, np.newaxis], fractions)
+        return np.vstack([knots, table.prices[-1]]), np.vstack([slopes, table.slopes[-1]])
+
+    def estimate_minimizers(self) -> FloatArray:
+        return np.clip(self._table.estimate_minimizers(), *self._root_bounds)
+
+    def _bound_minimizers(self, liar_counts: IntegerArray) -> Interval:
+        lower, upper = self._table.bound_minimizers(liar_counts)
+        if not liar_counts.any():
+            lower, upper = (np.clip(bound, *self._root_bounds) for bound in (lower, upper))
+        return lower - self._offsets, upper + self._offsets
+
+    def _bound_linked(self, solution: Solution, liar_counts: IntegerArray) -> Interval:
+        lowest, highest = self._table.bound_slopes(liar_counts)
+        noise_slopes = self._bound_noise_slopes()
+        lower, upper = self.get_problem(solution.farkas_multipliers).bound_prices(
+            solution,
+            self._select_linked(lowest[self._cells] - noise_slopes),
+            self._select_linked(highest[self._cells + 1] + noise_slopes),
+        )
+        return lower - self._offsets[self._linked], upper + self._offsets[self._linked]
+
+    def _bound_noise_slopes(self) -> FloatArray:
+        """Return the most that noise can have changed each lane's summed slope."""
+        spec, table = self._spec, self._table
+        steepest = np.atleast_2d(np.maximum(table.max_member_slopes, -table.min_member_slopes)).max(axis=0)
+        fractions = spec.noise_amplitudes / np.maximum(spec.maximums - spec.minimums, 1)
+        slopes: FloatArray = self._totals.counts * steepest * fractions
+        return slopes
+
+    @cached_property
+    def _root_bounds(self) -> Interval:
+        """The asymmetric quadratic's slope bends in one direction only, which narrows the bracket."""
+        minimums, maximums = self._table.prices[0], self._table.prices[-1]
+        objective = self._spec.objective
+        if objective is None or objective.type != "quadratic":
+            return minimums, maximums
+        lower, upper = self._table.bound_root(is_concave=objective.below_cost_penalty > 1)
+        # A liar's curve can bend the other way and make the bounds cross.
+        is_consistent = lower <= upper
+        lower, upper = np.clip(lower, minimums, maximums), np.clip(upper, minimums, maximums)
+        return np.where(is_consistent, lower, minimums), np.where(is_consistent, upper, maximums)

@@ -1,0 +1,323 @@
+"""The opened sums of one class of lanes, and the winsorized distribution of costs that follows from them.
+
+As W-MSR drops the most extreme neighbors, this subtracts members from the minority side of each segment that
+is far from the lane's typical cost. A few liars then count as if they were at the edge of the band, while a
+market that moves is followed.
+"""
+
+from dataclasses import dataclass, replace
+from functools import cached_property, partial, reduce
+from typing import Self
+
+import numpy as np
+
+from peermean.crypto.modular import INPUT_FLOAT_MATRIX, INPUT_FLOATS, INTEGER, compile_inline, compile_kernel
+from peermean.statistics.protected.bands import (
+    MIN_MAGNITUDE,
+    WeightName,
+    compute_half_widths,
+    compute_target_fills,
+)
+from peermean.statistics.protected.folding import bound_band_segments, unfold_band, unfold_grid
+from peermean.statistics.protected.geometry import clip_value
+from peermean.statistics.protected.knots import LaneClass
+from peermean.statistics.protected.packing import FieldName
+from peermean.statistics.protected.tiers import TierEstimate
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
+from peermean.statistics.vector.columns import Interval
+
+# Between these distances, in half-widths, the subtracted count rises to the smaller of the next two values.
+_NEAR_START, _NEAR_STOP = 0.86, 1.24
+_NEAR_COUNT, _NEAR_SHARE = 12, 0.45
+# Between these it rises to almost half of the contributors.
+_FAR_START, _FAR_STOP, _FAR_SHARE = 2.0, 2.5, 0.49
+# Distances are measured from an estimate that is almost the median, so that a large cartel cannot drag it.
+_PRELIMINARY_SHARE = 0.48
+# The rest of a minority is multiplied by at least this, so that a large one counts in full.
+_RECOVERY_SLOPE = 2
+# With a larger share of the contributors at an outermost knot, the mean could be anywhere beyond it.
+MAX_OUTERMOST_SHARE = 0.6
+# Equal weights are added until the total is this share of the intended one, which limits a liar's part of it.
+_MIN_WEIGHT_SHARE = 0.6
+# The minimum magnitude that a grid gives a lane, in interquartile ranges. That is about an ordinary cost.
+_MAGNITUDE_PER_SPREAD = 4
+# A member that moves a grid's mean to another group also changes whose weights decide the shift. That adds up
+# to this share of the mean's move.
+_REGROUPING_SHARE = 0.2
+
+
+@dataclass(frozen=True)
+class ClassSums:
+    """`counts` is at least 1. `segments` sums the share of each segment that lies below a cost.
+
+    `ambiguous_counts` has the members that unfolding cannot locate.
+    Each of `weights` has a matrix per cap: a row for the sum of the shares of that cap, then one for each of
+    their products. `tiers` is empty unless it is a grid. On a grid, `lane_class` has the minimum magnitudes
+    that the spread of the costs gives, and `encoded_class` those that the members used. After
+    `remove_members`, these can be anywhere within `magnitude_bounds`, and `is_lowest` says which extreme
+    `winsorized` takes.
+    """
+
+    lane_class: LaneClass
+    counts: FloatArray
+    segments: FloatArray
+    ambiguous_counts: FloatArray
+    weights: dict[WeightName, FloatArray]
+    tiers: dict[WeightName, TierEstimate]
+    encoded_class: LaneClass
+    magnitude_bounds: tuple[FloatArray, ...] = ()
+    is_lowest: bool = False
+    tail_counts: tuple[FloatArray, ...] = ()
+    """The members beyond each tail distance, on either side."""
+    original_means: FloatArray | None = None
+    """On a grid with weights, the means before `remove_members`."""
+
+    @classmethod
+    def from_fields(
+        cls, lane_class: LaneClass, fields: dict[FieldName, IntegerArray], is_read: BooleanArray
+    ) -> Self:
+        """The other lanes than `is_read` get one contributor whose fields are 0."""
+        lane_format, read_rows = lane_class.format, partial(read_field_rows, fields, is_read)
+        (counts,) = read_rows("count")
+        counts = np.maximum(counts, 1)
+        segments, ambiguous_counts = read_rows("segment"), np.zeros_like(counts)
+        if not lane_format.is_folded:
+            segments /= lane_class.steps
+        elif lane_format.core:
+            segments, ambiguous_counts = unfold_band(
+                counts, segments, lane_format.steps[lane_format.core.start]
+            )
+        else:
+            segments, ambiguous_counts = unfold_grid(counts, segments)
+        tails = tuple(read_rows("tail"))
+        sums = cls(
+            lane_class, counts, segments, ambiguous_counts, {}, {}, lane_class, tail_counts=tails
+        ).fit_magnitudes()
+        for name, _ in lane_format.cap_counts:
+            rows = read_rows(name) / lane_format.weight_steps
+            rows = sums.weights[name] = rows.reshape(-1, 1 + lane_format.product_count, len(counts))
+            if not lane_format.core:
+                sums.tiers[name] = TierEstimate.from_sums(lane_class, sums.counts, segments, sums.means, rows)
+            else:
+                rows[0, 1:] /= lane_class.steps[lane_class.core_rows]
+        return sums
+
+    def fit_magnitudes(self) -> Self:
+        """Return the sums with the minimum magnitudes that their spread gives."""
+        if not self._has_fitted_magnitudes:
+            return self
+        return replace(
+            self, lane_class=replace(self.lane_class, min_magnitudes=_compute_min_magnitudes(self, self))
+        )
+
+    @property
+    def _has_fitted_magnitudes(self) -> bool:
+        lane_format, magnitudes = self.encoded_class.format, self.encoded_class.min_magnitudes
+        return not (lane_format.core or np.all(magnitudes == MIN_MAGNITUDE))
+
+    def has_weighted_core(self, name: WeightName) -> bool:
+        return name in self.weights and bool(self.lane_class.format.core)
+
+    @property
+    def cancelled_counts(self) -> FloatArray | float:
+        return 0.0 if self.lane_class.format.core else self.ambiguous_counts
+
+    @property
+    def is_consistent(self) -> BooleanArray:
+        """Whether segments fill in order, and the core's products are within both of their factors."""
+        is_consistent: BooleanArray = np.logical_and.reduce(np.ceil(self.segments[1:]) <= self.segments[:-1])
+        is_consistent &= self.ambiguous_counts >= 0
+        for name in filter(self.has_weighted_core, self.weights):
+            (rows,) = self.weights[name]
+            limits = np.minimum(self.segments[self.lane_class.core_rows], rows[0])
+            is_consistent &= (rows[1:] <= limits + 1e-9).all(axis=0)
+        return is_consistent
+
+    @cached_property
+    def segment_bounds(self) -> Interval:
+        """The interval of the true `segments`, which are estimates in a folded format."""
+        if self.lane_class.format.is_folded and self.lane_class.format.core:
+            return bound_band_segments(self.counts, self.segments, self.ambiguous_counts)
+        lower, upper = self.segments - self.ambiguous_counts, self.segments + self.ambiguous_counts
+        return np.maximum(lower, 0), np.minimum(upper, self.counts)
+
+    @cached_property
+    def outermost_counts(self) -> FloatArray:
+        """The most members that can be at the lowest knot, and at the highest. No liar can lower these."""
+        lower, upper = self.segment_bounds
+        # At most one member of a cancelled pair is at a given knot.
+        counts: FloatArray = np.stack([self.counts - lower[0], upper[-1]]) - self.cancelled_counts / 2
+        return counts
+
+    @property
+    def inside_counts(self) -> FloatArray:
+        """The fewest members that can be strictly between the outermost knots."""
+        counts: FloatArray = self.segments[0] - self.segments[-1] - self.ambiguous_counts
+        return counts + self.cancelled_counts / 2
+
+    @cached_property
+    def winsorized(self) -> FloatArray:
+        """`segments` after moving the outlying members inward."""
+        lane_class, counts, core = self.lane_class, self.counts, self.lane_class.format.core
+        removed_counts = np.tile(_PRELIMINARY_SHARE * counts, (len(self.segments), 1))
+        segments = _winsorize_segments(counts, self.segments, removed_counts, core.start, core.stop)
+        centers = lane_class.integrate_shares(segments / counts)
+        half_widths, variants = compute_half_widths(counts), []
+        for magnitudes in self.magnitude_bounds or [lane_class.min_magnitudes]:
+            removed_counts = _compute_removed_counts(
+                lane_class.knots, magnitudes, centers, half_widths, counts
+            )
+            variants.append(_winsorize_segments(counts, self.segments, removed_counts, core.start, core.stop))
+        winsorized: FloatArray = reduce(np.minimum if self.is_lowest else np.maximum, variants)
+        return winsorized
+
+    @cached_property
+    def means(self) -> FloatArray:
+        return self.lane_class.integrate_shares(self.winsorized / self.counts)
+
+    @cached_property
+    def plain_means(self) -> FloatArray:
+        return self.lane_class.integrate_shares(self.segments / self.counts)
+
+    def compute_total_weights(self, name: WeightName) -> FloatArray:
+        """Return the divisor of `compute_weighted_shares`, in caps or in members."""
+        if not self.has_weighted_core(name):
+            return self.counts
+        min_weights = _MIN_WEIGHT_SHARE * self.counts * compute_target_fills(self.counts)
+        weights: FloatArray = np.maximum(self.weights[name][0, 0], min_weights)
+        return weights
+
+    def compute_weighted_shares(self, name: WeightName) -> FloatArray:
+        """Return the mean share of each segment. Only the core is weighted."""
+        shares = self.winsorized / self.counts
+        if self.has_weighted_core(name):
+            core, (rows,), totals = (
+                self.lane_class.core_rows,
+                self.weights[name],
+                self.compute_total_weights(name),
+            )
+            shares[core] = (rows[1:] + (totals - rows[0]) * shares[core]) / totals
+        return shares
+
+    def get_contributed_weights(self, name: WeightName) -> FloatArray:
+        """Return the contributors' own part of `compute_total_weights`."""
+        return self.weights[name][0, 0] if self.has_weighted_core(name) else self.counts
+
+    def bound_contributed_shares(self, name: WeightName) -> Interval:
+        """Bound the weighted mean share of each segment before winsorizing, and without added weights."""
+        (lower, upper), totals = self.segment_bounds, self.get_contributed_weights(name)
+        if not self.has_weighted_core(name):
+            return lower / totals, upper / totals
+        # A member weighs at most 1. If none weighs anything, all shares are 0 / 0 and unknown.
+        divisors, core = np.maximum(totals, 1e-9), self.lane_class.core_rows
+        lower, upper = np.maximum(1 - (self.counts - lower) / divisors, 0), np.minimum(upper / divisors, 1)
+        for shares in (lower, upper):
+            shares[core] = np.where(totals > 0, self.weights[name][0, 1:] / divisors, shares[core])
+        return np.maximum.accumulate(lower[::-1])[::-1], np.minimum.accumulate(upper)
+
+    @cached_property
+    def total_weights(self) -> FloatArray:
+        return self.compute_total_weights("volume")
+
+    @cached_property
+    def weighted_shares(self) -> FloatArray:
+        return self.compute_weighted_shares("volume")
+
+    @cached_property
+    def weighted_means(self) -> FloatArray:
+        return self.lane_class.integrate_shares(self.weighted_shares) + self.get_shifts("volume")
+
+    def get_shifts(self, name: WeightName) -> FloatArray | float:
+        """Return what the weights add to a figure on a grid."""
+        if name not in self.tiers:
+            return 0.0
+        if self.original_means is None:
+            return self.tiers[name].shifts
+        return self.tiers[name].shifts + _REGROUPING_SHARE * (self.means - self.original_means)
+
+    def remove_members(self, member_count: int | IntegerArray, are_highest: bool) -> "ClassSums":
+        """Return the lowest sums (or else the highest) without up to `member_count` contributors."""
+        removed = np.minimum(member_count, self.counts - 1)
+        signed = removed if are_highest else -removed
+        weights = {name: np.maximum(rows - removed, 0) for name, rows in self.weights.items()}
+        if not are_highest:
+            weights = {name: np.minimum(rows, weights[name][:, :1]) for name, rows in self.weights.items()}
+        tiers = {
+            name: replace(item, shifts=item.shifts - signed * item.influences)
+            for name, item in self.tiers.items()
+        }
+        sums = replace(
+            self._remove_levels(removed, are_highest),
+            weights=weights,
+            tiers=tiers,
+            original_means=self.means if tiers else None,
+        )
+        if not self._has_fitted_magnitudes:
+            return sums
+        opposite = self._remove_levels(removed, not are_highest)
+        bounds = _compute_min_magnitudes(sums, opposite), _compute_min_magnitudes(opposite, sums)
+        return replace(sums, magnitude_bounds=bounds, is_lowest=are_highest)
+
+    def _remove_levels(self, removed: FloatArray, are_highest: bool) -> Self:
+        counts, (lower, upper) = self.counts - removed, self.segment_bounds
+        segments = np.maximum(lower - removed, 0) if are_highest else np.minimum(upper, counts)
+        return replace(self, counts=counts, segments=segments)
+
+
+def read_field_rows(fields: dict[FieldName, IntegerArray], is_read: BooleanArray, kind: str) -> FloatArray:
+    """Return a row for each field of `kind`, with 0 on the other lanes than `is_read`."""
+    rows = [fields[name] for name in sorted(fields) if name[0] == kind]
+    return np.array(rows, np.float64).reshape(-1, len(is_read)) * is_read
+
+
+def _compute_min_magnitudes(lower: ClassSums, upper: ClassSums) -> FloatArray:
+    """The first quartile comes from `lower`, and the third from `upper`."""
+    lane_class = lower.encoded_class
+    first = lane_class.estimate_quantiles(lower.segments / lower.counts, 0.75)
+    third = lane_class.estimate_quantiles(upper.segments / upper.counts, 0.25)
+    return np.clip(_MAGNITUDE_PER_SPREAD * (third - first), MIN_MAGNITUDE, lane_class.min_magnitudes)
+
+
+@compile_kernel(INPUT_FLOATS, INPUT_FLOAT_MATRIX, INPUT_FLOAT_MATRIX, INTEGER, INTEGER)
+def _winsorize_segments(
+    counts: FloatArray, segments: FloatArray, removed_counts: FloatArray, core_start: int, core_stop: int
+) -> FloatArray:
+    winsorized = np.empty(segments.shape)
+    for row in range(len(segments)):
+        is_outer = not core_start <= row < core_stop
+        for lane in range(len(counts)):
+            count, total, removed_count = counts[lane], segments[row, lane], removed_counts[row, lane]
+            minority = min(total, count - total)
+            slope = max(_RECOVERY_SLOPE, count / (count - 2 * removed_count))
+            moved = max(minority - max(slope * (minority - removed_count), 0.0), 0.0)
+            winsorized[row, lane] = total + np.copysign(moved * is_outer, total - count / 2)
+    return winsorized
+
+
+@compile_inline
+def _compute_ramp(value: float, start: float, stop: float) -> float:
+    return clip_value((value - start) / (stop - start), 0.0, 1.0)
+
+
+@compile_kernel(INPUT_FLOAT_MATRIX, INPUT_FLOATS, INPUT_FLOATS, INPUT_FLOATS, INPUT_FLOATS)
+def _compute_removed_counts(
+    knots: FloatArray,
+    min_magnitudes: FloatArray,
+    centers: FloatArray,
+    half_widths: FloatArray,
+    counts: FloatArray,
+) -> FloatArray:
+    """Return how many members each segment loses, given its distance from the lane's center."""
+    removed_counts = np.empty((len(knots) - 1, len(counts)))
+    for row in range(len(removed_counts)):
+        for lane in range(len(counts)):
+            center, half_width, min_magnitude = centers[lane], half_widths[lane], min_magnitudes[lane]
+            midpoint = knots[row, lane] + (knots[row + 1, lane] - knots[row, lane]) / 2
+            # The difference over the sum approximates half of the logarithm of the ratio.
+            magnitude = max(abs(midpoint), min_magnitude) + max(abs(center), min_magnitude)
+            distance = abs(midpoint - center) / magnitude * ((2 + half_width) / half_width)
+            near_count = min(_NEAR_COUNT, _NEAR_SHARE * counts[lane])
+            near = near_count * _compute_ramp(distance, _NEAR_START, _NEAR_STOP)
+            far = (_FAR_SHARE * counts[lane] - near_count) * _compute_ramp(distance, _FAR_START, _FAR_STOP)
+            removed_counts[row, lane] = near + far
+    return removed_counts
