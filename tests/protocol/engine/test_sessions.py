@@ -44,7 +44,7 @@ def test_every_member_is_counted(member_count, outbound_only_share):
     session_id = network.open_session()
     network.close_session(session_id)
     assert network.wait_for_result(session_id) == list(range(member_count))
-    assert decode_outcome(network.get_engine(0).owner.get_outcome(session_id)).format_version == 5
+    assert decode_outcome(network.get_engine(0).owner.get_outcome(session_id)).format_version == 6
     assert network.count_events("protocol_violations") == 0
 
 
