@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.parameters import SHARE_COUNT
 from peermean.protocol.entry import frames, offset_server, verifier
+from peermean.protocol.entry.floor_rounds import FloorRounds
 from peermean.protocol.entry.guard import MAX_REQUESTS_PER_SECOND, MAX_VIOLATIONS_PER_WINDOW, WINDOW_SECONDS
 from peermean.protocol.entry.header import SharingId
 from peermean.protocol.entry.issuer import MAX_MASKS_PER_OWNER
@@ -36,7 +37,8 @@ def restart_all_members(network):
         network.simulation.restart(member)
 
 
-def test_budget_survives_a_restart_and_blocks_no_withdrawal_member_or_session():
+def test_budget_survives_a_restart_and_blocks_no_withdrawal_member_or_session(monkeypatch):
+    monkeypatch.setattr(FloorRounds, "request_attempt", lambda *_: True)  # The owner proves no floor.
     network = EntryNetwork(9)
     session_id, other_id = open_ready_session(network), open_ready_session(network)
     for _ in range(budget.BUDGET_VERSION_COUNT):

@@ -6,7 +6,9 @@ counts, unless it has lost data, or a correction never gets its write quorum: `c
 that after the outcome. A withdrawal releases its locks only when it is committed.
 
 A session has at most one call. A later request takes it over, and its commit also acknowledges the earlier
-one, as a write that was replaced at once.
+one, as a write that was replaced at once. A repeat of a request that has no certificate yet continues its
+attempt, and restarts its timeout. After the certificate it needs a new version, because the holders' earlier
+acknowledgements may precede a request of another copy.
 """
 
 import math
@@ -77,7 +79,8 @@ class _Request(msgspec.Struct, array_like=True):
 class _Call:
     end: Callback = lambda: None
     requested_at_seconds: float = math.inf
-    """The monotonic time of a manual request."""
+    """The monotonic time of the latest manual request."""
+    request_count: int = 0
     callbacks: list[ConfirmationCallback] = field(default_factory=list)
     replaced_callbacks: list[ConfirmationCallback] = field(default_factory=list)
     """Those of earlier requests. One of these may count although this call fails."""
@@ -162,20 +165,27 @@ class InputRequests(Component):
                 raise create_error(session_id, failed_result)
         earlier_input, is_unknown = self._read_encoded_input(record), self.is_input_unknown(record)
         result = store()
+        request = self._requests.setdefault(session_id, _Request())
+        is_changed = earlier_input != self._read_encoded_input(record)
+        is_uncertified = session_id in self._calls and not self._can_count(session_id)
+        is_repeat = not (is_changed or is_unknown) and (rank, allows_repeat) == (
+            request.rank,
+            request.allows_repeat,
+        )
+        if is_uncertified and is_repeat:
+            self._restart_timeout(session_id, rank)
+            return result
         earlier_call = self._calls.get(session_id) or _Call()
         earlier_call.end()
-        request = self._requests.setdefault(session_id, _Request())
-        if session_id not in self._calls or self._can_count(session_id):
+        if not is_uncertified:
             request.retain_savepoint()
             request.base_version = self._entry.get_input(session_id).certified
             request.savepoint, request.is_savepoint_ambiguous = savepoint, request.is_ambiguous
         request.rank, request.allows_repeat = rank, allows_repeat
-        request.is_ambiguous |= is_unknown or earlier_input not in (None, self._read_encoded_input(record))
+        request.is_ambiguous |= is_unknown or (is_changed and earlier_input is not None)
         call = self._calls[session_id] = _Call()
         call.replaced_callbacks = earlier_call.replaced_callbacks + earlier_call.callbacks
-        if rank is Rank.MANUAL:
-            call.requested_at_seconds = self._host.get_monotonic_seconds()
-            self._host.call_later(INPUT_CALL_SECONDS, partial(self._end_call, session_id, call, None))
+        self._restart_timeout(session_id, rank)
         self._apply_event(session_id, RequestEvent.REQUESTED)
         self.advance_request(session_id)
         return result
@@ -240,6 +250,20 @@ class InputRequests(Component):
     ) -> None:
         if session := self._find_session(session_id):
             self.counted_versions.retain_list(session, shard_index, sharings)
+
+    def _restart_timeout(self, session_id: bytes, rank: Rank) -> None:
+        """An automatic call has none."""
+        call = self._calls[session_id]
+        call.request_count += 1
+        request_count = call.request_count
+
+        def end_unless_repeated() -> None:
+            if call.request_count == request_count:
+                self._end_call(session_id, call, None)
+
+        if rank is Rank.MANUAL:
+            call.requested_at_seconds = self._host.get_monotonic_seconds()
+            self._host.call_later(INPUT_CALL_SECONDS, end_unless_repeated)
 
     def _start_call(self, session: AdmittedSession, request: _Request) -> None:
         session_id, call = session.session_id, self._calls[session.session_id]
@@ -345,7 +369,8 @@ def create_error(session_id: bytes, result: WriteResult | None) -> PeermeanError
             return ConflictError(f"{session} has a later request from another copy of this node")
         case WriteResult.OVER_BUDGET:
             return LimitExceededError(
-                f"{session} takes no further correction from this member; a withdrawal works"
+                f"{session} takes no further correction from this member, because the holders keep too many "
+                "of its unfinished attempts; withdraw the input, which frees them, and submit it again"
             )
         case WriteResult.FRAUDULENT:
             return ConflictError(

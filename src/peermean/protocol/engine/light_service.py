@@ -28,6 +28,8 @@ _ENTRY_FRAME_TYPES = (
     frames.PrepareWithdrawal,
     frames.Register,
     frames.RegisterQuery,
+    frames.RowQuery,
+    frames.FloorNotice,
 )
 _decoder: msgspec.msgpack.Decoder[BaseFrame] = msgspec.msgpack.Decoder(
     reduce(

@@ -13,7 +13,8 @@
 
 A withdrawal has only `PrepareWithdrawal` and `Register`. A lane mask has one dealer for both sharings, no
 range proof and no register. The owner has all timers: each repeated frame makes its receiver repeat its own.
-After a start, it reads its registers with `RegisterQuery`.
+After a start, it reads its registers with `RegisterQuery`. After many versions, it first frees their budget
+(`floor_rounds`).
 
 `component.EntryComponent` is the entry point. journal/entry.md has the reasons and the limits.
 """

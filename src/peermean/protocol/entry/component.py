@@ -22,6 +22,7 @@ from peermean.protocol.entry.prekey_directory import PrekeyNotice, PrekeyQuery
 from peermean.protocol.entry.registers import Registers
 from peermean.protocol.entry.submitter import Submitter
 from peermean.protocol.entry.verifier import Verifier
+from peermean.protocol.entry.version_floors import VersionFloors
 from peermean.protocol.register.attempts import WriteResult
 from peermean.protocol.register.versions import Rank
 from peermean.protocol.register.writer import InputRecord
@@ -45,11 +46,18 @@ class EntryComponent(Component):
         self.reader = self.submitter.reader
         self.issuer = self.issuer_class(context, self.distributions)
         self.registers = Registers(context)
-        self.holder = self.holder_class(context, self.registers)
+        self.floors = VersionFloors(context)
+        self.holder = self.holder_class(context, self.registers, self.floors)
         self.shares = self.holder.shares
         self.offset_server = OffsetServer(context)
         self.verifier = self.verifier_class(context, self.offset_server)
         self.lane_masks = self.lane_masks_class(context, self.distributions, self.registers.is_frozen)
+        self.floors.listeners += [
+            self.registers.raise_floor,
+            self.shares.delete_versions,
+            self.offset_server.store.delete_versions,
+            self.issuer.raise_floor,
+        ]
         self._missed_slot_number = -1
         """The last slot that was decided before this process saw one being proposed."""
         self._has_observed_slot = False
@@ -93,6 +101,10 @@ class EntryComponent(Component):
             frames.RegisterReply: self.submitter.handle_reply,
             frames.RegisterQuery: wrap(self.registers.handle_query, attrgetter("nonce")),
             frames.RegisterAnswer: self.reader.handle_answer,
+            frames.RowQuery: wrap(self.registers.handle_row_query, attrgetter("nonce")),
+            frames.RowAnswer: self.submitter.floor_rounds.handle_answer,
+            frames.FloorNotice: wrap(self.floors.handle_notice, attrgetter("nonce")),
+            frames.FloorReceipt: self.submitter.floor_rounds.handle_receipt,
             frames.Rejection: self._handle_rejection,
             frames.OffsetOffer: wrap(self.holder.handle_offset_offer, lambda offer: b""),
             frames.OffsetRequest: self.offset_server.handle_request,
@@ -105,6 +117,7 @@ class EntryComponent(Component):
         if session.session_id not in self.context.sessions:
             self.context.sessions[session.session_id] = session
             self.registers.open_session(session)
+            self.floors.open_session(session.session_id)
             self.lane_masks.open_session(session.session_id)
             self._read_register_if_lost(session)
             self._early_shares.release_ready_shares()
@@ -127,6 +140,7 @@ class EntryComponent(Component):
             self.reader,
             self.issuer,
             self.registers,
+            self.floors,
             self.holder,
             self.verifier,
             self.lane_masks,

@@ -64,6 +64,13 @@ class ExpectedSummands:
         after = self._select_lane_masks(shard_index, sharings)
         return sorted(after - before), sorted(before - after)
 
+    def remove_sharing(self, session_id: bytes, sharing_id: SharingId) -> None:
+        """Call it before an input or a mask loses its origin."""
+        _, owner, _, shard_index = self._origins[sharing_id]
+        sharings = self._sharings[session_id][sharing_id.role, shard_index]
+        if sharings.get(owner) == sharing_id:
+            del sharings[owner]
+
     def delete_session(self, session_id: bytes) -> None:
         self._sharings.pop(session_id, None)
 

@@ -9,6 +9,7 @@ from peermean.crypto.sharing.prekeys import PrekeyBundle
 from peermean.crypto.sharing.verifier import Evidence
 from peermean.protocol.core.frames import BaseFrame
 from peermean.protocol.entry.header import Header, LaneMask, Scope, SharingId
+from peermean.protocol.register.floors import FloorProof, SignedRow
 from peermean.protocol.register.replies import Reply
 from peermean.protocol.register.versions import Entry, SignedVersion, Version
 
@@ -126,6 +127,27 @@ class RegisterAnswer(BaseFrame, tag=151, frozen=True):
     session_ids: tuple[bytes, ...]
     """Those for which the sender has all its records."""
     entries: tuple[Entry, ...]
+
+
+class RowQuery(BaseFrame, tag=140, frozen=True):
+    nonce: bytes
+    session_id: bytes
+
+
+class RowAnswer(BaseFrame, tag=141, frozen=True):
+    nonce: bytes
+    session_id: bytes
+    row: SignedRow
+
+
+class FloorNotice(BaseFrame, tag=142, frozen=True):
+    nonce: bytes
+    proof: FloorProof
+
+
+class FloorReceipt(BaseFrame, tag=143, frozen=True):
+    nonce: bytes
+    session_id: bytes
 
 
 class Cause(IntEnum):

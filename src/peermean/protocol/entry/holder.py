@@ -26,16 +26,18 @@ from peermean.protocol.entry.header import Header, SharingId, verify_header
 from peermean.protocol.entry.registers import Registers
 from peermean.protocol.entry.share_store import DerivedShare, ShareStore
 from peermean.protocol.entry.store import get_budget
+from peermean.protocol.entry.version_floors import VersionFloors
 
 
 class ShareHolder:
-    def __init__(self, context: EntryContext, registers: Registers) -> None:
+    def __init__(self, context: EntryContext, registers: Registers, floors: VersionFloors) -> None:
         self.shares = ShareStore(context.services.host, context.roster)
         self.share_listeners: list[Callable[[SharingId, Sequence[bytes]], None]] = []
         """Called with the session IDs after parts of a sharing are stored, also false ones."""
         self._context = context
         self._services = context.services
         self._registers = registers
+        self._floors = floors
         self._certified_ids: set[SharingId] = set()
         """Those of `request_shares` that have not arrived. The budget does not apply to them."""
         self._offered_ids: set[SharingId] = set()
@@ -128,11 +130,15 @@ class ShareHolder:
             raise RefusalError(Cause.OVER_BUDGET, f"the owner has {get_budget(header)} sharings in a session")
 
     def _list_missing_sessions(self, header: Header, role: Role) -> list[int]:
-        sharing_id = SharingId(header.digest, role)
+        sharing_id, scope = SharingId(header.digest, role), header.scope
         return [
             index
-            for index, session_id in enumerate(header.scope.session_ids)
-            if session_id in self._context.sessions and not self.shares.has_part(session_id, sharing_id)
+            for index, session_id in enumerate(scope.session_ids)
+            if session_id in self._context.sessions
+            and not self.shares.has_part(session_id, sharing_id)
+            and (
+                scope.is_lane_mask or header.signed.version >= self._floors.get_floor(session_id, scope.owner)
+            )
         ]
 
     def _derive_seeds(self, sharing: Sharing, share_index: int, offset: Offset) -> list[bytes]:

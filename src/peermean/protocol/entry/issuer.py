@@ -19,6 +19,7 @@ from peermean.protocol.entry.distribution import Distribution, Distributions
 from peermean.protocol.entry.frames import Cause, Challenge, MaskOffer, MaskRelease, MaskRequest
 from peermean.protocol.entry.header import Scope, compute_issuer_statement, verify_header, verify_scope
 from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
+from peermean.protocol.register.versions import Version
 
 MAX_MASKS_PER_OWNER = 4
 MAX_CHALLENGES_PER_ROUND = 4
@@ -48,7 +49,12 @@ class Issuer:
         self._probing_requests: dict[tuple[int, bytes], MaskRequest] = {}
         """Those whose mask is dealt once the mask shard has answered its probes."""
         self._mask_counts: defaultdict[bytes, Counter[int]] = defaultdict(Counter)
-        """By session and owner."""
+        """By session and owner, since its floor last rose."""
+
+    def raise_floor(self, session_id: bytes, owner: int, floor: Version) -> None:
+        """A withdrawal costs its owner almost nothing, so it earns no further masks."""
+        if not floor.is_withdrawal:
+            self._mask_counts[session_id].pop(owner, None)
 
     def finish_session(self, session_id: bytes) -> None:
         self._mask_counts.pop(session_id, None)

@@ -16,6 +16,8 @@ from peermean.protocol.entry.frames import (
     RegisterAnswer,
     RegisterQuery,
     RegisterReply,
+    RowAnswer,
+    RowQuery,
 )
 from peermean.protocol.entry.header import create_register_shard
 from peermean.protocol.entry.store import apply_writes
@@ -23,7 +25,7 @@ from peermean.protocol.register.holder import Holder
 from peermean.protocol.register.records import Writes
 from peermean.protocol.register.replies import Reply, Verdict
 from peermean.protocol.register.session_registers import TableState
-from peermean.protocol.register.versions import Entry, SignedVersion
+from peermean.protocol.register.versions import Entry, SignedVersion, Version
 
 VERSION_COST = 1
 """All versions of a session have one size, so the budget counts versions."""
@@ -136,6 +138,20 @@ class Registers:
         if versions:
             self._services.send_frame(member, RegisterAnswer(query.nonce, tuple(versions), entries))
 
+    def handle_row_query(self, member: int, query: RowQuery) -> None:
+        """A signed row is a promise like an acknowledgement, so it also needs the disk and the witnesses."""
+        if len(query.nonce) != DIGEST_SIZE:
+            raise ProtocolViolationError(f"the nonce of a query must have {DIGEST_SIZE} bytes")
+        holder = self.holders[self._get_shard_index(member)]
+        if self._witnessed.get(query.session_id) and (row := holder.sign_row(query.session_id, member)):
+            self._schedule_witness_record()
+            answer = RowAnswer(query.nonce, query.session_id, row)
+            self._services.clock.call_when_durable(partial(self._services.send_frame, member, answer))
+
+    def raise_floor(self, session_id: bytes, member: int, floor: Version) -> None:
+        if holder := self.holders.get(self._context.roster.placements[member].home_shard_index):
+            apply_writes(self._services.host, holder.raise_floor(session_id, member, floor))
+
     def _get_shard_index(self, member: int) -> int:
         placements = self._context.roster.placements
         if member not in range(len(placements)) or placements[member].home_shard_index not in self.holders:
@@ -179,14 +195,18 @@ class Registers:
     def _store_reply(self, signed: SignedVersion, writes: Writes, reply: Reply) -> Reply:
         """Apply `writes`, and return `reply` without acceptances that the witnesses do not cover yet."""
         apply_writes(self._services.host, writes)
-        if writes and not self._has_unwitnessed_writes:
-            self._has_unwitnessed_writes = True
-            self._services.host.call_later(WITNESS_DELAY_SECONDS, self._inform_witnesses)
+        if writes:
+            self._schedule_witness_record()
         verdicts = tuple(
             Verdict.UNAVAILABLE if verdict is Verdict.ACCEPTED and not self._witnessed.get(key) else verdict
             for key, verdict in zip(signed.session_ids, reply.verdicts, strict=True)
         )
         return Reply(reply.phase, reply.version_digest, verdicts, reply.shown)
+
+    def _schedule_witness_record(self) -> None:
+        if not self._has_unwitnessed_writes:
+            self._has_unwitnessed_writes = True
+            self._services.host.call_later(WITNESS_DELAY_SECONDS, self._inform_witnesses)
 
     def _inform_witnesses(self) -> None:
         self._has_unwitnessed_writes = False

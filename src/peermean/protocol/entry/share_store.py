@@ -174,6 +174,12 @@ class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
         for removed_id in removed_ids:
             self.sums.remove_shares(session_id, shard_index, removed_id)
 
+    def _delete_part(self, session_id: bytes, sharing_id: SharingId) -> None:
+        self._expected.remove_sharing(session_id, sharing_id)
+        self.sums.remove_shares(session_id, self.origins[sharing_id].shard_index, sharing_id)
+        self._false_ids.get(session_id, set()).discard(sharing_id)
+        super()._delete_part(session_id, sharing_id)
+
     def _delete_value(self, sharing_id: SharingId) -> None:
         super()._delete_value(sharing_id)
         self.origins.pop(sharing_id, None)

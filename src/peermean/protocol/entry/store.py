@@ -2,14 +2,15 @@
 
 Each part is encrypted under a local key of its session. The outcome deletes that key, which erases the
 session's parts without rewriting any value. A value is deleted with its last part. A session fixes the size
-of its parts, so the byte budget is a number of sharings per account and session.
+of its parts, so the byte budget is a number of sharings per account and session. Parts below their owner's
+floor are deleted earlier, and no longer count.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from itertools import filterfalse
-from typing import Generic, Protocol, TypeVar
+from typing import Generic, NamedTuple, Protocol, TypeVar
 
 import msgspec
 
@@ -22,6 +23,7 @@ from peermean.protocol.core.host import Host
 from peermean.protocol.entry.header import Header, SharingId
 from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
 from peermean.protocol.register.records import Writes
+from peermean.protocol.register.versions import Version
 
 LANE_MASK_BUDGET_COUNT = 8
 """A dealer needs one, and another after each restart during its dealing. Other dealers can replace it."""
@@ -38,6 +40,13 @@ class _StoredSharing(msgspec.Struct, array_like=True, frozen=True):
     record: msgspec.Raw
     encrypted_parts: dict[bytes, bytes]
     """By session ID."""
+
+
+class _Account(NamedTuple):
+    owner: int
+    key_generation: int
+    role: Role
+    masked_shard_index: int | None
 
 
 _stored_decoder = msgspec.msgpack.Decoder(_StoredSharing)
@@ -69,7 +78,8 @@ class SharingStore(Generic[Record, Part]):
         self._part_decoder = msgspec.msgpack.Decoder(part_type)
         self._part_counts: dict[SharingId, int] = {}
         self._sessions: defaultdict[bytes, set[SharingId]] = defaultdict(set)
-        self._charges: defaultdict[bytes, Counter[str]] = defaultdict(Counter)
+        self._charges: defaultdict[bytes, Counter[_Account]] = defaultdict(Counter)
+        self._versions: dict[SharingId, tuple[_Account, Version]] = {}
         self._cached_values: dict[SharingId, _StoredSharing] = {}
         self._cached_byte_count = 0
         self._session_keys = {
@@ -92,7 +102,7 @@ class SharingStore(Generic[Record, Part]):
 
     def has_room(self, header: Header, role: Role) -> bool:
         """Return whether the sharing is stored, or fits its owner's budget in each of its sessions."""
-        account = _format_account(header, role)
+        account = _get_account(header, role)
         return self.has_record(SharingId(header.digest, role)) or all(
             self._charges[session_id][account] < get_budget(header)
             for session_id in header.scope.session_ids
@@ -115,9 +125,7 @@ class SharingStore(Generic[Record, Part]):
         sharing_id = SharingId(record.header.digest, role)
         encrypted_parts, nonce = {}, _get_nonce(sharing_id)
         if self.has_record(sharing_id) and (stored := self._read_value(sharing_id)):
-            encrypted_parts = {
-                key: data for key, data in stored.encrypted_parts.items() if self.has_part(key, sharing_id)
-            }
+            encrypted_parts = self._select_live_parts(stored, sharing_id)
             self._clear_cache()
         for session_id, part in parts.items():
             if session_id not in self._session_keys:
@@ -142,6 +150,27 @@ class SharingStore(Generic[Record, Part]):
         for sharing_id in sorted(unused_ids):
             self._delete_value(sharing_id)
 
+    def delete_versions(self, session_id: bytes, owner: int, floor: Version) -> None:
+        """Delete the session's parts of the inputs and masks of `owner` that are below `floor`."""
+        for sharing_id in self.list_sharings(session_id):
+            account, version = self._versions[sharing_id]
+            if account.owner == owner and account.masked_shard_index is None and version < floor:
+                self._delete_part(session_id, sharing_id)
+
+    def _delete_part(self, session_id: bytes, sharing_id: SharingId) -> None:
+        self._sessions[session_id].remove(sharing_id)
+        self._charges[session_id][self._versions[sharing_id][0]] -= 1
+        self._part_counts[sharing_id] -= 1
+        if not self._part_counts[sharing_id]:
+            self._delete_value(sharing_id)
+        elif stored := self._read_value(sharing_id):
+            value = _StoredSharing(stored.record, self._select_live_parts(stored, sharing_id))
+            self._host.write(self._get_record_key(sharing_id), encode(value))
+            self._clear_cache()
+
+    def _select_live_parts(self, stored: _StoredSharing, sharing_id: SharingId) -> dict[bytes, bytes]:
+        return {key: data for key, data in stored.encrypted_parts.items() if self.has_part(key, sharing_id)}
+
     def _recover_sharing(self, sharing_id: SharingId) -> None:
         parts = {}
         if stored := self._read_value(sharing_id):
@@ -155,7 +184,8 @@ class SharingStore(Generic[Record, Part]):
 
     def _index_parts(self, sharing_id: SharingId, record: Record, parts: Mapping[bytes, Part]) -> None:
         """It gets all parts that are written or recovered."""
-        account = _format_account(record.header, sharing_id.role)
+        account = _get_account(record.header, sharing_id.role)
+        self._versions[sharing_id] = account, record.header.signed.version
         session_ids = [key for key in parts if sharing_id not in self._sessions[key]]
         self._part_counts[sharing_id] = self._part_counts.get(sharing_id, 0) + len(session_ids)
         for session_id in session_ids:
@@ -166,6 +196,7 @@ class SharingStore(Generic[Record, Part]):
     def _delete_value(self, sharing_id: SharingId) -> None:
         self._host.delete_prefix(self._get_record_key(sharing_id))
         self._part_counts.pop(sharing_id, None)
+        self._versions.pop(sharing_id, None)
         self._clear_cache()
 
     def _read_value(self, sharing_id: SharingId) -> _StoredSharing | None:
@@ -194,6 +225,5 @@ def _get_nonce(sharing_id: SharingId) -> bytes:
     return sharing_id.version_digest[: NONCE_SIZE - 1] + bytes([sharing_id.role])
 
 
-def _format_account(header: Header, role: Role) -> str:
-    scope = header.scope
-    return f"{scope.owner}-{header.signed.key_generation}-{role:d}-{scope.masked_shard_index or 0}"
+def _get_account(header: Header, role: Role) -> _Account:
+    return _Account(header.scope.owner, header.signed.key_generation, role, header.scope.masked_shard_index)

@@ -34,6 +34,7 @@ from peermean.protocol.entry.context import (
 )
 from peermean.protocol.entry.debouncer import Debouncer
 from peermean.protocol.entry.distribution import Distributions
+from peermean.protocol.entry.floor_rounds import FloorRounds
 from peermean.protocol.entry.frames import Cause
 from peermean.protocol.entry.header import create_register_shard
 from peermean.protocol.entry.input_dealing import InputDealing, is_offer_valid
@@ -64,6 +65,7 @@ class _Operation:
 
 class Submitter:
     dealing_class = InputDealing
+    floor_rounds_class = FloorRounds
 
     def __init__(self, context: EntryContext, distributions: Distributions) -> None:
         services = self._services = context.services
@@ -72,6 +74,7 @@ class Submitter:
         identity, key_generation = services.lineage.select_writer(context.roster, services.identity)
         self.writer = Writer(shard, services.own_index, identity.sign, services.host, key_generation)
         self.reader = RegisterReader(context, self.writer)
+        self.floor_rounds = self.floor_rounds_class(context, self.writer, self._schedule_attempts)
         self._context = context
         self._distributions = distributions
         self._calls = CallQueue()
@@ -83,8 +86,9 @@ class Submitter:
 
     @property
     def is_active(self) -> bool:
+        backoffs = [item.backoff for item in self._operations.values()] + self.floor_rounds.list_backoffs()
         return self._debouncer.is_holding or any(
-            item.backoff.elapsed_round_trips < VIEW_ROUND_TRIPS for item in self._operations.values()
+            item.elapsed_round_trips < VIEW_ROUND_TRIPS for item in backoffs
         )
 
     def start(self) -> None:
@@ -115,6 +119,7 @@ class Submitter:
 
     def finish_session(self, session_id: bytes) -> None:
         self._closed_ids.discard(session_id)
+        self.floor_rounds.end_round(session_id)
         for call in self._calls.list_calls(session_id):
             self._fail_call(call, WriteResult.CLOSED)
         for operation in list(self._operations.values()):
@@ -125,6 +130,7 @@ class Submitter:
 
     def handle_round(self) -> None:
         self._debouncer.handle_round()
+        self.floor_rounds.handle_round({call.session_id for call in self._calls.list_first_calls(None)})
         scopes = (item.dealing.scope for item in self._operations.values() if item.dealing)
         if self._debouncer.is_holding or any(map(is_long_upload, scopes)):
             self._context.record_long_entry()
@@ -233,7 +239,7 @@ class Submitter:
                 self._fail_call(call, WriteResult.CLOSED)
             elif is_holding:
                 call.was_held = True
-            else:
+            elif call.build_witness is None or self.floor_rounds.request_attempt(call.session_id):
                 batches.setdefault(call.batch_key, []).append(call)
         for calls in sorted(batches.values(), key=lambda calls: calls[0].preemption_count):
             if calls[0].build_witness is None or self._reserve_dealing(calls[0]):
@@ -299,6 +305,7 @@ class Submitter:
         self._apply_effects(effects)
         for call in calls:
             call.attempt = attempt
+            self.floor_rounds.end_round(call.session_id)
         operation = self._add_operation(attempt)
         if issuer is None:
             self.writer.sign_version(attempt, self._context.generate_seed(), is_withdrawal=True)

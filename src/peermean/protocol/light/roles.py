@@ -141,5 +141,7 @@ _OWNER_FRAME_TYPES = (
     frames.EvidenceRequest,
     frames.RegisterReply,
     frames.RegisterAnswer,
+    frames.RowAnswer,
+    frames.FloorReceipt,
     frames.Rejection,
 )

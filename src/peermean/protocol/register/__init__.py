@@ -23,5 +23,6 @@ have lost records abstains, and so is absent instead of faulty.
 
 - A group certifies `Version.digest` only after R promises.
 - A reply is attributed to the holder that sent it, and `Holder.freeze_sessions` follows only a valid close.
-- Shares stay until the outcome: the snapshot can name any certified version from the committed one upward.
+- Shares stay until the outcome or a higher floor (`floors`): the snapshot can name any certified version
+  from the committed one upward.
 """

@@ -6,7 +6,7 @@ A version has one record, however many sessions it covers. Storage per key and s
 - A certified input is never refused for its size, because a holder that lacks one share cannot open the sum.
   Its certificate shows that R - F of the N - F honest holders charged it, so these total 2.4 budgets at most.
 - A withdrawal is free. Its record is deleted as soon as it is neither promised nor registered, which leaves
-  two at most.
+  two at most. The same holds for every version below the floor, whose charge is then refunded.
 """
 
 from collections import Counter
@@ -14,6 +14,7 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 
+from peermean.protocol.register.floors import SignedRow, compute_row_statement
 from peermean.protocol.register.records import LocalUsageError, RecordReader, Writes, read_record
 from peermean.protocol.register.replies import Phase, Reply, Verdict
 from peermean.protocol.register.reports import (
@@ -113,6 +114,12 @@ class Holder:
         versions = [version for retained in registers.retained.values() for version in retained]
         return {self._get_session_key(session_id): None, **self._release_versions(versions)}
 
+    def raise_floor(self, session_id: bytes, member: int, floor: Version) -> Writes:
+        """Delete the versions below the proven `floor`. The caller stores it, for the recovery."""
+        registers = self.get_registers(session_id)
+        registers.floors[member] = floor
+        return self._release_versions(registers.release_versions(member))
+
     def handle_prepare(self, signed: SignedVersion, byte_counts: Sequence[int] = ()) -> tuple[Writes, Reply]:
         """Promise `signed` in all of its sessions or in none. Store the share only if the reply is accepted.
 
@@ -193,6 +200,12 @@ class Holder:
             return None
         return registers.get_registered(member)
 
+    def sign_row(self, session_id: bytes, member: int) -> SignedRow | None:
+        """Sign the result of `find_registered`, for the proof of a floor."""
+        if (version := self.find_registered(session_id, member)) is None:
+            return None
+        return SignedRow(version, self._sign(compute_row_statement(self._shard, session_id, member, version)))
+
     def find_entry(self, version: Version) -> Entry | None:
         """Return the stored entry of `version`, for a peer. Every row of this holder's tables has one."""
         record = self._find_record(version)
@@ -238,7 +251,7 @@ class Holder:
         return writes
 
     def _apply_record(self, record: _VersionRecord) -> Writes:
-        """Update the registers in memory. Return the deletions of the withdrawals that became obsolete."""
+        """Update the registers in memory. Return the deletions of the versions that became obsolete."""
         member, version = record.signed.member, record.signed.version
         released: list[Version] = []
         for index, registers in self._list_known_sessions(record.signed):
@@ -247,12 +260,10 @@ class Holder:
             if version not in registers.retained.get(member, ()):
                 self._reference_counts[version] += 1
                 if record.charged_bytes:
-                    registers.budget.charge_bytes(
-                        (member, version.key_generation), record.charged_bytes[index]
-                    )
+                    registers.budget.charge_version(member, version, record.charged_bytes[index])
             is_registered = bool(record.registered_bitmap >> index & 1)
             registers.add_version(member, version, record.certificate is not None, is_registered)
-            released += registers.release_withdrawals(member)
+            released += registers.release_versions(member)
         return self._release_versions(released)
 
     def _release_versions(self, versions: Iterable[Version]) -> Writes:

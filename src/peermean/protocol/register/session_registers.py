@@ -46,6 +46,8 @@ class SessionRegisters:
         self.budget = ByteBudget(version_bytes)
         self.retained: dict[int, dict[Version, bool]] = {}
         """Per member: the versions whose records this session needs, and whether each is certified."""
+        self.floors: dict[int, Version] = {}
+        """Per member: the version below which no snapshot can be."""
         self._shard = shard
         self._promised: dict[int, Version] = {}
         self._registered: dict[int, Version] = {}
@@ -77,7 +79,7 @@ class SessionRegisters:
         if version < promised:
             return Verdict.SUPERSEDED
         is_charged = self.state is TableState.OPEN and version != promised and not version.is_withdrawal
-        if is_charged and not self.budget.has_room((member, version.key_generation), byte_count):
+        if is_charged and not self.budget.has_room(member, version, byte_count):
             return Verdict.OVER_BUDGET
         return _STATE_VERDICTS[self.state]
 
@@ -97,11 +99,15 @@ class SessionRegisters:
             self._registered[member] = version
             write_row(self._rows, self._shard.get_row_index(member), version)
 
-    def release_withdrawals(self, member: int) -> list[Version]:
-        """Stop retaining the withdrawals that are neither promised nor registered, and return them."""
+    def release_versions(self, member: int) -> list[Version]:
+        """Stop retaining the withdrawals and the versions below the floor, and return them.
+
+        The promised and the registered version stay.
+        """
         current = (self.get_promised(member), self.get_registered(member))
-        versions = self.retained[member]
-        released = [version for version in versions if version.is_withdrawal and version not in current]
+        versions, floor = self.retained.get(member, {}), self.floors.get(member, NO_VERSION)
+        released = [item for item in versions if (item.is_withdrawal or item < floor) and item not in current]
         for version in released:
             del versions[version]
+            self.budget.refund_version(member, version)
         return released

@@ -68,6 +68,13 @@ class InputRecord(msgspec.Struct, array_like=True, frozen=True):
     is_committed: bool = False
     shown: Version = NO_VERSION
     """The highest version of another disk or process that a holder has shown."""
+    floor: Version = NO_VERSION
+    """The latest floor that a quorum of each shard has received from this disk."""
+
+    def count_versions_above_floor(self) -> int:
+        """Return a bound for the highest rank and key. A version of several sessions can skip numbers."""
+        highest = max(self.chosen, self.shown.position)
+        return highest[2] - (self.floor.number if self.floor.position[:2] == highest[:2] else 0)
 
     @property
     def state(self) -> InputState:
@@ -184,6 +191,11 @@ class Writer:
         effects, record = WriterEffects(), self.get_input(session_id)
         if shown > record.shown:
             self._store_input(replace(record, shown=shown), effects)
+        return effects
+
+    def record_floor(self, session_id: bytes, floor: Version) -> WriterEffects:
+        effects = WriterEffects()
+        self._store_input(replace(self.get_input(session_id), floor=floor), effects)
         return effects
 
     def handle_reply(self, holder: int, reply: Reply) -> WriterEffects:

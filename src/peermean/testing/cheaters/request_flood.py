@@ -1,5 +1,7 @@
 """Sends valid requests without end: it corrects its input until its budget is used, and fetches entries.
 
+It proves no floor, so that the holders must keep every version.
+
 Defense: holders, verifiers and issuers have a budget per member and session, and replies have one per round.
 """
 
@@ -8,13 +10,26 @@ from functools import partial
 
 from peermean.crypto.circuit import Witness
 from peermean.protocol.entry.component import EntryComponent
+from peermean.protocol.entry.floor_rounds import FloorRounds
+from peermean.protocol.entry.submitter import Submitter
 from peermean.protocol.register.attempts import WriteResult
 from peermean.protocol.register.versions import Rank
 from peermean.protocol.repair.exchange import MAX_KEYS_PER_FRAME, FetchKey, FetchRequest, Kind
 from peermean.testing.cheaters._engine import BaseCheater, OptimisticOwnerApi, record_attack
 
 
+class _SkippedFloorRounds(FloorRounds):
+    def request_attempt(self, session_id: bytes) -> bool:
+        return True
+
+
+class _Submitter(Submitter):
+    floor_rounds_class = _SkippedFloorRounds
+
+
 class _Entry(EntryComponent):
+    submitter_class = _Submitter
+
     def submit_input(
         self,
         session_id: bytes,
