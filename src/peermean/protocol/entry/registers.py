@@ -66,6 +66,11 @@ class Registers:
             services.rollback_detector.mark_joined_slots_lost()
             apply_writes(host, dict.fromkeys(lost_keys))
 
+    @property
+    def is_disk_unverified(self) -> bool:
+        """Whether no witness could bound this disk's loss, and no slot has been observed since."""
+        return self._services.host.read(_UNVERIFIED_KEY) == b""
+
     def open_session(self, session: AdmittedSession) -> None:
         for holder in self.holders.values():
             writes = holder.open_session(session.session_id, VERSION_COST)
@@ -84,7 +89,7 @@ class Registers:
             apply_writes(self._services.host, holder.finish_session(session_id))
 
     def handle_observed_slot(self, slot_number: int) -> None:
-        if self._services.host.read(_UNVERIFIED_KEY) == b"":
+        if self.is_disk_unverified:
             self._services.host.write(_UNVERIFIED_KEY, b"%d" % slot_number)
 
     def handle_disk_check(self) -> None:

@@ -7,11 +7,10 @@ version. So each member that raises a floor forwards the proof to a few random h
 from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
-from random import Random
 
 import msgspec
 
-from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.core.frames import encode
 from peermean.protocol.entry.context import EntryContext, RefusalError
@@ -66,9 +65,8 @@ class VersionFloors:
             verify_floor_signatures(shard, proof)
             self._raise_floor(proof.session_id, proof.member, proof.floor)
             holders = list_sharing_holders(self._context, proof.member)
-            self._services.multicast_frame(
-                Random(self._context.generate_seed()).sample(holders, FORWARDING_FANOUT), notice
-            )
+            holders.sort(key=partial(compute_digest, "floor forwarding", self._context.generate_seed()))
+            self._services.multicast_frame(holders[:FORWARDING_FANOUT], notice)
         if peer == proof.member:
             receipt = FloorReceipt(notice.nonce, proof.session_id)
             self._services.clock.call_when_durable(partial(self._services.send_frame, peer, receipt))
