@@ -73,7 +73,7 @@ async def test_dialer_and_probe_name_a_peer_with_another_protocol_version(networ
     bob.transport._authenticator.context.set_alpn_protocols(["peermean/1", "peermean-probe/1"])
     alice.transport.send_frames("bob", [b"frame"])
     await wait_until(lambda: alice.transport.list_incompatible_members() == ["bob"])
-    assert "refused bob: it does not run protocol version 5" in caplog.text
+    assert "refused bob: it does not run protocol version 6" in caplog.text
     assert (await Prober(alice.identity, 30).probe_member(bob.member)).status == ProbeStatus.WRONG_VERSION
     assert bob.frames == {}
 

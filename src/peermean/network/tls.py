@@ -19,7 +19,7 @@ from peermean.crypto.tls_certificates import compute_subject_name, encode_certif
 from peermean.membership.identity import Identity
 from peermean.membership.member import LightMember, Member
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 LINK_PROTOCOL = f"peermean/{PROTOCOL_VERSION}"
 PROBE_PROTOCOL = f"peermean-probe/{PROTOCOL_VERSION}"
 GUEST_PROTOCOL = f"peermean-guest/{PROTOCOL_VERSION}"

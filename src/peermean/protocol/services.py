@@ -11,6 +11,7 @@ from peermean.protocol.core.frames import BaseFrame, encode
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.delivery.fragments import MAX_LINK_FRAGMENT_BYTES, split_frame
+from peermean.protocol.delivery.receipts import DeliveryTracker
 from peermean.protocol.delivery.relay import Relay
 from peermean.protocol.delivery.tunnel import Tunnel
 from peermean.protocol.lineage.lineage import Lineage
@@ -47,6 +48,10 @@ class Services:
     @cached_property
     def own_index(self) -> int:
         return self.roster.get_any_index(self.identity.name)
+
+    @cached_property
+    def delivery_tracker(self) -> DeliveryTracker:
+        return DeliveryTracker(self.clock, self.send_frame)
 
     @property
     def neighbors(self) -> tuple[int, ...]:

@@ -17,6 +17,7 @@ from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, INVENTORY_INTERVAL_SECONDS
 from peermean.protocol.delivery.fragments import Fragment, Reassembler
+from peermean.protocol.delivery.receipts import DeliveryQuery, DeliveryReceipt
 from peermean.protocol.delivery.relay import Relay
 from peermean.protocol.delivery.tunnel import Tunnel, Tunneled
 from peermean.protocol.lineage.lineage import Lineage
@@ -94,6 +95,8 @@ class Runtime:
             {
                 Fragment: self._handle_fragment,
                 Tunneled: tunnel.handle_frame,
+                DeliveryQuery: self.services.delivery_tracker.handle_query,
+                DeliveryReceipt: self.services.delivery_tracker.handle_receipt,
                 frames.Probe: self._handle_probe,
                 frames.ProbeReply: self._handle_probe,
                 frames.RouteUpdate: relay.handle_route_update,
@@ -169,6 +172,7 @@ class Runtime:
             self._record_event()
         self._failure_detector.record_link_loss(peer)
         self.reassembler.discard_fragments(peer)
+        self.services.delivery_tracker.handle_link_loss(peer)
         for component in self.components:
             component.handle_link_loss(peer)
         self._vote_witnesses.handle_link_loss(peer)

@@ -7,8 +7,10 @@ from itertools import chain
 
 from peermean.crypto.sharing.parameters import GROUP_THRESHOLD
 from peermean.decoding import ProtocolViolationError
+from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS, VIEW_ROUND_TRIPS
+from peermean.protocol.delivery.receipts import Recipients
 from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.entry.certificates import SignatureCollector
 from peermean.protocol.entry.component import EntryComponent
@@ -35,8 +37,11 @@ class _PendingOffer:
     snapshots: dict[bytes, SnapshotSummary]
     collector: SignatureCollector
     backoff: Backoff
+    recipients: Recipients
     first_groups: list[tuple[int, ...]]
     """Empty once the whole shard has the offer."""
+    split_round_trips: float
+    """The age from which it is split if signers refuse it."""
 
 
 class Proposer:
@@ -111,19 +116,25 @@ class Proposer:
 
     def handle_round(self) -> None:
         for statement, offer in list(self._offers.items()):
-            if not (offer.backoff.consume_expiry() or self._are_first_groups_silent(offer)):
-                continue
-            self._services.counters["snapshot_signer_timeouts"] += 1
-            session_ids = list(filter(self.needs_certificate, offer.snapshots))
-            if len(session_ids) < len(offer.snapshots):  # The signers may have finished the other sessions.
-                del self._offers[statement]
-                self._send_offer(session_ids)
-            elif len(session_ids) > 1 and offer.backoff.elapsed_round_trips > STALL_ROUND_TRIPS:
-                del self._offers[statement]
-                self._split_offer(session_ids)
-            else:
+            if offer.backoff.consume_expiry() or self._are_first_groups_silent(offer):
+                self._services.counters["snapshot_signer_timeouts"] += 1
                 offer.first_groups = []
-                signers = sorted(self._shard.share_indexes.keys() - offer.collector.signatures.keys())
+                offer.recipients.schedule_copies(self._shard.share_indexes)
+            if not (signers := offer.recipients.take_due_peers(offer.collector.signatures)):
+                continue
+            session_ids = list(filter(self.needs_certificate, offer.snapshots))
+            refusing_signers = offer.recipients.repeated_peers.difference(offer.collector.signatures)
+            if refusing_signers and len(session_ids) < len(offer.snapshots):
+                del self._offers[statement]  # The signers may have finished the other sessions.
+                self._send_offer(session_ids, offer.split_round_trips)
+            elif (
+                len(session_ids) > 1
+                and offer.backoff.elapsed_round_trips > offer.split_round_trips
+                and any(len(refusing_signers.intersection(item)) > FAULT_BOUND for item in self._shard.groups)
+            ):
+                del self._offers[statement]
+                self._split_offer(session_ids, 2 * offer.split_round_trips)
+            else:
                 self._services.multicast_frame(signers, offer.frame)
 
     def _are_first_groups_silent(self, offer: _PendingOffer) -> bool:
@@ -160,7 +171,7 @@ class Proposer:
         for digest, holders in sources.items():
             self._tables.fetch_table(session_id, digest, holders)
 
-    def _send_offer(self, session_ids: Sequence[bytes]) -> None:
+    def _send_offer(self, session_ids: Sequence[bytes], split_round_trips: float = STALL_ROUND_TRIPS) -> None:
         roster, shard_index = self._services.roster, self._tables.shard_index
         tables, proposal = self._tables.build_proposal(session_ids)
         snapshots, lane_masks, digests = {}, {}, {}
@@ -172,21 +183,25 @@ class Proposer:
         reports = PackedReports.pack_reports(proposal.reports)
         frame = SnapshotOffer(shard_index, proposal.sessions, reports, digests, tuple(lane_masks.values()))
         if len(session_ids) > 1 and len(encode(frame)) > MAX_OFFER_BYTES:
-            self._split_offer(session_ids)
+            self._split_offer(session_ids, split_round_trips)
             return
         statement = compute_snapshot_statement(roster, shard_index, snapshots)
         collector = SignatureCollector(roster, shard_index, statement)
         backoff = create_snapshot_backoff(self._services.clock, len(session_ids))
         groups = self._select_groups(session_ids[0])
-        self._offers[statement] = _PendingOffer(frame, snapshots, collector, backoff, groups)
-        self._services.multicast_frame(sorted(set(chain(*groups))), frame)
+        recipients = Recipients(self._services.delivery_tracker)
+        recipients.schedule_copies(chain(*groups))
+        self._offers[statement] = _PendingOffer(
+            frame, snapshots, collector, backoff, recipients, groups, split_round_trips
+        )
+        self._services.multicast_frame(recipients.take_due_peers(), frame)
         self._services.clock.set_active(True)
 
-    def _split_offer(self, session_ids: Sequence[bytes]) -> None:
-        """Offer each half. Single sessions would each repeat the reports, and so add to an overload."""
+    def _split_offer(self, session_ids: Sequence[bytes], split_round_trips: float) -> None:
+        """Offer each half. Both repeat the reports, so each split doubles the traffic."""
         self._services.counters["snapshot_split_offers"] += 1
-        self._send_offer(session_ids[::2])
-        self._send_offer(session_ids[1::2])
+        self._send_offer(session_ids[::2], split_round_trips)
+        self._send_offer(session_ids[1::2], split_round_trips)
 
     def _select_groups(self, session_id: bytes) -> list[tuple[int, ...]]:
         """Return the groups with the most reports."""

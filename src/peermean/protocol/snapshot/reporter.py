@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from peermean.crypto.hashing import compute_digest
 from peermean.membership.roster import Roster
 from peermean.protocol.core.timeouts import VIEW_ROUND_TRIPS
+from peermean.protocol.delivery.receipts import Recipients
 from peermean.protocol.entry.backoff import Backoff
 from peermean.protocol.register.holder import Holder
 from peermean.protocol.register.reports import MAX_SESSIONS_PER_REPORT
@@ -36,6 +37,7 @@ class _ReportBatch:
     session_ids: list[bytes]
     """Those that still lack a certificate."""
     backoff: Backoff
+    recipients: Recipients
     proposer_count: int = FIRST_PROPOSER_COUNT
 
 
@@ -55,7 +57,10 @@ class Reporter:
         """Report until `remove_session`. The witnesses must have stored the freeze."""
         for start in range(0, len(session_ids), MAX_SESSIONS_PER_REPORT):
             backoff = create_snapshot_backoff(self._services.clock, len(session_ids))
-            batch = _ReportBatch(list(session_ids[start : start + MAX_SESSIONS_PER_REPORT]), backoff)
+            recipients = Recipients(self._services.delivery_tracker)
+            recipients.schedule_copies(self._proposers[:FIRST_PROPOSER_COUNT])
+            batch_ids = list(session_ids[start : start + MAX_SESSIONS_PER_REPORT])
+            batch = _ReportBatch(batch_ids, backoff, recipients)
             self._batches.append(batch)
             self._send_report(batch)
             self._services.clock.set_active(True)
@@ -71,7 +76,8 @@ class Reporter:
             if batch.backoff.consume_expiry() or self._are_first_proposers_silent(batch):
                 self._services.counters["snapshot_proposer_timeouts"] += 1
                 batch.proposer_count = min(2 * batch.proposer_count, len(self._proposers))
-                self._send_report(batch)
+                batch.recipients.schedule_copies(self._proposers[: batch.proposer_count])
+            self._send_report(batch)
 
     def _are_first_proposers_silent(self, batch: _ReportBatch) -> bool:
         """A large batch has a long timeout, which is meant for proposers that are only busy."""
@@ -86,6 +92,6 @@ class Reporter:
         return sum(state.is_suspected for state in states) == FIRST_PROPOSER_COUNT
 
     def _send_report(self, batch: _ReportBatch) -> None:
-        if tagged := self._holder.build_report(batch.session_ids):
-            frame = SnapshotReport(self._shard_index, tagged)
-            self._services.multicast_frame(self._proposers[: batch.proposer_count], frame)
+        proposers = batch.recipients.take_due_peers()
+        if proposers and (tagged := self._holder.build_report(batch.session_ids)):
+            self._services.multicast_frame(proposers, SnapshotReport(self._shard_index, tagged))

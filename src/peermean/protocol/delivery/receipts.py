@@ -1,0 +1,103 @@
+"""Repeats a frame only once its previous copy has arrived, so that timeouts add nothing to a send queue.
+
+Frames to one peer arrive in order. So the answer to a `DeliveryQuery` confirms every earlier frame to that
+peer. A query is sent only when a repeat is due; an exchange without a timeout has none. The receipt follows
+the peer's next commit, and so any answer that the peer could give at once (journal/repeated-frames.md).
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Container, Iterable
+from dataclasses import dataclass
+from functools import partial
+
+from peermean.protocol.core.frames import BaseFrame
+from peermean.protocol.core.timeouts import PROBE_INTERVAL_SECONDS
+from peermean.protocol.liveness.clock import Clock
+
+
+class DeliveryQuery(BaseFrame, tag=252, frozen=True):
+    number: int
+
+
+class DeliveryReceipt(BaseFrame, tag=253, frozen=True):
+    number: int
+
+
+@dataclass(slots=True)
+class _PeerState:
+    queried_number: int = 0
+    queried_at_seconds: float = -math.inf
+    confirmed_number: int = 0
+    """The frames before the query with this number have arrived or are lost."""
+
+
+class DeliveryTracker:
+    def __init__(self, clock: Clock, send_frame: Callable[[int, BaseFrame], None]) -> None:
+        self._clock = clock
+        self._send_frame = send_frame
+        self._peers: defaultdict[int, _PeerState] = defaultdict(_PeerState)
+        self._unanswered_numbers: dict[int, int] = {}
+        """Each peer's latest query that awaits a commit."""
+
+    def get_next_number(self, peer: int) -> int:
+        """Return the number whose receipt confirms the frames that are sent to `peer` now."""
+        return self._peers[peer].queried_number + 1
+
+    def poll_delivery(self, peer: int, number: int) -> bool:
+        """Return whether `number` is confirmed, and otherwise query `peer` unless that is in progress."""
+        state, now_seconds = self._peers[peer], self._clock.get_seconds()
+        if state.confirmed_number >= number:
+            return True
+        # A node discards frames without a link loss until it has the engine of this roster version.
+        if state.queried_number < number or now_seconds - state.queried_at_seconds >= PROBE_INTERVAL_SECONDS:
+            state.queried_number, state.queried_at_seconds = state.queried_number + 1, now_seconds
+            self._send_frame(peer, DeliveryQuery(state.queried_number))
+        return False
+
+    def handle_query(self, peer: int, frame: DeliveryQuery) -> None:
+        if peer not in self._unanswered_numbers:
+            self._clock.call_when_durable(partial(self._send_receipt, peer))
+        self._unanswered_numbers[peer] = frame.number
+
+    def handle_receipt(self, peer: int, frame: DeliveryReceipt) -> None:
+        state = self._peers[peer]
+        if state.confirmed_number < frame.number <= state.queried_number:
+            state.confirmed_number = frame.number
+
+    def handle_link_loss(self, peer: int) -> None:
+        if state := self._peers.get(peer):
+            state.confirmed_number = state.queried_number = state.queried_number + 1
+
+    def _send_receipt(self, peer: int) -> None:
+        self._send_frame(peer, DeliveryReceipt(self._unanswered_numbers.pop(peer)))
+
+
+class Recipients:
+    """The peers of one repeated frame. Each has at most one copy in transit."""
+
+    def __init__(self, tracker: DeliveryTracker) -> None:
+        self.repeated_peers: set[int] = set()
+        """Those that were due again after a copy had arrived or was lost."""
+        self._tracker = tracker
+        self._scheduled_peers: set[int] = set()
+        self._copy_numbers: dict[int, int] = {}
+        """Per peer, the number that confirms its latest copy."""
+
+    def schedule_copies(self, peers: Iterable[int]) -> None:
+        self._scheduled_peers.update(peers)
+
+    def take_due_peers(self, answered_peers: Container[int] = ()) -> list[int]:
+        """Return the scheduled peers without a copy in transit. The caller must send each one now."""
+        due_peers = [
+            peer
+            for peer in sorted(self._scheduled_peers)
+            if peer not in answered_peers
+            and (
+                peer not in self._copy_numbers or self._tracker.poll_delivery(peer, self._copy_numbers[peer])
+            )
+        ]
+        self._scheduled_peers.difference_update(due_peers)
+        self.repeated_peers.update(self._copy_numbers.keys() & due_peers)
+        self._copy_numbers.update({peer: self._tracker.get_next_number(peer) for peer in due_peers})
+        return due_peers
