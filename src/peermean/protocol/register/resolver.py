@@ -10,7 +10,7 @@ Otherwise the caller fetches, from the peer that sent the summary:
 2. `find_entry` of each version in `list_missing_versions`, for `add_entry`.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.register.holder import Holder
@@ -80,6 +80,12 @@ class TableResolver:
             self._entries[entry.signed.version] = entry
             for rows in self._unproven_rows.values():
                 rows.discard(row)
+
+    def merge_certified_tables(self, tables: Sequence[Table]) -> Table:
+        """Return the highest version of each row. Peers can fetch the result, which may equal no report."""
+        merged = tables[0].merge_tables(tables[1:])
+        self._unproven_rows[merged.digest] = set()
+        return self._tables.setdefault(merged.digest, merged)
 
     def find_table(self, table_digest: bytes) -> Table | None:
         """Return the reconstructed table, whose rows may still be unproven."""

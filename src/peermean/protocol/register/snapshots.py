@@ -66,8 +66,8 @@ class SnapshotMerger:
         snapshots, sessions, reports = {}, {}, {}
         for session_id in session_ids:
             tables = self._select_quorum(session_id)
-            first, *others = distinct = list({table.digest: table for table in tables.values()}.values())
-            snapshot = snapshots[session_id] = first.merge_tables(others)
+            distinct = list({table.digest: table for table in tables.values()}.values())
+            snapshot = snapshots[session_id] = self.resolvers[session_id].merge_certified_tables(distinct)
             deltas = [table.compute_delta(snapshot) for table in distinct if table.digest != snapshot.digest]
             sessions[session_id] = SessionProposal(snapshot.summary, tuple(deltas))
             for holder in tables:
