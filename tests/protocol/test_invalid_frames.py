@@ -8,7 +8,7 @@ from peermean.protocol.core import frames
 from peermean.protocol.core.slots import compute_consensus_id
 from peermean.protocol.liveness.rollback_detector import Progress
 from peermean.protocol.liveness.witness import MAX_RECORD_BYTES
-from peermean.protocol.sessions.announcement import sign_announcement, sign_close
+from peermean.protocol.sessions.announcement import Announcement, sign_announcement, sign_close
 from peermean.protocol.sessions.catch_up import MAX_LISTED_SESSIONS
 from peermean.protocol.sessions.registry import MAX_FORKED_SESSIONS
 from peermean.statistics.spec import encode_spec
@@ -138,3 +138,13 @@ def test_forged_progress_record_does_not_make_a_restarted_member_abstain(record)
     simulation.heal()
     assert injector.node.engine.owner.is_storage_intact
     injector.assert_exact_result()
+
+
+@pytest.mark.parametrize("sequence", [0, 1])
+def test_announcement_of_an_unknown_organizer_is_rejected_and_leaves_no_state(sequence):
+    injector = Injector()
+    registry = injector.simulation.nodes[RECEIVER].engine.lifecycle.registry
+    for organizer in (-1, NEIGHBOR, ROSTER.member_count):
+        reply = frames.AnnouncementReply((frames.encode(Announcement(organizer, sequence, b"")),))
+        assert injector.inject_frame(NEIGHBOR, reply)
+    assert registry._invalid_ids.keys() <= ROSTER.organizers

@@ -175,7 +175,10 @@ class CatchUp:
     def handle_announcement_reply(self, peer: int, frame: AnnouncementReply) -> None:
         advanced_organizers, missing_ids, violation = set(), self._chain.list_missing_sessions(), None
         for announcement in self._deltas.decode_announcements(frame.announcements):
-            organizer = announcement.organizer
+            if (organizer := announcement.organizer) not in self._roster.organizers:
+                raise ProtocolViolationError(
+                    f"an announcement names member {organizer}, which is no organizer"
+                )
             if self._registry.can_add(announcement, missing_ids, self._lacks_consumed_sequence(organizer)):
                 violation = self._add_announcement(announcement) or violation
                 for max_count in (None, MAX_UNFINISHED_SESSIONS):
@@ -296,8 +299,9 @@ class CatchUp:
         rejected_ids = self._rejected_ids and self._rejected_ids.difference(
             registry.attested_ids, self._chain.list_missing_sessions()
         )
-        for session_id in filterfalse(rejected_ids.__contains__, session_ids):
-            if registry.get_record(session_id) is None and not registry.is_invalid(session_id):
+        ignored_ids = rejected_ids | registry.collect_invalid_ids() if session_ids else set()
+        for session_id in filterfalse(ignored_ids.__contains__, session_ids):
+            if registry.get_record(session_id) is None:
                 self._downloader.send_request(peer, ForkRequest(session_id))
 
 

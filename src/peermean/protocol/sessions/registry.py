@@ -1,7 +1,7 @@
 """The stored sessions of one member: their announcements and records."""
 
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Collection
 from functools import lru_cache
 
@@ -112,7 +112,7 @@ class Registry:
         self._last_announced_at = 0.0
         self._fork_counts = Counter(int(key.split("/")[1]) for key in host.list_keys("forked/"))
         self.forked_ids = [bytes.fromhex(key.rpartition("/")[2]) for key in host.list_keys("forked/")]
-        self._invalid_ids: defaultdict[int, dict[int, bytes]] = defaultdict(dict)
+        self._invalid_ids: dict[int, dict[int, bytes]] = {organizer: {} for organizer in roster.organizers}
         """Per organizer and sequence number, the ID of the stored announcement if that is invalid."""
         for key in host.list_keys(_INVALID_PREFIX):
             _, organizer, sequence, session_id = key.split("/")
@@ -239,8 +239,8 @@ class Registry:
         """Return the organizer and the sequence number of each stored announcement that is invalid."""
         return [(organizer, sequence) for organizer, ids in self._invalid_ids.items() for sequence in ids]
 
-    def is_invalid(self, session_id: bytes) -> bool:
-        return any(session_id in ids.values() for ids in self._invalid_ids.values())
+    def collect_invalid_ids(self) -> set[bytes]:
+        return {session_id for ids in self._invalid_ids.values() for session_id in ids.values()}
 
     def is_below_fork_limit(self, organizer: int) -> bool:
         return self._fork_counts[organizer] + 2 <= MAX_FORKED_SESSIONS
@@ -250,7 +250,7 @@ class Registry:
     ) -> bool:
         """Return whether `announcement` is its organizer's next, a skipped one or a new fork, within limits.
 
-        `missing_ids` are sessions without which this member cannot run a decided slot.
+        Its `organizer` must be one of the roster. `missing_ids` are sessions without which this member cannot run a decided slot.
         """
         organizer = announcement.organizer
         count = self.announcement_counts.get(organizer, 0)
