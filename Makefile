@@ -5,7 +5,7 @@ BIN := .venv/bin
 # processors. A large one keeps a quarter of its processors for those node processes.
 WORKER_COUNT ?= $(shell count=$$(nproc); echo $$((count < 8 ? count + 1 : count * 3 / 4 + 2)))
 
-.PHONY: demo test lint kernels
+.PHONY: demo test test-lowest lint kernels
 
 demo: .venv/installed
 	$(BIN)/peermean demo
@@ -13,6 +13,13 @@ demo: .venv/installed
 # The tests start hundreds of processes, and each would compile the sources again without cached bytecode.
 test: lint kernels
 	OPENBLAS_NUM_THREADS=1 PYTHONDONTWRITEBYTECODE= $(BIN)/pytest --numprocesses $(WORKER_COUNT) --dist loadgroup
+
+# The cryptography on the lowest allowed version of each dependency. That numba gets a cache of its own.
+test-lowest: .venv/installed
+	$(BIN)/uv venv --quiet --clear --python $(BIN)/python .venv/lowest
+	$(BIN)/uv pip install --quiet --python .venv/lowest --resolution lowest-direct --editable . -r pyproject.toml
+	$(BIN)/uv pip install --quiet --python .venv/lowest hypothesis pytest pytest-timeout
+	OPENBLAS_NUM_THREADS=1 NUMBA_CACHE_DIR=.venv/lowest/kernels .venv/lowest/bin/pytest --quiet tests/crypto
 
 lint: .venv/installed
 	$(BIN)/ruff check .

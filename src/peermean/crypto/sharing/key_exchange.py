@@ -13,10 +13,13 @@ from nacl.exceptions import CryptoError
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import SIGNATURE_SIZE, SigningKey, verify_signature
 from peermean.decoding import ProtocolViolationError
+from peermean.errors import InvalidInputError
 
 KEY_SIZE = 32
 POSSESSION_PROOF_SIZE = KEY_SIZE + SIGNATURE_SIZE
 EXCHANGE_PROOF_SIZE = 4 * KEY_SIZE
+_MIXED_ORDER_POINT = bytes.fromhex("95" + "99" * 31)
+"""The sum of the generator and the point of order 2."""
 
 
 class ExchangeKey:
@@ -122,3 +125,18 @@ def _derive_challenge(digest: bytes, *points: bytes) -> bytes:
 
 def _derive_scalar(domain: str, *parts: bytes) -> bytes:
     return sodium.crypto_core_ed25519_scalar_reduce(blake3(compute_digest(domain, *parts)).digest(64))
+
+
+def check_subgroup_validation() -> None:
+    """PyNaCl can link the system's libsodium, so its own version does not show that the check is complete."""
+    try:
+        _convert_point(_MIXED_ORDER_POINT)
+    except ProtocolViolationError:
+        return
+    raise InvalidInputError(
+        "the installed libsodium accepts points outside the prime-order subgroup, so a cheater could obtain "
+        "other members' shares; install PyNaCl 1.6.2 or later with its bundled libsodium"
+    )
+
+
+check_subgroup_validation()
