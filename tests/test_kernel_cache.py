@@ -84,3 +84,42 @@ def test_kernels_compile_without_a_writable_installation_or_home(tmp_path):
     output = subprocess.check_output([sys.executable, "-c", script], env=environment, cwd=tmp_path, text=True)
     assert output == "7\n"
     assert not any((tmp_path / "tmp").iterdir())
+
+
+def install_package(tmp_path, offset, package):
+    """The kernel's own file is the same for every `offset`."""
+    root = tmp_path / "site" / "sample"
+    for directory in (root, root / "crypto", root / "statistics"):
+        directory.mkdir(parents=True, exist_ok=True)
+        (directory / "__init__.py").touch()
+    shutil.copy(kernel_cache.__file__, root)
+    (root / package / "constants.py").write_text(f"OFFSET = {offset}\n")
+    (root / "statistics" / "kernels.py").write_text(
+        f"import numba, sample.kernel_cache\nfrom sample.{package}.constants import OFFSET\n"
+        "@numba.njit('int64(int64)', cache=True)\ndef add_offset(value):\n    return value + OFFSET\n"
+    )
+
+
+def call_installed_kernel(tmp_path):
+    script = "from sample.statistics.kernels import add_offset; print(add_offset(0))"
+    environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache")}
+    command = [sys.executable, "-B", "-c", script]
+    return int(subprocess.check_output(command, env=environment, cwd=tmp_path / "site"))
+
+
+@pytest.mark.parametrize("package", ["crypto", "statistics"])
+def test_upgrade_of_another_file_recompiles_a_kernel(tmp_path, package):
+    for offset in (1, 2):
+        install_package(tmp_path, offset, package)
+        assert call_installed_kernel(tmp_path) == offset
+
+
+def test_new_index_does_not_load_the_previous_machine_code(tmp_path):
+    install_package(tmp_path, 1, "crypto")
+    call_installed_kernel(tmp_path)
+    (data_file,) = (tmp_path / "cache").rglob("*.nbc")
+    previous_data = data_file.read_bytes()
+    install_package(tmp_path, 2, "crypto")
+    assert call_installed_kernel(tmp_path) == 2
+    data_file.write_bytes(previous_data)
+    assert call_installed_kernel(tmp_path) == 2

@@ -7,6 +7,7 @@ The importing process then loads those, and compiles any that a failed worker ha
 
 import atexit
 import contextlib
+import hashlib
 import importlib
 import itertools
 import logging
@@ -17,6 +18,7 @@ import sys
 import tempfile
 import zlib
 from collections.abc import Callable
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -26,13 +28,15 @@ from numba.core import caching, event
 MAX_WORKER_COUNT = 6
 """Each worker repeats the imports and the compilation of inlined functions, so more gain little."""
 _CHECKSUM_SIZE = 4
+_PACKAGE_DIRECTORY = Path(__file__).parent
 _logger = logging.getLogger(__name__)
 
 
 class _CheckedCacheFile(caching.IndexDataCacheFile):  # type: ignore[misc]
     """Treats a damaged cache file as a miss. numba neither syncs its files nor checks their content.
 
-    The checksum follows the pickled data, where a process without this class ignores it.
+    The checksum follows the pickled data, where a process without this class ignores it. It covers the
+    source stamp, because an interrupted save leaves a new index with the previous source's data.
     """
 
     def save(self, key: object, data: object) -> None:
@@ -41,7 +45,7 @@ class _CheckedCacheFile(caching.IndexDataCacheFile):  # type: ignore[misc]
 
     def _dump(self, value: object) -> bytes:
         data: bytes = super()._dump(value)
-        return data + zlib.crc32(data).to_bytes(_CHECKSUM_SIZE)
+        return data + self._compute_checksum(data)
 
     def _load_index(self) -> Any:
         try:
@@ -52,10 +56,31 @@ class _CheckedCacheFile(caching.IndexDataCacheFile):  # type: ignore[misc]
     def _load_data(self, name: str) -> Any:
         content = Path(self._data_path(name)).read_bytes()
         data, checksum = content[:-_CHECKSUM_SIZE], content[-_CHECKSUM_SIZE:]
-        return pickle.loads(data) if zlib.crc32(data).to_bytes(_CHECKSUM_SIZE) == checksum else None
+        return pickle.loads(data) if self._compute_checksum(data) == checksum else None
+
+    def _compute_checksum(self, data: bytes) -> bytes:
+        return zlib.crc32(data, zlib.crc32(repr(self._source_stamp).encode())).to_bytes(_CHECKSUM_SIZE)
+
+
+def _compute_source_stamp(locator: Any) -> bytes:
+    """A kernel contains functions and constants of other files, which numba's own stamp ignores.
+
+    They are in `crypto` or in the kernel's own package. `__init__.py` has the release, which covers the rest.
+    """
+    source_file = Path(locator._py_file)
+    packages = [path for path in source_file.parents if path.parent == _PACKAGE_DIRECTORY]
+    files = source_file, _PACKAGE_DIRECTORY / "__init__.py"
+    return b"".join(map(_hash_sources, (*files, _PACKAGE_DIRECTORY / "crypto", *packages)))
+
+
+@cache
+def _hash_sources(path: Path) -> bytes:
+    files = [path] if path.is_file() else sorted(path.rglob("*.py"))
+    return hashlib.sha256(b"".join(map(Path.read_bytes, files))).digest()
 
 
 caching.IndexDataCacheFile = _CheckedCacheFile
+caching._SourceFileBackedLocatorMixin.get_source_stamp = _compute_source_stamp
 
 
 def ensure_cache_directory() -> None:

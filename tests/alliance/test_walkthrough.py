@@ -64,11 +64,10 @@ def import_runtime(directory):
 
 
 def copy_kernel_cache(source_package, target_package):
-    """numba accepts a cached kernel if its source file has the recorded size and modification time."""
+    """numba accepts a cached kernel if its sources are unchanged."""
     for source_file in source_package.rglob("*.py"):
         target_file = target_package / source_file.relative_to(source_package)
         assert target_file.read_bytes() == source_file.read_bytes()
-        shutil.copystat(source_file, target_file)
     for cache_file in source_package.rglob("*.nb[ci]"):
         target_file = target_package / cache_file.relative_to(source_package)
         target_file.parent.mkdir(exist_ok=True, parents=True)
