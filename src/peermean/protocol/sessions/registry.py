@@ -250,7 +250,8 @@ class Registry:
     ) -> bool:
         """Return whether `announcement` is its organizer's next, a skipped one or a new fork, within limits.
 
-        Its `organizer` must be one of the roster. `missing_ids` are sessions without which this member cannot run a decided slot.
+        Its organizer must be one of the roster.
+        `missing_ids` are sessions without which this member cannot run a decided slot.
         """
         organizer = announcement.organizer
         count = self.announcement_counts.get(organizer, 0)
