@@ -183,6 +183,16 @@ def test_member_that_upgrades_after_the_absence_timeout_counts_in_an_immediate_c
     assert upgrade.wait_for_counted("exact") == SUBMITTERS["exact"]
 
 
+def test_absence_timeout_of_a_session_that_closes_late_begins_at_its_close(release):
+    upgrade = Upgrade(release, absent_members=[SLOW_MEMBER])
+    simulation = upgrade.simulation
+    simulation.run_for(2 * MIN_ABSENCE_SECONDS)
+    upgrade.close_sessions("exact")
+    simulation.run_for(MIN_ABSENCE_SECONDS - 10)
+    simulation.restart(SLOW_MEMBER)
+    assert upgrade.wait_for_counted("exact") == SUBMITTERS["exact"]
+
+
 def test_live_member_is_awaited_beyond_the_absence_timeout_although_two_neighbors_deny_it(release):
     upgrade = Upgrade(release)
     simulation, engine = upgrade.simulation, upgrade.simulation.nodes[SLOW_MEMBER].engine
@@ -254,7 +264,7 @@ def test_input_that_missed_the_freeze_is_not_acknowledged_when_it_is_repeated(re
         lambda _, __, data: isinstance(simulation.nodes[0].engine.decode_frame(data), SnapshotReport)
     )
     upgrade.close_sessions("exact")
-    simulation.run_for(5)
+    simulation.run_for(MIN_ABSENCE_SECONDS + 5)
     simulation.restart(SLOW_MEMBER)
     simulation.run_for(10)
     owner, submission = upgrade.get_owner(SLOW_MEMBER), create_market("exact").get_submission(SLOW_MEMBER)

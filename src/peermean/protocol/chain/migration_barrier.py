@@ -6,9 +6,9 @@ once nobody is, and that ends the barrier. Before the close they stay 1 below it
 upgrades late is awaited too. A cheater that reports too large a distance hides nobody, because the honest
 members are connected. One that reports too small a distance delays the session for a bounded time.
 
-A neighbor that is silent for the absence timeout counts as absent, and so does a member that cannot start or
-commit its write in that time. A member that has missed the announcement, or lost its disk, joins the barrier
-when F + 1 neighbors report it.
+A neighbor that has not reported its migration is awaited for the absence timeout after the admission and the
+close, and so is a member that cannot start or commit its write. A member that has missed the announcement, or
+lost its disk, joins the barrier when F + 1 neighbors report it.
 """
 
 import math
@@ -115,16 +115,17 @@ class MigrationBarrier(Component):
         elapsed_seconds = now_seconds - admitted_at_seconds
         closed_seconds = self._sessions.get_stage_seconds(session_id)
         is_closing = self._sessions.states[session_id].stage is not SessionStage.OPEN
-        if elapsed_seconds > MAX_MIGRATION_SECONDS and is_closing and closed_seconds > absence_seconds:
+        is_overdue = is_closing and min(elapsed_seconds, closed_seconds) > absence_seconds
+        if is_overdue and elapsed_seconds > MAX_MIGRATION_SECONDS:
             return MAX_DISTANCE
-        is_overdue = elapsed_seconds > absence_seconds
         if session_id in self._migration.unshared_ids and (not is_overdue or self._is_dealing(session_id)):
             return 0
         distances = [MAX_DISTANCE]
         for neighbor in self.services.neighbors:
             received_at_seconds, report = self._reports.get(neighbor, (-math.inf, None))
-            if not is_overdue or now_seconds - received_at_seconds <= absence_seconds:
-                distances.append(report.distances.get(session_id, MAX_DISTANCE) if report else 0)
+            distance = report.distances.get(session_id, MAX_DISTANCE) if report else 0
+            if now_seconds - received_at_seconds <= absence_seconds or not (distance or is_overdue):
+                distances.append(distance)
         return min(1 + min(distances), MAX_DISTANCE if record.is_closed else MAX_DISTANCE - 1)
 
     def _is_dealing(self, session_id: bytes) -> bool:
