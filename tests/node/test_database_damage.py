@@ -116,3 +116,16 @@ def test_lost_key_survives_a_checkpoint_and_a_backup(tmp_path, monkeypatch):
     back_up_database(directory, tmp_path / DATABASE_FILE_NAME)
     del expected[REPLACEABLE_KEYS[0]]
     assert read_state(tmp_path) == read_state(directory) == (expected, [REPLACEABLE_KEYS[0]], 0)
+
+
+@pytest.mark.parametrize(
+    "name", ["entry/shares/record/1", "entry/offsets/record/1", "scratch/1/manifest/value"]
+)
+def test_share_or_vote_survives_a_damaged_copy(tmp_path, name):
+    """Otherwise the same damage on many nodes would lose an acknowledged input."""
+    values = {f"roster/0011223344556677/{name}": bytes(600)}
+    with closing(Database(tmp_path)) as database:
+        commit_values(database, values)
+    (location,) = read_index(tmp_path).values()
+    flip_bit(tmp_path / DATABASE_FILE_NAME, location.offset)
+    assert read_state(tmp_path) == (values, [], 1)

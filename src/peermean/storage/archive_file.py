@@ -34,6 +34,7 @@ _THROTTLE_INSTRUCTION_COUNT = 20_000
 _ENVIRONMENT_ERROR_CODES = (
     *(sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_FULL, sqlite3.SQLITE_INTERRUPT),
     *(sqlite3.SQLITE_IOERR, sqlite3.SQLITE_NOMEM, sqlite3.SQLITE_PERM, sqlite3.SQLITE_PROTOCOL),
+    sqlite3.SQLITE_READONLY,
 )
 _ROSTER_PREFIX, _FINISHED_PREFIX, _EARLIER_SESSION_PREFIX = "roster/", "finished/", "archive/session/"
 """The key of a record with a session row is a roster version's namespace and the second, or the third."""

@@ -4,7 +4,6 @@ import logging
 import os
 import shutil
 import tarfile
-import tempfile
 from contextlib import closing
 from pathlib import Path
 
@@ -27,6 +26,7 @@ from peermean.storage.store_format import (
     read_log,
     read_value,
 )
+from peermean.storage.work_directories import create_work_directory
 from peermean.store_keys import get_record_kind
 
 MAX_BACKUP_ATTEMPTS = 20
@@ -41,9 +41,8 @@ def back_up_store(directory: Path, output_file: Path) -> list[str]:
     The log is copied first, so a value that moves meanwhile is in the copy of the archive. Return the keys
     whose values the copy lacks.
     """
-    with translate_os_errors(), tempfile.TemporaryDirectory(dir=output_file.parent) as temporary_directory:
-        member_path = Path(temporary_directory, DATABASE_FILE_NAME)
-        tar_path = Path(temporary_directory, "backup")
+    with translate_os_errors(), create_work_directory(output_file.parent) as work_directory:
+        member_path, tar_path = work_directory / DATABASE_FILE_NAME, work_directory / "backup"
         tar_path.touch(0o600)
         with tar_path.open("wb") as output:
             with tarfile.open(fileobj=output, mode="w") as backup:
@@ -101,8 +100,8 @@ def back_up_database(directory: Path, output_file: Path, keeps_all_keys: bool = 
     with (
         translate_os_errors(),
         (directory / DATABASE_FILE_NAME).open("rb") as source,
-        tempfile.TemporaryDirectory(dir=output_file.parent) as temporary_directory,
-        closing(Database(Path(temporary_directory))) as copy,
+        create_work_directory(output_file.parent) as work_directory,
+        closing(Database(work_directory)) as copy,
     ):
         copier = _Copier(source.fileno(), copy, keeps_all_keys)
         for attempt_count in range(1, MAX_BACKUP_ATTEMPTS + 1):

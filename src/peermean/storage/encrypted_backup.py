@@ -1,7 +1,6 @@
 """Backups in the age format. A node needs only the public key, so its host cannot read earlier backups."""
 
 import os
-import tempfile
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import BinaryIO
@@ -12,6 +11,7 @@ from peermean.documents import sync_directory, write_file_atomically
 from peermean.errors import InvalidInputError
 from peermean.storage.backup import back_up_store
 from peermean.storage.database import translate_os_errors
+from peermean.storage.work_directories import create_work_directory
 
 
 def create_backup_key(key_file: Path) -> str:
@@ -30,8 +30,8 @@ def back_up_encrypted(directory: Path, output_file: Path, public_keys: Sequence[
         recipients = list(map(pyrage.x25519.Recipient.from_str, public_keys))
     except pyrage.RecipientError as error:
         raise InvalidInputError(f"a recipient is no age public key (age1...): {error}") from error
-    with translate_os_errors(), tempfile.TemporaryDirectory(dir=directory) as temporary_directory:
-        plaintext_file = Path(temporary_directory, "plaintext")
+    with translate_os_errors(), create_work_directory(directory) as work_directory:
+        plaintext_file = work_directory / "plaintext"
         lost_keys = back_up_store(directory, plaintext_file)
         try:
             _convert_file(plaintext_file, output_file, lambda *files: pyrage.encrypt_io(*files, recipients))
@@ -53,8 +53,8 @@ def decrypt_backup(input_file: Path, output_file: Path, key_file: Path) -> None:
 
 
 def _convert_file(input_file: Path, output_file: Path, convert: Callable[[BinaryIO, BinaryIO], None]) -> None:
-    with tempfile.TemporaryDirectory(dir=output_file.parent) as temporary_directory:
-        path = Path(temporary_directory, "output")
+    with create_work_directory(output_file.parent) as work_directory:
+        path = work_directory / "output"
         path.touch(0o600)
         with input_file.open("rb") as reader, path.open("wb") as writer:
             convert(reader, writer)

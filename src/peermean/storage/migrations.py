@@ -30,6 +30,7 @@ from peermean.storage.store_format import (
     read_headers,
     read_log,
 )
+from peermean.storage.work_directories import remove_abandoned_directories, remove_released_directories
 
 MAX_FREE_BYTES = 2**30
 """A file with more unused space is compacted, as after the archiving of an earlier release's sessions."""
@@ -60,6 +61,8 @@ def open_database(directory: Path, lost_keys: Sequence[str] = ()) -> Database:
                 needs_mark = is_version2_backup(descriptor)
             # It remains after a crash during the migration, and may hold shares that must be erased.
             shutil.rmtree(directory / _WORK_DIRECTORY_NAME, ignore_errors=True)
+            remove_abandoned_directories(directory)
+            remove_released_directories(directory)
         elif any((directory / name).exists() for name in ARCHIVE_FILE_NAMES):
             lock_directory(directory, resources)
             quarantine_database(directory)  # A new store would overwrite this archive.

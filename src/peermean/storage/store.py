@@ -6,6 +6,7 @@ loop callbacks or in `advance_commits`, so a job's writes are atomic. A checkpoi
 CHECKPOINT_DELAY_SECONDS. It commits the writes that nobody waits for, and erases deleted values.
 
 After a failed commit, nothing is acknowledged and `error` is set until a retry of the same writes succeeds.
+It is also set while a commit has been blocked for STALL_TIMEOUT_SECONDS.
 A read that fails raises StorageError and changes nothing. Proven damage that has no repair is final for
 this object: `on_corruption` is called, and as after `abort`, it commits and acknowledges nothing more. The
 next one lists the key in `list_lost_keys`, and reads it as absent.
@@ -41,12 +42,16 @@ from peermean.storage.store_format import (
     StorageError,
     is_replaceable,
 )
+from peermean.storage.work_directories import remove_abandoned_directories
 
 NEW_MEMBER_KEY = "node/new-member"
 """Present from the creation of a member until its first roster. It tells a new disk from a lost one."""
 
 RETRY_DELAY_SECONDS = 1.0
 CHECKPOINT_DELAY_SECONDS = 30.0
+STALL_TIMEOUT_SECONDS = 20.0
+STALL_CHECK_COUNT = 4
+"""A pause of the whole process counts as only one of these checks."""
 _TOMBSTONE_PREFIX = "store/deleted/"
 
 T = TypeVar("T")
@@ -70,6 +75,7 @@ class _Batch:
     values: dict[str, bytes | None] = field(default_factory=dict)
     callbacks: list[Callable[[], None]] = field(default_factory=list)
     is_checkpoint: bool = False
+    stall_check_count: int = 0
 
     @property
     def needs_commit(self) -> bool:
@@ -111,6 +117,7 @@ class Store:
         """Clear from a commit request until no write, retry or further request remains."""
         self._idle_event.set()
         self._checkpoint_timer: asyncio.TimerHandle | None = None
+        self._stall_timer: asyncio.TimerHandle | None = None
         self._is_closing = self._is_corrupt = False
         self._due_steps: deque[Callable[[], None]] = deque()
         """The start or the end of a commit, until the loop or `advance_commits` runs it."""
@@ -312,6 +319,7 @@ class Store:
     def _request_checkpoint(self) -> None:
         self._cancel_checkpoint_timer()
         self._queued.is_checkpoint = True
+        remove_abandoned_directories(self._database.path.parent)  # A killed backup has deleted values too.
         self._request_commit()
 
     def _request_commit(self) -> None:
@@ -342,8 +350,29 @@ class Store:
                 self._idle_event.set()
                 raise
             self._commit_requests.put(True)
+            if self._stall_timer is None:
+                self._start_stall_timer()
         else:
             self._finish_commit()
+
+    def _start_stall_timer(self) -> None:
+        self._stall_timer = self._loop.call_later(
+            STALL_TIMEOUT_SECONDS / STALL_CHECK_COUNT, self._check_stall
+        )
+
+    def _check_stall(self) -> None:
+        self._stall_timer = None
+        if self._committing.needs_commit and self.error is None:
+            self._committing.stall_check_count += 1
+            if self._committing.stall_check_count <= STALL_CHECK_COUNT:
+                self._start_stall_timer()
+            else:
+                self._set_write_error(f"a commit has been blocked for {STALL_TIMEOUT_SECONDS:.0f} s")
+
+    def _set_write_error(self, message: str) -> None:
+        if self.error is None:
+            logger.error("store cannot write", extra={"error": message})
+        self.error = message
 
     def _run_writer(self) -> None:
         """Run on the writer thread. An awaited future would take three more loop iterations to report."""
@@ -352,6 +381,9 @@ class Store:
                 self._database.commit()
             except StorageError as error:
                 self._loop.call_soon_threadsafe(self._handle_write_failure, error)
+            except Exception as error:
+                failure = StorageError(f"a commit has raised {type(error).__name__}")
+                self._loop.call_soon_threadsafe(self._handle_write_failure, failure)
             else:
                 self._due_steps.append(self._finish_commit)
                 self._loop.call_soon_threadsafe(self._run_due_step)
@@ -376,9 +408,7 @@ class Store:
         if isinstance(error, CorruptionError):
             self._report_corruption(error)
         elif not self.is_stopped:
-            if self.error is None:
-                logger.error("store cannot write", extra={"error": str(error)})
-            self.error = str(error)
+            self._set_write_error(str(error))
         if self._is_closing or self.is_stopped:
             self._stop()
             self._idle_event.set()

@@ -10,8 +10,8 @@ deleted from it. The authentication tag also detects damage.
 
 The header, the log and each large value have two copies on consecutive, disjoint ranges of pages. The kinds
 in `store_keys` can have one. Format version 1 has one copy of everything, and is otherwise the same.
-Version 3 differs from version 2 only in that further keys can be in the archive. Version 4 has the same
-layout, and keeps release 0.4.0 from reading a store whose sessions are migrated to shards.
+Version 3 differs from version 2 only in that further keys can be in the archive. Versions 4 and 5 have the
+same layout, and keep releases 0.4.0 and 0.5.0 from reading the records of their successors.
 """
 
 import os
@@ -28,7 +28,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from peermean.errors import ConflictError
 from peermean.store_keys import get_record_kind
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 ARCHIVE_FILE_NAMES = ("archive.db", "archive-mirror.db")
 GENERATION_KEY = "store/archive-generation"
 """The log has it once the archive has had a commit."""
