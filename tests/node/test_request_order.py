@@ -5,17 +5,31 @@ import http.client
 import json
 import os
 import signal
+import ssl
+import subprocess
+import sys
 import time
 import zlib
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
+from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 import httpx
 import pytest
+from msgspec.structs import replace
 
-from peermean.errors import InvalidInputError
+from peermean.api.config import load_config, save_config
+from peermean.api.request_age import REQUEST_AGE_HEADER
+from peermean.client import Client, SubmissionsError
+from peermean.errors import ConflictError, InvalidInputError
+from tests.node.pauses import pause_and_interrupt
 from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
+from tests.node.test_access_control import write_certificate
 from tests.node.test_uploads import create_session, get_costs
+
+PADDING_LINE = b" " * 2**10 + b"\n"
 
 
 @pytest.fixture(scope="module")
@@ -62,6 +76,131 @@ def test_upload_that_waited_for_a_paused_node_does_not_replace_a_later_one(clust
     assert get_costs(client, session_id) == [1000]
     earlier.close()
     later.close()
+
+
+def send_in_background(executor, connection, node, method, path, body=None):
+    """Return a future of the status. A large body, or a TLS handshake, blocks while the node is paused."""
+
+    def exchange_messages():
+        with closing(connection):
+            send_request(connection, node, method, path, body)
+            return connection.getresponse().status
+
+    return executor.submit(exchange_messages)
+
+
+def establish_connection(connection, node):
+    send_request(connection, node, "GET", "/health")
+    connection.getresponse().read()
+
+
+def check_withdrawal_after_upload(node, session_id, connections, body):
+    """The upload begins first, and both wait for the paused node."""
+    path = f"/v1/sessions/{session_id}/input"
+    with ThreadPoolExecutor() as executor:
+        os.kill(node.pid, signal.SIGSTOP)
+        try:
+            upload = send_in_background(executor, connections[0], node, "PUT", path, body)
+            time.sleep(1)
+            withdrawal = send_in_background(executor, connections[1], node, "DELETE", path)
+            time.sleep(0.5)
+        finally:
+            os.kill(node.pid, signal.SIGCONT)
+    assert (upload.result() in (200, 409), withdrawal.result()) == (True, 200)
+
+
+@pytest.mark.parametrize("is_established", [False, True])
+def test_large_upload_that_waited_for_a_paused_node_does_not_undo_a_withdrawal(
+    cluster, client, is_established
+):
+    node, session_id = cluster.nodes[0], create_session(client, f"large {is_established}")
+    connections, body = (
+        (open_connection(node), open_connection(node)),
+        create_file(5800) + PADDING_LINE * 2**10,
+    )
+    if is_established:
+        establish_connection(connections[0], node)
+    check_withdrawal_after_upload(node, session_id, connections, body)
+    assert not client.get_session(session_id).has_input
+
+
+def test_upload_behind_a_tls_handshake_does_not_undo_a_withdrawal(tmp_path, request):
+    with run_cluster(tmp_path / "cluster") as own_cluster, own_cluster.nodes[0].create_client() as organizer:
+        session_id, node = create_session(organizer, "tls"), own_cluster.nodes[1]
+        os.kill(node.pid, signal.SIGKILL)
+        wait_until(lambda: not Path(f"/proc/{node.pid}/fd/0").exists())
+        certificate_file, key_file = write_certificate(tmp_path / "tls")
+        config_file = Path(node.config_file)
+        config = replace(
+            load_config(config_file), api_certificate_file=certificate_file, api_key_file=key_file
+        )
+        save_config(config, config_file)
+        process = subprocess.Popen([sys.executable, "-m", "peermean", "node", "run", "--config", config_file])
+        request.addfinalizer(lambda: (process.kill(), process.wait()))
+        context = ssl.create_default_context(cafile=certificate_file)
+        context.check_hostname = False
+        connections = [
+            http.client.HTTPSConnection(config.api_address, timeout=TIMEOUT_SECONDS, context=context)
+            for _ in range(2)
+        ]
+        with Client.from_config(config_file) as member:
+            member.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+            wait_until(lambda: member.submit_file(session_id, create_file(1000)))
+            establish_connection(connections[1], node)
+            tls_node = SimpleNamespace(pid=process.pid, token=node.token)
+            check_withdrawal_after_upload(tls_node, session_id, connections, create_file(5800))
+            assert not member.get_session(session_id).has_input
+
+
+def test_large_uploads_that_alternate_between_connections_are_all_applied(cluster, client):
+    node, session_id = cluster.nodes[0], create_session(client, "alternating")
+    with closing(open_connection(node)) as first, closing(open_connection(node)) as second:
+        for cost, connection in enumerate((first, second) * 3, 1000):
+            body = create_file(cost) + PADDING_LINE * 2**5
+            send_request(connection, node, "PUT", f"/v1/sessions/{session_id}/input", body)
+            response = connection.getresponse()
+            assert response.status == 200, response.read()
+            response.read()
+
+
+def test_request_of_an_earlier_command_does_not_undo_a_withdrawal(cluster, client):
+    session_id = create_session(client, "earlier command")
+    with Client.connect_for_command(cluster.nodes[0].config_file) as command:
+        time.sleep(0.1)  # The node cannot order requests within a tick of the kernel.
+        client.withdraw_input(session_id)
+        with pytest.raises(ConflictError, match="a later request"):
+            command.submit_file(session_id, create_file(1000))
+        with pytest.raises(SubmissionsError, match="a later request"):
+            command.submit_files({session_id: create_file(1000)})
+
+
+def test_invalid_request_age_is_an_error(cluster, client):
+    node, session_id = cluster.nodes[0], create_session(client, "invalid age")
+    headers = {"Authorization": f"Bearer {node.token}", REQUEST_AGE_HEADER: "-5"}
+    url = f"{node.api_url}/v1/sessions/{session_id}/input"
+    assert httpx.delete(url, headers=headers, trust_env=False).status_code == 400
+
+
+def test_interrupted_files_are_not_submitted_when_the_node_resumes(cluster, client):
+    node, session_id = cluster.nodes[0], create_session(client, "interrupted")
+    with pause_and_interrupt([node]):
+        client.submit_files({session_id: create_file(1000)})
+    assert not client.get_session(session_id, wait_seconds=1).has_input
+
+
+def test_missing_file_does_not_stop_the_others(client, tmp_path):
+    first_id, second_id = create_session(client, "missing file"), create_session(client, "present file")
+    with pytest.raises(SubmissionsError, match="cannot read") as failure:
+        client.submit_files({first_id: tmp_path / "missing.csv", second_id: create_file(1000)})
+    assert (list(failure.value.errors), list(failure.value.receipts)) == ([first_id], [second_id])
+
+
+def test_repeated_submission_to_a_cancelled_session_is_not_acknowledged(client):
+    session_id = create_session(client, "cancelled")
+    client.submit_file(session_id, create_file(1000))
+    client.cancel_session(session_id)
+    with pytest.raises(ConflictError, match="counts no input"):
+        client.submit_file(session_id, create_file(1000))
 
 
 @pytest.mark.parametrize(("method", "route"), [("PUT", "input"), ("DELETE", "input"), ("POST", "close")])

@@ -176,7 +176,7 @@ def submit_file(
     options: ReadOptions,
 ) -> None:
     """Submit your costs. Until the session closes, submitting again replaces them."""
-    with Client.from_config(config_file) as client:
+    with Client.connect_for_command(config_file) as client:
         session_id = resolve_session_id(client, session)
         if is_dry_run:
             preview = client.preview_file(session_id, file, options, allow_repeat)
@@ -199,7 +199,7 @@ def submit_files(
     options: ReadOptions,
 ) -> None:
     """Submit to several sessions together, which is faster. A rejected file does not stop the others."""
-    with Client.from_config(config_file) as client:
+    with Client.connect_for_command(config_file) as client:
         try:
             receipts, errors = client.submit_files(_resolve_files(client, pairs), options, allow_repeat), {}
         except SubmissionsError as failure:
@@ -241,7 +241,7 @@ def withdraw_input(
     session: SessionArgument, config_file: ConfigOption = DEFAULT_CONFIG_FILE, as_json: JsonOption = False
 ) -> None:
     """Take back your submission before the session closes."""
-    with Client.from_config(config_file) as client:
+    with Client.connect_for_command(config_file) as client:
         _print_session(client.withdraw_input(resolve_session_id(client, session)), as_json)
 
 

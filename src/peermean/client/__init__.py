@@ -13,7 +13,6 @@ import functools
 import math
 import time
 from collections.abc import Mapping
-from concurrent.futures import ThreadPoolExecutor
 from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
@@ -69,7 +68,6 @@ if TYPE_CHECKING:
     from peermean.statistics.submission import Submission
 
 _LONG_POLL_SECONDS = 10.0
-_MAX_CONCURRENT_SUBMISSIONS = 64
 FileSource = bytes | str | PathLike[str]
 """The content of a file, or its path."""
 
@@ -133,19 +131,23 @@ class Client(Connection):
 
         A rejected file does not stop the others. If any has failed, raise SubmissionsError afterward.
         """
-        contents = {session_id: _read_source(file) for session_id, file in files.items()}
-
-        def submit_content(session_id: str) -> SubmissionReceipt | PeermeanError:
+        contents: dict[str, bytes] = {}
+        results: dict[str, SubmissionReceipt | PeermeanError] = {}
+        for session_id, file in files.items():
             try:
-                return self.submit_file(session_id, contents[session_id], options, allow_repeat)
-            except PeermeanError as error:
-                return error
-
+                contents[session_id] = _read_source(file)
+            except InvalidInputError as error:
+                results[session_id] = error
         if self._light_transport:
-            results = self._light_transport.submit_files(contents, options, allow_repeat)
+            results |= self._light_transport.submit_files(
+                contents, options, allow_repeat, self._build_age_header()
+            )
         else:
-            with ThreadPoolExecutor(_MAX_CONCURRENT_SUBMISSIONS) as executor:
-                results = dict(zip(contents, executor.map(submit_content, contents), strict=True))
+            bodies = {f"/v1/sessions/{session_id}/input": data for session_id, data in contents.items()}
+            query = msgspec.to_builtins(options) | {"allow_repeat": allow_repeat}
+            results.update(
+                zip(contents, self._put_concurrently(bodies, query, SubmissionReceipt), strict=True)
+            )
         receipts = {key: item for key, item in results.items() if isinstance(item, SubmissionReceipt)}
         if errors := {key: item for key, item in results.items() if isinstance(item, PeermeanError)}:
             raise SubmissionsError(receipts, errors)

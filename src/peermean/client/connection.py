@@ -5,6 +5,7 @@ import math
 import ssl
 import time
 from collections.abc import Callable, Mapping
+from concurrent.futures import Future
 from contextvars import ContextVar
 from http import HTTPStatus
 from os import PathLike
@@ -20,6 +21,8 @@ from peermean.api.documents import (
     ErrorDocument,
     SessionInfo,
 )
+from peermean.api.interruption import run_on_thread
+from peermean.api.request_age import REQUEST_AGE_HEADER
 from peermean.errors import (
     ForbiddenError,
     InvalidInputError,
@@ -35,6 +38,7 @@ DEFAULT_TIMEOUT_SECONDS = 150.0
 RETRY_INTERVAL_SECONDS = 0.2
 _RESPONSE_TIMEOUT_SECONDS = 2.0
 """How long after the deadline of a wait the response to its last request may arrive."""
+_MAX_CONCURRENT_REQUESTS = 64
 _BINARY_MEDIA_TYPE = "application/octet-stream"
 _request_deadline = ContextVar("request_deadline", default=math.inf)
 _ERROR_CLASSES: dict[int, type[PeermeanError]] = {
@@ -77,17 +81,19 @@ class Connection:
         self.api_url = api_url
         self._timeout_seconds = timeout_seconds
         self._light_transport: LightTransport | None = None
+        self._command_start_seconds: float | None = None
         try:
-            self._http = httpx.Client(
-                base_url=api_url,
-                headers={"Authorization": f"Bearer {token}"},
-                timeout=timeout_seconds,
-                verify=_pin_certificate(Path(certificate_file))
+            self._http_options: dict[str, Any] = {
+                "base_url": api_url,
+                "headers": {"Authorization": f"Bearer {token}"},
+                "timeout": timeout_seconds,
+                "verify": _pin_certificate(Path(certificate_file))
                 if certificate_file
                 else _get_tls_context(httpx.URL(api_url).scheme),
-                transport=transport,
-                trust_env=False,  # A proxy from the environment would see the token and the costs.
-            )
+                "transport": transport,
+                "trust_env": False,  # A proxy from the environment would see the token and the costs.
+            }
+            self._http = httpx.Client(**self._http_options)
         except (httpx.InvalidURL, UnicodeEncodeError) as error:
             raise InvalidInputError(f"invalid API URL {api_url!r} or token: {error}") from error
 
@@ -106,6 +112,14 @@ class Connection:
             connection._light_transport = transport
             return connection
         return cls(config.api_url, config.token, certificate_file=config.api_certificate_file)
+
+    @classmethod
+    def connect_for_command(cls, path: str | PathLike[str]) -> Self:
+        """Like `from_config`, but its submissions and withdrawals date from this call."""
+        start_seconds = time.monotonic()
+        connection = cls.from_config(path)
+        connection._command_start_seconds = start_seconds
+        return connection
 
     def __enter__(self) -> Self:
         return self
@@ -140,17 +154,48 @@ class Connection:
         content_type: str = _BINARY_MEDIA_TYPE,
         query: Mapping[str, Any] | None = None,
     ) -> bytes:
-        headers = {} if body is None else {"Content-Type": content_type}
-        response = self._send_request(
-            self._http.build_request(method, path, content=body, params=query, headers=headers)
-        )
-        if response.is_success:
-            return response.content
-        try:
-            message = msgspec.json.decode(response.content, type=ErrorDocument).error
-        except msgspec.DecodeError:
-            message = f"{method} {response.url} returned status {response.status_code}"
-        raise _ERROR_CLASSES.get(response.status_code, PeermeanError)(message)
+        return _read_content(self._send_request(self._build_request(method, path, body, content_type, query)))
+
+    def _build_request(
+        self, method: str, path: str, body: bytes | None, content_type: str, query: Mapping[str, Any] | None
+    ) -> httpx.Request:
+        headers = self._build_age_header() | ({} if body is None else {"Content-Type": content_type})
+        return self._http.build_request(method, path, content=body, params=query, headers=headers)
+
+    def _build_age_header(self) -> dict[str, str]:
+        if self._command_start_seconds is None:
+            return {}
+        return {REQUEST_AGE_HEADER: str(int(1000 * (time.monotonic() - self._command_start_seconds)))}
+
+    def _put_concurrently(
+        self, bodies: Mapping[str, bytes], query: Mapping[str, Any], document_type: type[T]
+    ) -> list[T | PeermeanError]:
+        """Return the answer to each of `bodies`, which are by path. An interrupt closes their connections."""
+        import asyncio
+
+        async def put_body(http: httpx.AsyncClient, slots: asyncio.Semaphore, path: str) -> T | PeermeanError:
+            try:
+                async with slots:
+                    response = await http.send(
+                        self._build_request("PUT", path, bodies[path], _BINARY_MEDIA_TYPE, query)
+                    )
+                return msgspec.json.decode(_read_content(response), type=document_type)
+            except httpx.TransportError as error:
+                return self._create_transport_error(error)
+            except PeermeanError as error:
+                return error
+
+        async def put_bodies(stop: Future[None]) -> list[T | PeermeanError]:
+            slots = asyncio.Semaphore(_MAX_CONCURRENT_REQUESTS)
+            async with httpx.AsyncClient(**self._http_options) as http:
+                answers = asyncio.gather(*(put_body(http, slots, path) for path in bodies))
+                asyncio.wrap_future(stop).add_done_callback(lambda _: answers.cancel())
+                return await answers
+
+        return run_on_thread(lambda stop: asyncio.run(put_bodies(stop)))
+
+    def _create_transport_error(self, error: httpx.TransportError) -> UnavailableError:
+        return UnavailableError(f"no answer from the node at {self.api_url}: {str(error) or 'timed out'}")
 
     def _send_request(self, request: httpx.Request) -> httpx.Response:
         remaining_seconds = max(0.0, _request_deadline.get() - time.monotonic()) + _RESPONSE_TIMEOUT_SECONDS
@@ -159,7 +204,18 @@ class Connection:
         try:
             return self._http.send(request)
         except httpx.TransportError as error:
-            raise UnavailableError(f"no answer from the node at {self.api_url}: {error}") from error
+            raise self._create_transport_error(error) from error
+
+
+def _read_content(response: httpx.Response) -> bytes:
+    """Raise the error class of a status other than success."""
+    if response.is_success:
+        return response.content
+    try:
+        message = msgspec.json.decode(response.content, type=ErrorDocument).error
+    except msgspec.DecodeError:
+        message = f"{response.request.method} {response.url} returned status {response.status_code}"
+    raise _ERROR_CLASSES.get(response.status_code, PeermeanError)(message)
 
 
 def retry_requests(

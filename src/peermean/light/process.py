@@ -4,6 +4,7 @@ import asyncio
 import logging
 import sqlite3
 from collections.abc import Awaitable, Callable
+from concurrent.futures import Future
 from contextlib import closing
 from functools import partial
 from typing import Any, TypeVar
@@ -83,11 +84,16 @@ class LightProcess:
             self.failure.set_exception(error)
 
 
-def run_operation(config: NodeConfig, operation: Callable[[LightProcess], Awaitable[T]]) -> T:
-    """Lock the member's state, update its roster, run `operation` in a new event loop, and disconnect."""
+def run_operation(
+    config: NodeConfig, operation: Callable[[LightProcess], Awaitable[T]], stop: Future[None]
+) -> T:
+    """Lock the member's state, update its roster, run `operation` in a new event loop, and disconnect.
+
+    Cancelling `stop` ends the operation as a crash would.
+    """
     try:
-        with closing(LightStore(config.state_directory)) as store:
-            return asyncio.run(_run_operation(config, store, operation))
+        with closing(LightStore(config.state_directory, stop.done)) as store:
+            return asyncio.run(_run_operation(config, store, operation, stop))
     except sqlite3.Error as error:
         if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY:
             raise UnavailableError(
@@ -98,9 +104,13 @@ def run_operation(config: NodeConfig, operation: Callable[[LightProcess], Awaita
 
 
 async def _run_operation(
-    config: NodeConfig, store: LightStore, operation: Callable[[LightProcess], Awaitable[T]]
+    config: NodeConfig,
+    store: LightStore,
+    operation: Callable[[LightProcess], Awaitable[T]],
+    stop: Future[None],
 ) -> T:
     process = LightProcess(config, store)
+    asyncio.wrap_future(stop).add_done_callback(lambda _: process.failure.cancel())
 
     async def update_and_run() -> T:
         await process.update_roster()

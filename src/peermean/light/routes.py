@@ -3,7 +3,6 @@
 import re
 import time
 from collections.abc import Awaitable, Callable, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from importlib.metadata import version
 from typing import TypeVar, cast
@@ -20,8 +19,10 @@ from peermean.api.documents import (
     SessionListQuery,
     SubmissionReceipt,
 )
+from peermean.api.interruption import run_on_thread
 from peermean.api.proposals import ProposalRequest
-from peermean.errors import ForbiddenError, InvalidInputError, PeermeanError
+from peermean.api.request_age import REQUEST_AGE_HEADER, parse_request_age
+from peermean.errors import ForbiddenError, InvalidInputError, PeermeanError, UnavailableError
 from peermean.files.options import ReadOptions, parse_option_pairs
 from peermean.files.reports.results import export_result
 from peermean.files.reports.templates import export_template
@@ -57,20 +58,25 @@ class LightTransport(httpx.BaseTransport):
         return httpx.Response(httpx.codes.OK, content=content)
 
     def submit_files(
-        self, files: Mapping[str, bytes], options: ReadOptions, allow_repeat: bool
+        self, files: Mapping[str, bytes], options: ReadOptions, allow_repeat: bool, headers: Mapping[str, str]
     ) -> dict[str, SubmissionReceipt | PeermeanError]:
         """Separate requests would lock the store in turn, and so share no entry."""
-        self._last_poll = None
+        self._last_poll, start_time = None, _compute_start_time(headers)
         return self._run_operation(
-            lambda process: LightSessions(process).submit_inputs(files, options, allow_repeat)
+            lambda process: LightSessions(process).submit_inputs(files, options, allow_repeat, start_time)
         )
 
     def _run_request(self, request: httpx.Request) -> object:
-        return self._run_operation(partial(_route_request, request))
+        operation = partial(_route_request, request, _compute_start_time(request.headers))
+        try:
+            return self._run_operation(operation, request.extensions["timeout"]["read"])
+        except TimeoutError as error:
+            raise UnavailableError("the light member's request has timed out; retry") from error
 
-    def _run_operation(self, operation: Callable[[LightProcess], Awaitable[T]]) -> T:
-        with ThreadPoolExecutor(1) as executor:
-            return executor.submit(run_operation, self._config, operation).result()
+    def _run_operation(
+        self, operation: Callable[[LightProcess], Awaitable[T]], timeout_seconds: float | None = None
+    ) -> T:
+        return run_on_thread(partial(run_operation, self._config, operation), timeout_seconds)
 
     def _wait_for_session(
         self, request: httpx.Request, session_id: str, deadline_seconds: float
@@ -86,7 +92,12 @@ class LightTransport(httpx.BaseTransport):
             self._last_poll = time.monotonic() + POLL_INTERVAL_SECONDS, session
 
 
-async def _route_request(request: httpx.Request, process: LightProcess) -> object:
+def _compute_start_time(headers: Mapping[str, str]) -> int:
+    """Return Unix nanoseconds. Call it before the wait for the store's lock, which is granted in no order."""
+    return time.time_ns() - parse_request_age(headers.get(REQUEST_AGE_HEADER))
+
+
+async def _route_request(request: httpx.Request, start_time: int, process: LightProcess) -> object:
     match, parameters = _SESSION_PATH.fullmatch(request.url.path), request.url.params
     session_id, route = (match[1], match[2] or "/") if match else ("", request.url.path)
     pairs = [pair for pair in parameters.multi_items() if pair[0] != "allow_repeat"]
@@ -115,13 +126,13 @@ async def _route_request(request: httpx.Request, process: LightProcess) -> objec
         case "PUT", "/input":
             is_encoded = request.headers["Content-Type"] == SUBMISSION_MEDIA_TYPE
             options = None if is_encoded else parse_option_pairs(pairs)
-            return await sessions.submit_input(session_id, request.read(), options, allow_repeat)
+            return await sessions.submit_input(session_id, request.read(), options, allow_repeat, start_time)
         case "POST", "/preview":
             return await sessions.preview_file(
                 session_id, request.read(), parse_option_pairs(pairs), allow_repeat
             )
         case "DELETE", "/input":
-            return await sessions.withdraw_input(session_id)
+            return await sessions.withdraw_input(session_id, start_time)
         case "GET", "/outcome":
             return (await sessions.get_outcome(session_id))[1]
         case "GET", "/result":

@@ -5,6 +5,7 @@ import dataclasses
 import time
 from collections.abc import Callable, Mapping
 from functools import partial
+from itertools import filterfalse
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 from peermean.api import light
 from peermean.api.documents import SessionInfo, SessionList, SessionListQuery, SubmissionReceipt
 from peermean.decoding import ProtocolViolationError
-from peermean.errors import ConflictError, InvalidInputError, NotFoundError, PeermeanError, UnavailableError
+from peermean.errors import ConflictError, NotFoundError, PeermeanError, UnavailableError
 from peermean.files.costs.file_records import FirstRangeStore, SavedOptionStore
 from peermean.files.costs.submissions import ParsedFile, build_preview, parse_file
 from peermean.files.options import ReadOptions
@@ -22,6 +23,7 @@ from peermean.light.listing import list_claims, merge_pages
 from peermean.light.process import LightProcess
 from peermean.light.state_copies import check_state_copies, record_request
 from peermean.light.store import COMPLETE_KEY
+from peermean.light.unsettled_requests import UnsettledRequests
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.chain.inputs import ConfirmationCallback
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS, PROPAGATION_SECONDS
@@ -32,18 +34,21 @@ from peermean.protocol.register.writer import InputState
 from peermean.protocol.sessions.announcement import decode_announcement
 from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.registry import SessionRecord
+from peermean.protocol.sessions.request_rules import (
+    create_closed_error,
+    decode_submission,
+    validate_encoded_submission,
+)
 from peermean.statistics.contribution_report import ContributionReport
-from peermean.statistics.repeats.exposure_report import ExposureReport
+from peermean.statistics.repeats.exposure_report import Exposure, ExposureReport
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
-from peermean.statistics.submission import Submission, remove_limits, validate_submission
+from peermean.statistics.submission import Submission
 
 REGISTER_READ_SECONDS = 3.0
 _POLL_SECONDS = 0.01
 _ADMISSION_POLL_SECONDS = 0.2
 _REFUSAL_POLL_SECONDS = 0.5
 _ANNOUNCEMENT_PREFIX = "light/announcement/"
-_UNSETTLED_PREFIX = "light/unsettled/"
-"""The sessions with a request of the owner, until their outcomes have settled its locks."""
 
 T = TypeVar("T")
 
@@ -53,6 +58,10 @@ class _Session(NamedTuple):
     engine: LightEngine
     record: SessionRecord
 
+    @property
+    def is_open(self) -> bool:
+        return self.info.status == "open"
+
 
 class LightSessions:
     def __init__(self, process: LightProcess) -> None:
@@ -60,6 +69,8 @@ class LightSessions:
         self._gateways = process.gateways
         self._rosters = process.rosters
         self._store = process.store
+        self._requests = UnsettledRequests(process.store)
+        self._settled_queries: list[SessionListQuery] = []
 
     async def list_sessions(self, query: SessionListQuery) -> SessionList:
         page = await self._poll_sessions(query)
@@ -80,7 +91,7 @@ class LightSessions:
     async def verify_input_states(self, sessions: list[SessionInfo]) -> list[SessionInfo]:
         """Ask the holders for this member's input to each open session, unless the store is sure of it.
 
-        Nobody answers for a session that is not admitted yet. It keeps the state that the store has.
+        Without their answers it is pending. A session that is not admitted yet has no input, and no answers.
         """
         open_sessions = [info for info in sessions if info.status == "open"]
         if open_sessions:
@@ -91,11 +102,12 @@ class LightSessions:
                 engine = self._process.get_engine(await self._rosters.load_version(info.roster_version))
                 engine.read_register(session_id := bytes.fromhex(info.id))
                 engines[session_id] = engine
-        deadline_seconds = time.monotonic() + REGISTER_READ_SECONDS
-        while time.monotonic() < deadline_seconds and any(
-            engine.entry.reader.get_input_state(key) is InputState.PENDING for key, engine in engines.items()
-        ):
-            await asyncio.sleep(_POLL_SECONDS)
+        await _wait_for_holders(
+            lambda: any(
+                engine.entry.reader.get_input_state(key) is InputState.PENDING
+                for key, engine in engines.items()
+            )
+        )
         verified = {info.id: info for info in sessions}
         for key, engine in engines.items():
             if engine.entry.reader.is_register_known(key):
@@ -103,6 +115,8 @@ class LightSessions:
                 verified[key.hex()] = replace(
                     verified[key.hex()], input_state=state, has_input=state != "none"
                 )
+            elif await self._fetch_admission_proof(engine.roster, key):
+                verified[key.hex()] = replace(verified[key.hex()], input_state="pending")
         return list(verified.values())
 
     def build_exposure_report(self) -> ExposureReport:
@@ -123,21 +137,24 @@ class LightSessions:
     async def compute_contribution(self, session_id: str) -> ContributionReport:
         roster, outcome = await self.get_outcome(session_id)
         engine = self._process.get_engine(roster)
-        record = engine.registry.read_required_record(bytes.fromhex(session_id))
+        record = await _read_resolved_record(engine, bytes.fromhex(session_id))
         submission = engine.submissions.read_submission(record)
         return build_contribution_report(roster, engine.services.identity, outcome, submission)
 
     async def submit_input(
-        self, session_id: str, data: bytes, options: ReadOptions | None, allow_repeat: bool
+        self, session_id: str, data: bytes, options: ReadOptions | None, allow_repeat: bool, start_time: int
     ) -> SubmissionReceipt:
-        """`data` is a file, or without `options` the encoding of `Submission.to_bytes`."""
-        result = (await self.submit_inputs({session_id: data}, options, allow_repeat))[session_id]
+        """`data` is a file, or without `options` the encoding of `Submission.to_bytes`.
+
+        `start_time` is when the owner began the request, in Unix nanoseconds.
+        """
+        result = (await self.submit_inputs({session_id: data}, options, allow_repeat, start_time))[session_id]
         if isinstance(result, PeermeanError):
             raise result
         return result
 
     async def submit_inputs(
-        self, files: Mapping[str, bytes], options: ReadOptions | None, allow_repeat: bool
+        self, files: Mapping[str, bytes], options: ReadOptions | None, allow_repeat: bool, start_time: int
     ) -> dict[str, SubmissionReceipt | PeermeanError]:
         """Return a receipt or an error by session ID. The valid inputs share their entries."""
         results: dict[str, SubmissionReceipt | PeermeanError] = {}
@@ -145,6 +162,11 @@ class LightSessions:
         for session_id, data in files.items():
             try:
                 session, parsed = await self._prepare_input(session_id, data, options)
+                if not session.is_open:
+                    await self._check_repeat(session, parsed.submission)
+                    results[session_id] = _create_receipt(session, parsed, None)
+                    continue
+                self._requests.check_order(session_id, start_time)
                 session.engine.check_input(session.record, parsed.submission, allow_repeat)
                 await self._open_session(session)
                 await self._wait_until_ready(session.engine)
@@ -154,7 +176,7 @@ class LightSessions:
 
         async def write_input(session_id: str, session: _Session, parsed: ParsedFile) -> None:
             try:
-                results[session_id] = await self._write_input(session, parsed, allow_repeat)
+                results[session_id] = await self._write_input(session, parsed, allow_repeat, start_time)
             except PeermeanError as error:
                 results[session_id] = error
 
@@ -168,26 +190,44 @@ class LightSessions:
     ) -> SubmissionPreview:
         """A preview requests no admission, so it reports the limits only of an admitted session."""
         session, parsed = await self._prepare_input(session_id, data, options)
+        if not session.is_open:
+            await self._check_repeat(session, parsed.submission)
+            return build_preview(self._read_spec(session_id), parsed)
         exposure = session.engine.check_input(session.record, parsed.submission, allow_repeat)
         if proof := await self._fetch_admission(session):
             session.engine.open_session(session.record, proof)
             parsed = _report_limits(session, parsed)
         return replace(build_preview(self._read_spec(session_id), parsed), exposure=exposure)
 
-    async def withdraw_input(self, session_id: str) -> SessionInfo:
-        session = await self._find_open_session(session_id)
+    async def withdraw_input(self, session_id: str, start_time: int) -> SessionInfo:
+        session = await self._find_writable_session(session_id)
+        if not session.is_open:
+            await self._check_repeat(session, None)
+            return session.info
+        self._requests.check_order(session_id, start_time)
         await self._open_session(session)
         await record_request(self._store, self._gateways, self._rosters.list_gateways())
-        await self._write_request(session, partial(session.engine.withdraw_input, session.record))
+        await self._write_request(session, partial(session.engine.withdraw_input, session.record), start_time)
         return (await self._load_session(session.info)).info
+
+    async def _check_repeat(self, session: _Session, submission: Submission | None) -> None:
+        """Raise unless the closed session has `submission`, or for None a withdrawal."""
+        if self._requests.may_be_outdated(session.info.id):
+            raise UnavailableError(
+                "another copy may have replaced the input; retry once the session has ended"
+            )
+        record = await _read_resolved_record(session.engine, session.record.session_id)
+        session.engine.check_repeat(record, submission)
 
     async def _prepare_input(
         self, session_id: str, data: bytes, options: ReadOptions | None
     ) -> tuple[_Session, ParsedFile]:
-        session, spec = await self._find_open_session(session_id), self._read_spec(session_id)
+        session, spec = await self._find_writable_session(session_id), self._read_spec(session_id)
         roster, latest_roster = session.engine.roster, self._rosters.latest
-        if roster.version < latest_roster.version and (
-            reason := find_restriction(roster, latest_roster, session.record.organizer, spec)
+        if (
+            session.is_open
+            and roster.version < latest_roster.version
+            and (reason := find_restriction(roster, latest_roster, session.record.organizer, spec))
         ):
             raise create_restriction_error(session_id, roster, latest_roster, reason)
         await self._settle_locks(session.info)
@@ -196,29 +236,29 @@ class LightSessions:
         first = FirstRangeStore(self._store).select_ranges(data, selection, session_id, self._read_spec)
         if options is not None:
             return session, parse_file(data, spec, options, saved.read_saved_options(spec.topic), *first)
-        try:
-            submission = Submission.from_bytes(data)
-        except (ValueError, MemoryError) as error:
-            raise InvalidInputError(f"the data is no encoded submission: {error}") from error
-        validate_submission(spec if first.ranges is None else remove_limits(spec), submission)
+        submission = decode_submission(data)
+        validate_encoded_submission(spec, submission, first.ranges is not None)
         return session, ParsedFile(submission)
 
     async def _settle_locks(self, info: SessionInfo) -> None:
         """Fetch the outcomes that may release a lock, or may count an input that the store lacks.
 
-        A replaced or outdated store also charges the topic's latest results to the exposure budget.
+        A replaced or outdated store also charges the topic's latest results to the exposure budget. The
+        files of one operation share each query.
         """
         queries = [SessionListQuery(topic=info.topic, period=info.period, normalize=True)]
         if not self._store.read(COMPLETE_KEY):
             limit = self._rosters.latest.policy.session_policy.exposure_budget
             queries.append(SessionListQuery(min(limit, light.MAX_LISTED_SESSION_COUNT), topic=info.topic))
-        for key in self._store.list_keys(_UNSETTLED_PREFIX):
-            if key != _UNSETTLED_PREFIX + info.id:
-                queries.append(SessionListQuery(id_prefix=key.removeprefix(_UNSETTLED_PREFIX)))
-        for query in queries:
+        queries += [
+            SessionListQuery(id_prefix=key) for key in self._requests.list_sessions() if key != info.id
+        ]
+        for query in filterfalse(self._settled_queries.__contains__, queries):
             for other in (await self._poll_sessions(query)).sessions:
                 if other.is_final:
                     await self._load_session(other)
+                    self._requests.delete_request(other.id)
+            self._settled_queries.append(query)
 
     async def _poll_sessions(self, query: SessionListQuery) -> light.ListedPage:
         gateways = self._rosters.list_gateways()
@@ -238,10 +278,12 @@ class LightSessions:
             f"this member's gateways know no session {session_id[:80]!r} that was announced after it joined"
         )
 
-    async def _find_open_session(self, session_id: str) -> _Session:
-        """Return a session whose input this member can change, and check whether the store is complete."""
-        _require_open(session := await self._find_session(session_id))
-        if not session.engine.has_listed_key:
+    async def _find_writable_session(self, session_id: str) -> _Session:
+        """Return a session that is open or has a request to repeat. Check whether the store is complete."""
+        session = await self._find_session(session_id)
+        if not (session.is_open or session.engine.submissions.has_owner_request(session.record)):
+            raise create_closed_error(session.record)
+        if session.is_open and not session.engine.has_listed_key:
             raise ConflictError(
                 f"session {session_id} was announced while this member had a key that it has lost, so its "
                 "input there can no longer change"
@@ -278,9 +320,13 @@ class LightSessions:
         )
 
     async def _fetch_outcome(self, engine: LightEngine, record: SessionRecord) -> bytes:
+        session_id = record.session_id.hex()
+        if self._requests.has_request(session_id):
+            await check_state_copies(self._store, self._gateways, self._rosters.list_gateways())
+
         def add_outcome(outcome: bytes) -> bytes:
-            engine.add_outcome(record, outcome)
-            self._store.delete_prefix(_UNSETTLED_PREFIX + record.session_id.hex())
+            engine.add_outcome(record, outcome, self._requests.may_be_outdated(session_id))
+            self._requests.delete_request(session_id)
             return outcome
 
         return await self._fetch_required(light.OutcomeQuery(record.session_id), add_outcome, "outcome")
@@ -291,12 +337,15 @@ class LightSessions:
             raise UnavailableError(f"no gateway has sent a valid {noun} of the session; retry")
         return reply
 
+    async def _fetch_admission_proof(self, roster: Roster, session_id: bytes) -> AdmissionProof | None:
+        verify, query = partial(decode_admission_proof, roster, session_id), light.AdmissionQuery(session_id)
+        return await self._gateways.fetch_reply(
+            self._rosters.list_gateways(), query, verify, is_optional=True
+        )
+
     async def _fetch_admission(self, session: _Session) -> AdmissionProof | None:
         gateways, session_id = self._rosters.list_gateways(), session.record.session_id
-        verify = partial(decode_admission_proof, session.engine.roster, session_id)
-        proof = await self._gateways.fetch_reply(
-            gateways, light.AdmissionQuery(session_id), verify, is_optional=True
-        )
+        proof = await self._fetch_admission_proof(session.engine.roster, session_id)
         if proof is None or len(proof.histories) <= 1:
             return proof
         claims = await self._gateways.poll_gateways(gateways, light.GenerationQuery(session_id), list[int])
@@ -309,7 +358,8 @@ class LightSessions:
             elapsed_seconds = time.monotonic() - started_at_seconds
             if elapsed_seconds > INPUT_CALL_SECONDS:
                 raise UnavailableError(f"the nodes have not admitted session {session.info.id} yet; retry")
-            _require_open(await self._find_session(session.info.id))
+            if not (current := await self._find_session(session.info.id)).is_open:
+                raise create_closed_error(current.record)
             if elapsed_seconds > PROPAGATION_SECONDS:
                 session.engine.request_admission(session.record)
             await asyncio.sleep(_ADMISSION_POLL_SECONDS)
@@ -324,20 +374,21 @@ class LightSessions:
             await asyncio.sleep(_POLL_SECONDS)
 
     async def _write_input(
-        self, session: _Session, parsed: ParsedFile, allow_repeat: bool
+        self, session: _Session, parsed: ParsedFile, allow_repeat: bool, start_time: int
     ) -> SubmissionReceipt:
         submit = partial(session.engine.submit_input, session.record, parsed.submission, allow_repeat)
-        exposure = await self._write_request(session, submit)
+        exposure = await self._write_request(session, submit, start_time)
         if parsed.options_to_save is not None:
             SavedOptionStore(self._store).save_options(session.record.topic, parsed.options_to_save)
-        report = msgspec.structs.asdict(_report_limits(session, parsed).report)
-        return SubmissionReceipt(session.info.id, int(parsed.submission.present.sum()), exposure, **report)
+        return _create_receipt(session, _report_limits(session, parsed), exposure)
 
-    async def _write_request(self, session: _Session, request: Callable[[ConfirmationCallback], T]) -> T:
+    async def _write_request(
+        self, session: _Session, request: Callable[[ConfirmationCallback], T], start_time: int
+    ) -> T:
         """Call `record_request` first. Requests that begin in one iteration of the loop share an entry."""
         verdict: asyncio.Future[PeermeanError | None] = asyncio.Future()
         result = request(verdict.set_result)
-        self._store.write(_UNSETTLED_PREFIX + session.info.id, b"")
+        self._requests.record_start(session.info.id, start_time)
         while not verdict.done():
             await asyncio.wait([verdict], timeout=_REFUSAL_POLL_SECONDS)
             if self._rosters.is_refused:
@@ -346,6 +397,7 @@ class LightSessions:
             if session.engine.get_input_status(session.record) != "pending":
                 self._rosters.check_not_refused()
             raise type(error)(str(error).replace("keep the node running, and retry", "repeat the request"))
+        self._requests.record_commit(session.info.id)
         return result
 
     def _read_spec(self, session_id: str) -> SessionSpec:
@@ -354,9 +406,23 @@ class LightSessions:
         return decode_encoded_spec(decode_announcement(stored).encoded_spec)
 
 
-def _require_open(session: _Session) -> None:
-    if session.info.status != "open":
-        raise ConflictError(f"session {session.info.id} is closed, so its input can no longer change")
+async def _wait_for_holders(is_waiting: Callable[[], bool]) -> None:
+    deadline_seconds = time.monotonic() + REGISTER_READ_SECONDS
+    while time.monotonic() < deadline_seconds and is_waiting():
+        await asyncio.sleep(_POLL_SECONDS)
+
+
+async def _read_resolved_record(engine: LightEngine, session_id: bytes) -> SessionRecord:
+    """Return the session's record once the store has the submission that a result counts."""
+    await _wait_for_holders(partial(engine.is_resolving, session_id))
+    if engine.is_resolving(session_id):
+        raise UnavailableError("the holders have not told yet which submission was counted; retry")
+    return engine.registry.read_required_record(session_id)
+
+
+def _create_receipt(session: _Session, parsed: ParsedFile, exposure: Exposure | None) -> SubmissionReceipt:
+    report = msgspec.structs.asdict(parsed.report)
+    return SubmissionReceipt(session.info.id, int(parsed.submission.present.sum()), exposure, **report)
 
 
 def _report_limits(session: _Session, parsed: ParsedFile) -> ParsedFile:

@@ -13,6 +13,7 @@ import msgspec
 from peermean.api.light import STORE_ID_SIZE, StateToken, TokenQuery, TokenReply
 from peermean.light.gateways import Gateways
 from peermean.light.store import COMPLETE_KEY, LightStore
+from peermean.light.unsettled_requests import UnsettledRequests
 from peermean.membership.member import Member
 from peermean.membership.roster import FAULT_BOUND
 
@@ -34,6 +35,7 @@ async def check_state_copies(store: LightStore, gateways: Gateways, members: Seq
     )
     if foreign_count:
         store.delete_prefix(COMPLETE_KEY)
+        UnsettledRequests(store).mark_all_outdated()
         store.delete_prefix(_TOKEN_KEY)  # With a new ID, the other copy notices this one too.
         await record_request(store, gateways, members)
     if foreign_count > FAULT_BOUND:

@@ -16,6 +16,7 @@ from peermean.protocol.core.job_guard import JobGuard
 
 STORE_FILE_NAME = "light.sqlite3"
 LOCK_TIMEOUT_SECONDS = 60.0
+_LOCK_POLL_SECONDS = 0.1
 COMPLETE_KEY = "light/complete"
 """Present if the store is as old as the member, and no other copy is known to have made a request."""
 _PREFIX_RANGE = "key >= ?1 AND key < ?1 || char(1114111)"
@@ -24,7 +25,8 @@ _PREFIX_RANGE = "key >= ?1 AND key < ?1 || char(1114111)"
 class LightStore:
     """Writes are lost unless `commit` follows. Methods raise `sqlite3.Error`."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, is_stopped: Callable[[], bool] = lambda: False) -> None:
+        """Wait for the lock until `LOCK_TIMEOUT_SECONDS` have passed, or `is_stopped` returns True."""
         path = directory / STORE_FILE_NAME
         try:
             create_directory(directory, 0o700)
@@ -32,9 +34,9 @@ class LightStore:
                 path.touch(0o600)
         except OSError as error:
             raise UnavailableError(f"cannot create {path}: {error.strerror}") from error
-        self._connection = sqlite3.connect(path, timeout=LOCK_TIMEOUT_SECONDS)
+        self._connection = sqlite3.connect(path, timeout=_LOCK_POLL_SECONDS)
         try:
-            self._connection.execute("BEGIN EXCLUSIVE")
+            self._acquire_lock(is_stopped)
             self._connection.execute("PRAGMA locking_mode = EXCLUSIVE")
             self._connection.execute("PRAGMA secure_delete = ON")
             self._connection.execute("CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value BLOB)")
@@ -61,6 +63,19 @@ class LightStore:
 
     def close(self) -> None:
         self._connection.close()
+
+    def _acquire_lock(self, is_stopped: Callable[[], bool]) -> None:
+        deadline_seconds = time.monotonic() + LOCK_TIMEOUT_SECONDS
+        while not self._connection.in_transaction:
+            try:
+                self._connection.execute("BEGIN EXCLUSIVE")
+            except sqlite3.OperationalError as error:
+                if (
+                    error.sqlite_errorcode != sqlite3.SQLITE_BUSY
+                    or is_stopped()
+                    or time.monotonic() > deadline_seconds
+                ):
+                    raise
 
 
 def initialize_light_state(directory: Path) -> None:

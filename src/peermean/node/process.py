@@ -25,6 +25,8 @@ from peermean.errors import InvalidInputError, PeermeanError, UnavailableError
 from peermean.membership.identity import Identity
 from peermean.node.archive import earlier_result_store
 from peermean.node.http.api import create_application
+from peermean.node.http.arrivals import add_arrival_tracker
+from peermean.node.http.listener import accept_connections
 from peermean.node.http.middleware import create_request_guard, create_unavailable_application
 from peermean.node.http.tls import create_api_tls_context
 from peermean.node.node import MAINTENANCE_INTERVAL_SECONDS, Node
@@ -158,12 +160,12 @@ class _Supervisor:
             await self._wait_for_interruption(duration_seconds)
 
     async def _start_api(self, application: web.Application, resources: AsyncExitStack) -> None:
+        add_arrival_tracker(application)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=API_SHUTDOWN_TIMEOUT_SECONDS)
         await runner.setup()
         resources.push_async_callback(runner.cleanup)
-        await web.TCPSite(
-            runner, *parse_address(self._config.api_address), ssl_context=self._tls_context
-        ).start()
+        address = parse_address(self._config.api_address)
+        await resources.enter_async_context(accept_connections(runner, *address, self._tls_context))
 
     async def _serve_node(self) -> bool:
         """Return whether the run was aborted."""

@@ -44,6 +44,7 @@ from peermean.files.reports.export import MEDIA_TYPES
 from peermean.files.reports.templates import export_template
 from peermean.node.dashboard.routes import mount_dashboard
 from peermean.node.http.announcements import read_announcement
+from peermean.node.http.arrivals import TRACKER_KEY
 from peermean.node.http.authorization import TOKEN_KEY, run_authorized
 from peermean.node.http.comparisons import ComparisonService
 from peermean.node.http.metrics import render_metrics
@@ -54,7 +55,6 @@ from peermean.node.http.requests import (
     check_client_connected,
     check_query_names,
     decompress_body,
-    estimate_arrival_time,
 )
 from peermean.node.monitoring.linked_members import is_member_ready, list_linked_members
 from peermean.node.node import SOFTWARE_VERSION, Node
@@ -367,7 +367,8 @@ class _Handlers:
 
 
 def _create_input_request(request: web.Request) -> InputRequest:
-    return InputRequest(estimate_arrival_time(request), partial(check_client_connected, request))
+    earliest_time, latest_time = request.app[TRACKER_KEY].bound_start_time(request)
+    return InputRequest(latest_time, partial(check_client_connected, request), latest_time - earliest_time)
 
 
 def _parse_submission_query(request: web.Request) -> tuple[ReadOptions, bool]:

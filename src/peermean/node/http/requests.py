@@ -1,15 +1,12 @@
-"""Decides whether an HTTP request is complete and still awaited, and when it arrived.
+"""Decides whether an HTTP request is complete and still awaited.
 
-A node that was paused reads its established connections before it accepts queued ones, and also reads the
-requests of clients that have timed out. So the order and the liveness of requests come from the kernel.
+A node that was paused also reads the requests of clients that have timed out, so it asks the kernel.
 """
 
 import gzip
 import io
 import select
 import socket
-import struct
-import time
 import zlib
 from collections.abc import Iterable
 
@@ -17,29 +14,13 @@ from aiohttp import web
 
 from peermean.errors import ConflictError, InvalidInputError
 
-_LAST_DATA_RECEIVED = struct.Struct("52xI")
-"""`tcpi_last_data_recv` of Linux's `struct tcp_info`: the milliseconds since data last arrived."""
-_MAX_KERNEL_TICK_MILLISECONDS = 20
-
 
 def check_client_connected(request: web.Request) -> None:
     """Raise ConflictError if the client has closed its connection, even if the event loop is unaware."""
     poller = select.poll()
-    poller.register(_get_socket(request).fileno(), select.POLLRDHUP)
+    poller.register(get_socket(request).fileno(), select.POLLRDHUP)
     if poller.poll(0):
         raise _create_disconnection_error()
-
-
-def estimate_arrival_time(request: web.Request) -> int:
-    """Return monotonic nanoseconds that are neither before the request's arrival nor after now.
-
-    A request that was sent after another's response therefore always has the later time.
-    """
-    info = _get_socket(request).getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED.size)
-    if len(info) < _LAST_DATA_RECEIVED.size:  # Emulators return only the first fields.
-        return time.monotonic_ns()
-    age_milliseconds: int = _LAST_DATA_RECEIVED.unpack(info)[0]
-    return time.monotonic_ns() - max(0, age_milliseconds - _MAX_KERNEL_TICK_MILLISECONDS) * 10**6
 
 
 def check_query_names(request: web.Request, known_names: Iterable[str]) -> None:
@@ -68,7 +49,7 @@ def decompress_body(body: bytes, encoding: str, max_length: int) -> bytes:
     raise InvalidInputError(f"Content-Encoding {encoding[:80]!r} is not gzip, deflate or identity")
 
 
-def _get_socket(request: web.Request) -> socket.socket:
+def get_socket(request: web.Request) -> socket.socket:
     if request.transport is None or request.transport.is_closing():
         raise _create_disconnection_error()
     connection: socket.socket = request.transport.get_extra_info("socket")

@@ -11,6 +11,7 @@ input even if it serves none of them. The organizer thus gets only a part of wha
 """
 
 import contextlib
+from collections import Counter
 from collections.abc import Callable
 from functools import lru_cache
 
@@ -45,6 +46,7 @@ class ConsentStore(FirstRangeStore):
     ) -> None:
         self._store: Store = store
         self._find_withdrawn_session = lru_cache(maxsize=1024)(find_withdrawn_session)
+        self._withdrawal_counts: Counter[str] = Counter()
 
     def approve_terms(self, session_id: str, spec: SessionSpec) -> None:
         """Record the owner's submission. A withdrawal revokes what it has added to the topic's approvals."""
@@ -56,10 +58,23 @@ class ConsentStore(FirstRangeStore):
         if latest_id != session_id.encode():
             self._store.write(prefix + _PREVIOUS_SESSION_NAME, latest_id or session_id.encode())
             self._store.write(prefix + _LATEST_SESSION_NAME, session_id.encode())
-        # Only a scan of the sessions could tell whether a release before 0.4.0 has recorded a withdrawal.
+
+    def count_withdrawals(self, spec: SessionSpec) -> int:
+        """Return the number of withdrawals from the topic and period in this process."""
+        return self._withdrawal_counts[_get_withdrawal_key(spec)]
+
+    def revoke_withdrawal(self, spec: SessionSpec, withdrawal_count: int) -> bool:
+        """Record a committed submission, unless a withdrawal has followed it. Return whether that wrote.
+
+        `withdrawal_count` is the result of `count_withdrawals` when the submission was stored.
+        """
+        if self.count_withdrawals(spec) != withdrawal_count or self._find_withdrawal(spec) is None:
+            return False
         self._store.write(_get_withdrawal_key(spec), _REVOKED)
+        return True
 
     def record_withdrawal(self, session_id: str, spec: SessionSpec) -> None:
+        self._withdrawal_counts[_get_withdrawal_key(spec)] += 1
         self._store.write(_get_withdrawal_key(spec), session_id.encode())
         for key in (_get_terms_key(spec), _get_period_format_key(spec)):
             if self._store.read(key) == session_id.encode():

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import math
 import time
 from collections.abc import AsyncIterator, Callable, Iterable
 from functools import partial
@@ -11,7 +12,6 @@ from typing import NamedTuple
 import msgspec
 
 from peermean.api.documents import (
-    SUBMISSION_MEDIA_TYPE,
     StateLoss,
     SubmissionReceipt,
 )
@@ -35,13 +35,17 @@ from peermean.node.runtime.state_loss import StateLossTracker
 from peermean.node.workers.uploads import UploadParser
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.exposure import StandingRequest
+from peermean.protocol.sessions.request_rules import (
+    create_overtaken_error,
+    decode_submission,
+    validate_encoded_submission,
+)
 from peermean.protocol.status import LossCause
 from peermean.statistics.names import normalize_session_name
-from peermean.statistics.profit.fleet import Fleet
 from peermean.statistics.projection import find_unchanged_lanes, project_submission
 from peermean.statistics.repeats.differencing import summarize_submission
 from peermean.statistics.spec import SessionSpec
-from peermean.statistics.submission import Submission, remove_limits, validate_submission
+from peermean.statistics.submission import Submission
 from peermean.storage.session_table import SessionFilter
 from peermean.storage.store import Store
 
@@ -51,11 +55,14 @@ PERIOD_POLL_SECONDS = 0.05
 
 
 class InputRequest(NamedTuple):
-    """A request to change a session's input. It has no effect after one with a later `arrival_time`."""
+    """A request to change a session's input. It has no effect after one that may have begun later."""
 
     arrival_time: int
+    """The latest time at which it can have begun, in monotonic nanoseconds."""
     check_current: Callable[[], None]
     """It runs right before the change, and raises if the request no longer applies."""
+    uncertainty_nanoseconds: int = 0
+    """How much earlier it can have begun."""
 
 
 class AutomaticInput(NamedTuple):
@@ -93,15 +100,14 @@ class InputService(SessionQueries):
         self, session_id: str, data: bytes, allow_repeat: bool, request: InputRequest
     ) -> SubmissionReceipt:
         """Like `submit_file`, for the encoding of `Submission.to_bytes`."""
-        try:
-            submission = Submission.from_bytes(data)
-        except (ValueError, MemoryError) as error:
-            raise InvalidInputError(f"the body is not {SUBMISSION_MEDIA_TYPE}: {error}") from error
+        submission = decode_submission(data)
         async with self._record_check(session_id, data, ReadOptions(saved_options="ignore")) as first:
             spec = self.get_spec(session_id)
-            if submission.fleet is not None:
-                await asyncio.to_thread(Fleet.from_bytes, submission.fleet)
-            validate_submission(spec if first.ranges is None else remove_limits(spec), submission)
+            validate = partial(validate_encoded_submission, spec, submission, first.ranges is not None)
+            if submission.fleet is None:
+                validate()
+            else:
+                await asyncio.to_thread(validate)
             return await self._submit_manual_input(session_id, ParsedFile(submission), allow_repeat, request)
 
     async def preview_file(
@@ -238,7 +244,10 @@ class InputService(SessionQueries):
         self.standing_notices.delete_notice(spec.topic, session_id)
         if parsed.options_to_save is not None:
             self.uploads.save_options(spec.topic, parsed.options_to_save)
+        withdrawal_count = self._consent.count_withdrawals(spec)
         await self._wait_until_confirmed(session_id)
+        if self._consent.revoke_withdrawal(spec, withdrawal_count):
+            await self.wait_until_durable()
         return receipt
 
     def _store_input(
@@ -302,10 +311,9 @@ class InputService(SessionQueries):
         self._check_loaded()
         owner = self._find_version(session_id).engine.owner
         request.check_current()
-        if request.arrival_time < self._applied_arrival_times.get(bytes.fromhex(session_id), 0):
-            raise ConflictError(
-                f"a later request has already submitted or withdrawn the input of {session_id}"
-            )
+        applied_time = self._applied_arrival_times.get(bytes.fromhex(session_id), -math.inf)
+        if request.arrival_time - request.uncertainty_nanoseconds < applied_time:
+            raise create_overtaken_error(session_id)
         return owner
 
     def _report_limits(self, session_id: str, parsed: ParsedFile) -> ParsedFile:

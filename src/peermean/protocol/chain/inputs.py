@@ -42,6 +42,7 @@ from peermean.protocol.register.writer import InputState
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import Savepoint, SubmissionStore
+from peermean.protocol.status import InputStatus
 from peermean.statistics.submission import Submission
 
 AUTOMATIC_RETRY_SECONDS = 3 * INPUT_CALL_SECONDS
@@ -129,7 +130,10 @@ class InputRequests(Component):
         )
 
     def start(self) -> None:
-        """A manual call ends with its process. Nobody repeats an automatic one, so that starts again."""
+        """A manual call ends with its process. Nobody repeats an automatic one, so that starts again.
+
+        A light member of release 0.5.0 can have stored a request to a finished session, which is undone.
+        """
         for session_id, request in list(self._requests.items()):
             if request.stage is RequestStage.UNCONFIRMED:
                 continue
@@ -224,15 +228,16 @@ class InputRequests(Component):
         elif request.stage is RequestStage.UNCONFIRMED and not self._is_pending(session_id):
             self._settle_request(session_id)
 
-    def finish_session(self, record: SessionRecord) -> None:
-        """End the request at the outcome."""
+    def finish_session(self, record: SessionRecord, may_be_outdated: bool = False) -> None:
+        """End the request at the outcome. With `may_be_outdated`, another disk may have replaced it."""
         session_id = record.session_id
         if call := self._calls.get(session_id):
             self._end_call(session_id, call, WriteResult.CLOSED, record)
         self._automatic_failures.pop(session_id, None)
         request, own_input = self._requests.get(session_id), self._entry.get_input(session_id)
         is_ambiguous = request is not None and request.is_ambiguous and self._is_pending(session_id)
-        if record.is_counted and (is_ambiguous or (own_input.is_superseded and record.has_input)):
+        may_be_outdated |= own_input.is_superseded
+        if record.is_counted and (is_ambiguous or (may_be_outdated and record.has_input)):
             candidates = dict(request.earlier_inputs) if request else {}
             if record.has_input:
                 candidates[own_input.certified.digest] = self._submissions.create_savepoint(record)
@@ -309,7 +314,10 @@ class InputRequests(Component):
 
     def _conclude_request(self, session_id: bytes, record: SessionRecord | None = None) -> None:
         """Undo a request without a call if it cannot count, and settle it unless a version is pending."""
-        request, record = self._requests[session_id], record or self._registry.unfinished[session_id]
+        request, record = (
+            self._requests[session_id],
+            record or self._registry.read_required_record(session_id),
+        )
         if self._can_count(session_id):
             # A backup from during the call would undo the request, so the witnesses must expose it as old.
             self.services.rollback_detector.record_action(on_witnessed=None)
@@ -357,6 +365,16 @@ class InputRequests(Component):
     def _read_encoded_input(self, record: SessionRecord) -> bytes | None:
         submission = self._submissions.read_submission(record)
         return submission.to_bytes() if submission else None
+
+
+def find_repeat_error(record: SessionRecord, input_state: InputStatus) -> PeermeanError | None:
+    """Return the verdict for a repeat of the stored request that has no call, as after the close."""
+    if input_state == "pending":
+        return create_error(record.session_id, WriteResult.UNDECIDED)
+    is_counted = record.is_counted if record.finished_at is not None else input_state == "committed"
+    if is_counted is not None and is_counted != record.has_input:
+        return create_error(record.session_id, WriteResult.CLOSED)
+    return None
 
 
 def create_error(session_id: bytes, result: WriteResult | None) -> PeermeanError:

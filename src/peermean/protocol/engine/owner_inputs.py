@@ -7,24 +7,27 @@ from msgspec.structs import replace
 
 from peermean.errors import (
     ConflictError,
-    InvalidInputError,
     UnavailableError,
 )
-from peermean.protocol.chain.inputs import ConfirmationCallback, create_error
+from peermean.protocol.chain.inputs import ConfirmationCallback, find_repeat_error
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.owner_queries import NOT_READY_MESSAGE, UNKNOWN_VERDICT_MESSAGE, OwnerQueries
-from peermean.protocol.register.attempts import WriteResult
 from peermean.protocol.register.versions import Rank
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.protocol.sessions.registry import SessionRecord
+from peermean.protocol.sessions.request_rules import (
+    check_input_structure,
+    create_closed_error,
+    is_stored_request,
+)
 from peermean.statistics.contribution import Limit
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.names import normalize_name
 from peermean.statistics.repeats.differencing import summarize_submission
 from peermean.statistics.repeats.exposure_report import Exposure, ExposureReport
-from peermean.statistics.submission import Submission, validate_structure
+from peermean.statistics.submission import Submission
 
 _UNRESOLVED_VERSION_MESSAGE = "this node is asking the holders which of its submissions was counted; retry"
 
@@ -50,14 +53,11 @@ class OwnerInputs(OwnerQueries):
         record = self._find_record(session_id)
         self._check_submission_allowed(record)
         if not self._is_input_mutable(record):
-            stored = self._submissions.read_submission(record)
-            if stored is not None and stored.to_bytes() == submission.to_bytes():
+            if is_stored_request(self._submissions, record, submission):
                 return None
             raise self._create_closed_error(record)
         spec = self.get_spec(session_id)
-        validate_structure(spec, submission)
-        if standing is None and not submission.present.any():
-            raise InvalidInputError("the input serves no lane; to take back an earlier one, withdraw it")
+        check_input_structure(spec, submission, is_automatic=standing is not None)
         allows_repeat = allow_repeat and spec.mode == "exact"
         if not (allows_repeat or record.has_input):
             self._restore_period_locks(record.compute_period_digest(), record)
@@ -89,21 +89,14 @@ class OwnerInputs(OwnerQueries):
             withdraw = partial(self._submissions.withdraw_submission, record)
             self._chain.inputs.add_request(record, withdraw, Rank.MANUAL)
             self._record_input_change(record, has_input=False)
-        elif not self._submissions.is_withdrawn(record):
+        elif not is_stored_request(self._submissions, record, None):
             raise self._create_closed_error(record)
 
     def call_when_input_confirmed(self, session_id: str, callback: ConfirmationCallback) -> None:
         """Without a live call, as for a repeated request after the close, the stored state is the verdict."""
         record = self._find_record(session_id)
         if not self._chain.inputs.add_callback(record.session_id, callback):
-            input_state = self._statuses.get_input_status(record)
-            is_counted = record.is_counted if record.finished_at is not None else input_state == "committed"
-            if input_state == "pending":
-                callback(create_error(record.session_id, WriteResult.UNDECIDED))
-            elif is_counted is not None and is_counted != record.has_input:
-                callback(create_error(record.session_id, WriteResult.CLOSED))
-            else:
-                callback(None)
+            callback(find_repeat_error(record, self._statuses.get_input_status(record)))
 
     def prepare_repeat_check(
         self, session_id: str, submission: Submission, standing: StandingRequest | None
@@ -201,9 +194,7 @@ class OwnerInputs(OwnerQueries):
             cause = " (closes_at has passed on this node's clock)"
         elif record.is_open and self._is_verdict_unknown(record):
             return UnavailableError(UNKNOWN_VERDICT_MESSAGE)
-        return ConflictError(
-            f"session {record.session_id.hex()} is closed{cause}, so its input can no longer change"
-        )
+        return create_closed_error(record, cause)
 
     def _record_input_change(self, record: SessionRecord, has_input: bool) -> None:
         record.has_input = has_input

@@ -15,11 +15,10 @@ from typing import Any, cast
 import msgspec
 
 from peermean.decoding import ProtocolViolationError, decode_peer_data
-from peermean.errors import InvalidInputError
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.admission import AdmissionRequests
-from peermean.protocol.chain.inputs import ConfirmationCallback, InputRequests
+from peermean.protocol.chain.inputs import ConfirmationCallback, InputRequests, find_repeat_error
 from peermean.protocol.chain.refusals import HALF_OPENED_REASON
 from peermean.protocol.components.component import FrameHandler
 from peermean.protocol.components.session import AdmittedSession
@@ -45,11 +44,16 @@ from peermean.protocol.sessions.announcement import Announcement, verify_announc
 from peermean.protocol.sessions.history import HistoryRecord, merge_records
 from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.protocol.sessions.registry import Registry, SessionRecord
+from peermean.protocol.sessions.request_rules import (
+    check_input_structure,
+    create_closed_error,
+    is_stored_request,
+)
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.protocol.status import InputStatus
 from peermean.statistics.plan import Plan
 from peermean.statistics.repeats.exposure_report import Exposure
-from peermean.statistics.submission import Submission, validate_structure
+from peermean.statistics.submission import Submission
 
 
 class _SparseRegistry(Registry):
@@ -192,9 +196,8 @@ class LightEngine:
     ) -> Exposure | None:
         """Raise what `submit_input` would, and store nothing."""
         spec = self.registry.get_spec(record)
-        validate_structure(spec, submission)
-        if not submission.present.any():
-            raise InvalidInputError("the input serves no lane; to take back an earlier one, withdraw it")
+        _check_unfinished(record)
+        check_input_structure(spec, submission)
         return self.submissions.save_submission(record, spec, submission, allow_repeat, is_dry_run=True)
 
     def submit_input(
@@ -209,9 +212,23 @@ class LightEngine:
         return exposure
 
     def withdraw_input(self, record: SessionRecord, on_done: ConfirmationCallback) -> None:
+        _check_unfinished(record)
         withdraw = partial(self.submissions.withdraw_submission, record)
         self.inputs.add_request(record, withdraw, Rank.MANUAL)
         self._await_request(record, False, on_done)
+
+    def check_repeat(self, record: SessionRecord, submission: Submission | None) -> None:
+        """Raise unless the closed session has `submission`, or for None a withdrawal."""
+        if not is_stored_request(self.submissions, record, submission):
+            raise create_closed_error(record)
+        if error := find_repeat_error(record, self.get_input_status(record)):
+            raise error
+
+    def is_resolving(self, session_id: bytes) -> bool:
+        """Return whether the holders have yet to tell which version the result counts, and keep asking."""
+        if is_resolving := self.inputs.counted_versions.is_resolving(session_id):
+            self._start_clock()
+        return is_resolving
 
     def get_input_status(self, record: SessionRecord) -> InputStatus:
         """Return what this disk knows."""
@@ -219,8 +236,11 @@ class LightEngine:
             return "committed" if record.is_counted else "none"
         return self.entry.reader.get_input_state(record.session_id).value
 
-    def add_outcome(self, record: SessionRecord, outcome: bytes) -> None:
-        """Verify `outcome`, and settle the locks and the exposure of the session, once."""
+    def add_outcome(self, record: SessionRecord, outcome: bytes, may_be_outdated: bool = False) -> None:
+        """Verify `outcome`, and settle the locks and the exposure of the session, once.
+
+        With `may_be_outdated`, another copy of the store may have replaced the stored request.
+        """
         verified, own_index = verify_outcome(self.roster, outcome), self.services.own_index
         if verified.session_id != record.session_id:
             raise ProtocolViolationError("the outcome belongs to another session")
@@ -230,7 +250,7 @@ class LightEngine:
             record.exclusion_reason = verified.find_exclusion_reason(self.roster, own_index)
             record.is_counted = record.exclusion_reason is None
         self.registry.finish_session(record, verified.refusal)
-        self.inputs.finish_session(record)
+        self.inputs.finish_session(record, may_be_outdated)
         self.submissions.locks.settle_lock(
             record, bool(record.is_counted), verified.refusal == HALF_OPENED_REASON
         )
@@ -272,3 +292,8 @@ class LightEngine:
         self.entry.handle_round()
         self.inputs.handle_round()
         self.services.failure_detector.handle_round()
+
+
+def _check_unfinished(record: SessionRecord) -> None:
+    if record.finished_at is not None:
+        raise create_closed_error(record)

@@ -1,0 +1,166 @@
+"""A light member's requests that are late, repeated, interrupted or from a restored copy."""
+
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+
+from peermean.api.config import load_config
+from peermean.api.documents import SUBMISSION_MEDIA_TYPE
+from peermean.client import Client, SubmissionsError, WaitTimeoutError
+from peermean.errors import ConflictError, InvalidInputError
+from peermean.light.sessions import LightSessions
+from peermean.protocol.chain.inputs import InputRequests
+from peermean.protocol.light import engine
+from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
+from peermean.statistics.submission import Submission
+from tests.light.test_light_commands import close_session, cluster, open_session  # noqa: F401
+from tests.node.pauses import pause_and_interrupt, pause_nodes
+
+# ruff: noqa: F811
+
+
+def create_file(cost):
+    return b"lane,cost\na,%d\n" % cost
+
+
+@pytest.fixture
+def config_file(cluster):
+    return Path(cluster.light_members[0].config_file)
+
+
+@pytest.fixture
+def client(config_file):
+    with Client.from_config(config_file) as light_client:
+        yield light_client
+
+
+def get_contributed_cost(client, session_id):
+    return client.get_contribution(session_id).lanes[0].cost
+
+
+def close_during_submission(cluster, patch, session_id):
+    """Let `session_id` end once its file is prepared, so that the next file's preparation finishes it."""
+    wait_until_ready = LightSessions._wait_until_ready
+
+    async def wait_and_close(sessions, light_engine):
+        await wait_until_ready(sessions, light_engine)
+        close_session(cluster, session_id)
+
+    patch.setattr(LightSessions, "_wait_until_ready", wait_and_close)
+
+
+def test_session_that_ends_while_other_files_are_prepared_keeps_its_counted_input(
+    cluster, client, monkeypatch
+):
+    ended_id, open_id = open_session(cluster, "ends"), open_session(cluster, "stays open")
+    client.submit_file(ended_id, create_file(300))
+    close_during_submission(cluster, monkeypatch, ended_id)
+    with pytest.raises(SubmissionsError, match="is closed") as failure:
+        client.submit_files({ended_id: create_file(400), open_id: create_file(500)})
+    assert list(failure.value.receipts) == [open_id]
+    assert get_contributed_cost(client, ended_id) == 300
+
+
+def test_stored_request_to_a_finished_session_is_undone(cluster, client, monkeypatch):
+    ended_id, open_id = open_session(cluster, "stored late"), open_session(cluster, "stored in time")
+    client.submit_file(ended_id, create_file(330))
+    with monkeypatch.context() as patch:  # Release 0.5.0 stored the request, and crashed at its timeout.
+        close_during_submission(cluster, patch, ended_id)
+        patch.setattr(engine, "_check_unfinished", lambda record: None)
+        patch.setattr("peermean.protocol.chain.inputs.INPUT_CALL_SECONDS", 3)
+        patch.setattr(InputRequests, "_conclude_request", lambda _, key, record: {}[key])
+        with pytest.raises(KeyError, match=re.escape(repr(bytes.fromhex(ended_id)))):
+            client.submit_files({ended_id: create_file(440), open_id: b""})
+    assert client.withdraw_input(open_id).input_state == "none"
+    assert get_contributed_cost(client, ended_id) == 330
+
+
+def test_files_of_one_command_poll_each_unsettled_session_once(cluster, client, monkeypatch):
+    files = {
+        open_session(cluster, f"many {index}", slice(0)): create_file(600 + 40 * index) for index in range(6)
+    }
+    client.submit_files(files)
+    queries, poll_sessions = [], LightSessions._poll_sessions
+    monkeypatch.setattr(
+        LightSessions,
+        "_poll_sessions",
+        lambda self, query: queries.append(query) or poll_sessions(self, query),
+    )
+    client.submit_files(files)
+    assert max(map(queries.count, queries)) == 2
+
+
+def test_more_corrections_than_the_budget_are_committed(cluster, client):
+    session_id = open_session(cluster, "corrections")
+    for cost in range(1, BUDGET_VERSION_COUNT + 2):
+        client.submit_file(session_id, create_file(cost))
+    close_session(cluster, session_id)
+    assert get_contributed_cost(client, session_id) == BUDGET_VERSION_COUNT + 1
+
+
+def test_earlier_command_that_gets_the_lock_later_does_not_undo_a_withdrawal(cluster, config_file, client):
+    session_id = open_session(cluster, "overtaken", slice(0))
+    with Client.connect_for_command(config_file) as command:
+        client.withdraw_input(session_id)
+        with pytest.raises(ConflictError, match="a later request"):
+            command.submit_file(session_id, create_file(210))
+    assert client.get_session(session_id).input_state == "none"
+
+
+def test_interrupted_submission_changes_nothing(cluster, client):
+    session_id = open_session(cluster, "interrupted", slice(0))
+    client.preview_file(session_id, create_file(220))
+    with pause_and_interrupt(cluster.nodes):
+        client.submit_file(session_id, create_file(220))
+    assert client.get_session(session_id).input_state == "none"
+
+
+def test_wait_ends_the_operation_at_its_timeout(cluster, client):
+    session_id = open_session(cluster, "timeout", slice(0))
+    with pause_nodes(cluster.nodes), pytest.raises(WaitTimeoutError, match="request has timed out"):
+        client.wait_for_result(session_id, 1)
+
+
+def test_repeats_after_the_close_get_the_answers_of_a_node(cluster, client):
+    counted_id, withdrawn_id = (
+        open_session(cluster, "repeat counted"),
+        open_session(cluster, "repeat withdrawn"),
+    )
+    client.submit_file(counted_id, create_file(240))
+    client.withdraw_input(withdrawn_id)
+    for session_id in (counted_id, withdrawn_id):
+        close_session(cluster, session_id)
+    assert client.submit_file(counted_id, create_file(240)).lane_count == 1
+    assert not client.withdraw_input(withdrawn_id).has_input
+    with pytest.raises(ConflictError, match="is closed"):
+        client.submit_file(counted_id, create_file(250))
+    with pytest.raises(ConflictError, match="is closed"):
+        client.withdraw_input(counted_id)
+
+
+def test_encoded_submission_with_an_invalid_fleet_is_rejected(cluster, client, monkeypatch):
+    session_id = open_session(cluster, "fleet", slice(0))
+    monkeypatch.setattr(Submission, "from_bytes", lambda _: Submission(None, None, fleet=b"invalid"))
+    with pytest.raises(InvalidInputError, match="fleet"):
+        client._request_bytes("PUT", f"/v1/sessions/{session_id}/input", b"", SUBMISSION_MEDIA_TYPE)
+
+
+def test_restored_copy_reports_only_what_the_holders_confirm(cluster, tmp_path):
+    config_file = Path(cluster.light_members[1].config_file)
+    state_directory = load_config(config_file).state_directory
+    kept_id, corrected_id, missed_id = (open_session(cluster, f"restored {index}") for index in range(3))
+    with Client.from_config(config_file) as client:
+        client.submit_files({kept_id: create_file(100), corrected_id: create_file(200)})
+        shutil.copytree(state_directory, tmp_path / "backup")
+        client.submit_files({corrected_id: create_file(300), missed_id: create_file(400)})
+        shutil.copytree(tmp_path / "backup", state_directory, dirs_exist_ok=True)
+        for session_id in (kept_id, corrected_id):
+            close_session(cluster, session_id)
+        with pytest.raises(ConflictError, match="cannot tell which submission was counted"):
+            client.get_contribution(corrected_id)
+        assert get_contributed_cost(client, kept_id) == 100
+        with pause_nodes(cluster.nodes[-5:]):
+            assert client.get_session(missed_id).input_state == "pending"
+        assert client.get_session(missed_id).input_state == "committed"
