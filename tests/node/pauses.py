@@ -36,10 +36,11 @@ def pause_and_interrupt(nodes):
     )
     previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
     try:
-        with pause_nodes(nodes), pytest.raises(KeyboardInterrupt):
+        with pause_nodes(nodes):
             for timer in timers:
                 timer.start()
-            yield
+            with pytest.raises(KeyboardInterrupt):
+                yield
     finally:
         for timer in timers:
             timer.cancel()

@@ -166,7 +166,7 @@ class LightEngine:
         admission = verify_admission_proof(self.roster, record.session_id, proof)
         history = merge_records(proof.histories or [HistoryRecord()], admission.format_version)
         plan = self.plans[record.session_id] = create_plan(
-            self.roster, self.registry.get_spec(record), history
+            self.roster, self.registry.get_spec(record), history, admission.format_version
         )
         self._start_clock()
         self.entry.open_session(
