@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -103,6 +104,7 @@ def test_more_corrections_than_the_budget_are_committed(cluster, client):
 def test_earlier_command_that_gets_the_lock_later_does_not_undo_a_withdrawal(cluster, config_file, client):
     session_id = open_session(cluster, "overtaken", slice(0))
     with Client.connect_for_command(config_file) as command:
+        time.sleep(1)  # The age is rounded to milliseconds.
         client.withdraw_input(session_id)
         with pytest.raises(ConflictError, match="a later request"):
             command.submit_file(session_id, create_file(210))

@@ -166,7 +166,7 @@ def test_large_uploads_that_alternate_between_connections_are_all_applied(cluste
 def test_request_of_an_earlier_command_does_not_undo_a_withdrawal(cluster, client):
     session_id = create_session(client, "earlier command")
     with Client.connect_for_command(cluster.nodes[0].config_file) as command:
-        time.sleep(0.1)  # The node cannot order requests within a tick of the kernel.
+        time.sleep(1)  # The age omits the time to connect.
         client.withdraw_input(session_id)
         with pytest.raises(ConflictError, match="a later request"):
             command.submit_file(session_id, create_file(1000))
