@@ -164,9 +164,10 @@ def test_request_that_was_pending_at_a_refusal_is_never_acknowledged(network):
     network.submit_input(MEMBER, session_id)
     network.simulation.run_for(1)
     assert finish_session(network, session_id) == []
-    with pytest.raises(ConflictError, match="is closed"):
-        network.commit_inputs(session_id, [MEMBER])
-    network.commit_inputs(session_id, [0])
+    assert get_stored_revision(network, session_id) is None
+    for member in (MEMBER, 0):
+        with pytest.raises(ConflictError, match="was refused, and counts no input"):
+            network.commit_inputs(session_id, [member])
 
 
 def test_correction_that_was_pending_at_a_refusal_leaves_the_acknowledged_input(network):

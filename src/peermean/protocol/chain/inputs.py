@@ -243,7 +243,7 @@ class InputRequests(Component):
                 candidates[own_input.certified.digest] = self._submissions.create_savepoint(record)
             self.counted_versions.resolve_input(record, candidates)
         elif record.refusal is not None and record.has_input and self._is_pending(session_id):
-            # A repeat of the stored request would otherwise be acknowledged, although it never committed.
+            # The owner would otherwise read the stored request as its input, although it never committed.
             self._submissions.discard_stale_submission(record, stays_readable=False)
             record.has_input = bool(request and request.earlier_inputs)
             self._registry.save_record(record)
