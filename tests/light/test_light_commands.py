@@ -311,25 +311,43 @@ def test_invited_light_member_joins_and_submits(cluster, tmp_path):
         assert client.get_report().session_count
 
 
-def test_request_fails_at_once_if_its_member_is_suspended_meanwhile(cluster, tmp_path, monkeypatch):
-    config_file = join_light_member(cluster, tmp_path, "suspended")
-    session_id = open_session(cluster, "suspension")
+def test_request_fails_at_once_if_its_member_is_expelled_meanwhile(cluster, tmp_path, monkeypatch):
+    config_file = join_light_member(cluster, tmp_path, "expelled")
+    session_id = open_session(cluster, "expulsion")
     submit_costs(config_file, session_id)
-    suspended_at_seconds = []
+    expelled_at_seconds = []
 
-    async def record_and_suspend(*arguments):
+    async def record_and_expel(*arguments):
         await record_request(*arguments)
-        await asyncio.to_thread(approve_changes, cluster, "--suspend", "suspended")
-        suspended_at_seconds.append(time.monotonic())
+        await asyncio.to_thread(approve_changes, cluster, "--expel", "expelled")
+        expelled_at_seconds.append(time.monotonic())
 
-    monkeypatch.setattr("peermean.light.sessions.record_request", record_and_suspend)
-    with pytest.raises(ForbiddenError, match="may be suspended"):
+    monkeypatch.setattr("peermean.light.sessions.record_request", record_and_expel)
+    with pytest.raises(ForbiddenError, match="may be suspended or expelled"):
         submit_costs(config_file, session_id, cost=890)
-    assert time.monotonic() - suspended_at_seconds[0] < INPUT_CALL_SECONDS / 2
+    assert time.monotonic() - expelled_at_seconds[0] < INPUT_CALL_SECONDS / 2
     close_session(cluster, session_id)
     with cluster.nodes[0].create_client() as client:
-        result = client.get_result(session_id)
-    assert (result.counted[-1], result.lanes[0].mean) == ("suspended", 1120 / 11)
+        assert client.get_result(session_id).lanes[0].mean == 100
+
+
+def test_suspended_member_keeps_its_earlier_sessions_and_gets_no_later_one(cluster, tmp_path):
+    config_file = join_light_member(cluster, tmp_path, "suspended")
+    counting_id, other_id = open_session(cluster, "suspension"), open_session(cluster, "withdrawal")
+    submit_costs(config_file, counting_id)
+    with Client.from_config(config_file) as client:
+        client.submit_file(other_id, b"lane,cost\na,777\n")
+    approve_changes(cluster, "--suspend", "suspended")
+    later_id = open_session(cluster, "after suspension", slice(0))
+    with Client.from_config(config_file) as client:
+        client.withdraw_input(other_id)
+        for session_id in (counting_id, other_id):
+            close_session(cluster, session_id)
+        result = client.wait_for_result(counting_id, 60)
+        assert (result.counted[-1], result.lanes[0].mean) == ("suspended", 1120 / 11)
+        assert "suspended" in client.wait_for_result(other_id, 60).excluded
+        with pytest.raises(NotFoundError):
+            client.get_session(later_id)
 
 
 def test_stricter_policy_stops_the_inputs_to_an_older_session(cluster):

@@ -89,9 +89,16 @@ def test_input_and_admission(change, delay_seconds, accepts_manual, accepts_stan
     assert scenario.transition.update_state() == admits_removed
 
 
-@pytest.mark.parametrize(("change", "stays_admitted"), [("remove organizer", False), ("remove member", True)])
-def test_only_a_remaining_organizer_keeps_a_version_open(monkeypatch, change, stays_admitted):
+@pytest.mark.parametrize(
+    ("change", "is_admitted", "stays_admitted"),
+    [("remove organizer", False, False), ("remove organizer", True, True), ("remove member", False, True)],
+)
+def test_removed_organizer_keeps_a_version_open_only_with_an_admitted_session(
+    monkeypatch, change, is_admitted, stays_admitted
+):
     scenario = Scenario(change, delay_seconds=-1)
+    if not is_admitted:
+        scenario.engine.chain.sessions.states.clear()
     assert scenario.transition.update_state()
     scenario.advance_wall_clock(monkeypatch, TRANSITION_SECONDS)
     # The roster file has been copied, so its time is new.
@@ -203,6 +210,7 @@ def test_clock_error_at_a_late_announcement_changes_no_restriction(monkeypatch, 
 
 def test_transition_ends_on_time_after_an_installation_with_a_fast_clock(monkeypatch):
     scenario = Scenario("remove organizer", delay_seconds=-1)
+    scenario.engine.chain.sessions.states.clear()  # An admitted session would need the members until its end.
     scenario.advance_wall_clock(monkeypatch, -CLOCK_ERROR_SECONDS)
     assert scenario.transition.update_state()
     scenario.advance_wall_clock(monkeypatch, TRANSITION_SECONDS)

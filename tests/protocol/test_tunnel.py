@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
+from peermean.membership.roster import Roster
 from peermean.protocol.components.component import Component
 from peermean.protocol.components.runtime import Runtime
 from peermean.protocol.core.frames import BaseFrame, encode
@@ -205,3 +206,19 @@ def test_incomplete_frames_are_bounded_and_their_eviction_is_reported(simulation
         simulation.run_for(0.1)
     assert simulation.nodes[0].engine.reassembler.buffered_bytes == 3000
     assert get_recorder(simulation, 0).lost_peers == [1, 2]
+
+
+@pytest.mark.parametrize("has_new_key", [False, True])
+def test_tunnel_takes_only_the_newest_key_of_its_ends(simulation, has_new_key):
+    roster, successor = simulation.roster, simulation.identities[SOURCE].generate_successor()
+    members = list(roster.members)
+    members[SOURCE] = successor.describe_member(None)
+    draft = replace(roster.draft, version=2, members=tuple(members))
+    rosters = [roster, Roster(replace(roster.document, draft=draft))]
+    for member in (SOURCE, DESTINATION):
+        simulation.nodes[member].engine.services.lineage.set_rosters(rosters)
+    if has_new_key:
+        simulation.nodes[SOURCE].engine.services.lineage._identity = successor
+    send_frame(simulation, Note(b"correction"))
+    simulation.run_for(10)
+    assert get_recorder(simulation).notes == [(SOURCE, b"correction")] * has_new_key

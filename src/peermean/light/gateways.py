@@ -50,7 +50,8 @@ class Gateways:
         """The nodes that have refused this member's key, and have sent nothing since."""
         self._on_segments = on_segments
         self._identity, self._context = identity, create_light_context(identity)
-        self._connections: dict[str, _Connection] = {}
+        self._connections: dict[tuple[str | None, bytes], _Connection] = {}
+        """By address and pinned key, which a later roster version may change."""
         self._tasks: list[asyncio.Task[None]] = []
         self._numbers = itertools.count()
         self._responsive_names: set[str] = set()
@@ -160,18 +161,19 @@ class Gateways:
         return None
 
     def _connect(self, gateway: Member) -> _Connection:
-        connection = self._connections.get(gateway.name)
+        key = gateway.address, gateway.signing_key
+        connection = self._connections.get(key)
         if connection is None or (
             connection.is_closed and time.monotonic() - connection.dialed_at_seconds > REDIAL_SECONDS
         ):
-            connection = self._connections[gateway.name] = _Connection()
+            connection = self._connections[key] = _Connection()
             self._tasks.append(asyncio.create_task(self._run_connection(gateway, connection)))
         return connection
 
     async def _run_connection(self, gateway: Member, connection: _Connection) -> None:
         try:
             async with open_guest_connection(
-                self._identity, self._context, gateway.address or "", gateway.signing_key
+                self._identity, self._context, gateway.address or "", gateway.signing_key or None
             ) as (reader, writer):
                 self._tasks.append(writing := asyncio.create_task(_write_frames(connection, writer)))
                 try:
@@ -202,6 +204,11 @@ class Gateways:
                 reply = decode_peer_data(b"".join(frame.frames), _reply_decoder, "reply")
                 if future := connection.replies.pop(reply.number, None):
                     future.set_result(reply.part)
+
+
+def remove_key_pin(node: Member) -> Member:
+    """Return a record with which `Gateways` accepts any key at the address of `node`."""
+    return msgspec.structs.replace(node, signing_key=b"")
 
 
 async def _write_frames(connection: _Connection, writer: asyncio.StreamWriter) -> None:

@@ -7,15 +7,15 @@ import random
 from collections import deque
 from functools import partial
 from pathlib import Path
+from typing import cast
 
 import msgspec
 
 from peermean.api import light
 from peermean.decoding import decode_peer_data
 from peermean.errors import ForbiddenError, InvalidInputError, UnavailableError
-from peermean.light.gateways import Gateways
+from peermean.light.gateways import Gateways, remove_key_pin
 from peermean.light.store import LightStore
-from peermean.membership.amendments import apply_decision
 from peermean.membership.member import Member
 from peermean.membership.roster import (
     FAULT_BOUND,
@@ -28,6 +28,7 @@ from peermean.membership.roster import (
     verify_succession,
 )
 from peermean.membership.roster_directory import list_roster_paths, load_latest_roster, write_roster_file
+from peermean.membership.successors import SuccessorProof, select_successor, verify_successor
 from peermean.protocol.core.frames import encode
 from peermean.protocol.lineage.succession import starts_chain
 
@@ -37,9 +38,8 @@ FALLBACK_NODE_COUNT = 16
 """They are asked for later versions if too few gateways answer, since those may have left."""
 _START_PREFIX = "light/roster/start/"
 _OTHER_PREFIX = "light/roster/other/"
-_document_decoder: msgspec.msgpack.Decoder[RosterDocument | RosterDelta] = msgspec.msgpack.Decoder(
-    RosterDocument | RosterDelta
-)
+_PROOF_TYPE = cast(type[SuccessorProof], SuccessorProof)
+_document_decoder = msgspec.msgpack.Decoder(_PROOF_TYPE)
 
 
 class LightRosters:
@@ -57,11 +57,10 @@ class LightRosters:
         self._write_cache(latest)
 
     def list_gateways(self) -> list[Member]:
-        """Return those of the newest version. Raise ForbiddenError unless it lists this member."""
-        roster, name = self.latest, self._name
-        if roster.find_light_index(name) is None:
-            raise ForbiddenError(f"roster version {roster.version} has no light member {name}")
-        return [roster.members[gateway] for gateway in roster.list_gateways(roster.get_any_index(name))]
+        """Return their newest records. Raise ForbiddenError if the newest version omits this member."""
+        if not (gateways := self._list_own_gateways()):
+            raise ForbiddenError(f"roster version {self.latest.version} has no light member {self._name}")
+        return gateways
 
     async def fetch_later_versions(self) -> None:
         """Raise unless more gateways of the newest version have answered than can cheat."""
@@ -70,7 +69,10 @@ class LightRosters:
             answer_count = await self._follow_nodes(gateways)
             if answer_count <= FAULT_BOUND and self.latest.version == version:
                 others = [item for item in self.latest.members if item.address and item not in gateways]
-                await self._follow_nodes(random.sample(others, min(len(others), FALLBACK_NODE_COUNT)))
+                nodes = [item for item in gateways if item.name in self._gateways.refusing_names]
+                nodes += random.sample(others, min(len(others), FALLBACK_NODE_COUNT))
+                # They may have changed their keys, and a version carries its own proof.
+                await self._follow_nodes(list(map(remove_key_pin, nodes)))
             if self.latest.version == version:
                 break
         if answer_count > FAULT_BOUND:
@@ -106,7 +108,11 @@ class LightRosters:
                 raise UnavailableError(f"no gateway has sent roster version {version}; retry")
             write_roster_file(self._directory, roster)
             self._rosters[version] = roster
+        return self._load_installed_version(version)
+
+    def _load_installed_version(self, version: int) -> Roster:
         if version not in self._rosters:
+            path = get_roster_path(self._directory, version)
             self._rosters[version] = self._read_cache(path) or load_roster(path)
             self._write_cache(self._rosters[version])
         return self._rosters[version]
@@ -117,8 +123,19 @@ class LightRosters:
         )
 
     def _list_own_gateways(self) -> list[Member]:
-        """A version that omits this member has none, but a later one may list it again."""
-        return [] if self.latest.find_light_index(self._name) is None else self.list_gateways()
+        """A suspended member keeps its last ones. An expelled one has none, but may be added again."""
+        roster = latest = self.latest
+        while roster.find_light_index(self._name) is None:
+            suspended = roster.draft.get_extension().suspended_light_members
+            has_predecessor = get_roster_path(self._directory, roster.version - 1).exists()
+            if not (has_predecessor and any(item.name == self._name for item in suspended)):
+                return []
+            roster = self._load_installed_version(roster.version - 1)
+        names = (
+            roster.members[index].name for index in roster.list_gateways(roster.get_any_index(self._name))
+        )
+        records = (latest.members[index] for index in map(latest.find_index, names) if index is not None)
+        return [item for item in records if item.address]
 
     async def _follow_nodes(self, nodes: list[Member]) -> int:
         """Install what `nodes` have, and return how many have answered."""
@@ -129,6 +146,9 @@ class LightRosters:
             is_optional = sum(version >= query.version for version in versions) <= FAULT_BOUND
             verify = partial(_verify_successor, self.latest)
             roster = await self._gateways.fetch_reply(nodes, query, verify, is_optional)
+            if roster is not None and not roster.document.decision:
+                proofs = await self._gateways.poll_gateways(nodes, query, _PROOF_TYPE)
+                roster = select_successor(self.latest, proofs)
             if roster is None:
                 break
             write_roster_file(self._directory, roster)
@@ -158,12 +178,7 @@ class LightRosters:
 
 
 def _verify_successor(previous: Roster, data: bytes) -> Roster:
-    content = decode_peer_data(data, _document_decoder, "roster")
-    if isinstance(content, RosterDelta):
-        return apply_decision(previous, content.decision)
-    roster = verify_document(content)
-    verify_succession(previous, roster)
-    return roster
+    return verify_successor(previous, decode_peer_data(data, _document_decoder, "roster"))
 
 
 def _verify_predecessor(successor: Roster, data: bytes) -> Roster:

@@ -1,6 +1,7 @@
 """One request and one reply on the peer port, for a guest: a holder of keys that are in no roster.
 
-A guest's keys open no link and no probe, and each guest has one connection at a time.
+A guest's keys open no link and no probe, and each guest has one connection at a time. An admitted member can
+make such a request too, to a separate handler.
 """
 
 import asyncio
@@ -39,15 +40,19 @@ GuestHandler = Callable[[Member, bytes, Callable[[bytes], None]], None]
 class GuestServer:
     def __init__(self) -> None:
         self.handler: GuestHandler = lambda guest, request, send_reply: None
+        self.member_handler: GuestHandler | None = None
         self.light_links = LightLinks()
         self._links: dict[bytes, tuple[Link, float]] = {}
         """Per guest key, the latest connection and the time from which it is answered."""
 
     def adopt_link(self, guest: Member, link: Link) -> None:
         """The listener keeps `link` among its handshakes, which bounds its lifetime."""
-        if not guest.vote_key:
+        if guest.vote_key:
+            self.accept_request(guest, link, self.handler)
+        else:
             self.light_links.adopt_link(guest.name, link)
-            return
+
+    def accept_request(self, guest: Member, link: Link, handler: GuestHandler) -> None:
         now_seconds = time.monotonic()
         self._links = {
             key: item for key, item in self._links.items() if item[1] > now_seconds - TIMEOUT_SECONDS
@@ -58,7 +63,7 @@ class GuestServer:
         if due_seconds <= now_seconds:  # Otherwise this connection takes the turn of the aborted one.
             due_seconds = max(now_seconds, due_seconds + MIN_INTERVAL_SECONDS)
         self._links[guest.signing_key] = link, due_seconds
-        link.owner = _GuestConnection(guest, link, self.handler, due_seconds)
+        link.owner = _GuestConnection(guest, link, handler, due_seconds)
 
 
 class _GuestConnection:
@@ -106,8 +111,10 @@ class _GuestConnection:
             self._link.start_close()
 
 
-async def send_guest_request(identity: Identity, address: str, signing_key: bytes, request: bytes) -> bytes:
-    """Return the reply of the node at `address`, which must have `signing_key`.
+async def send_guest_request(
+    identity: Identity, address: str, signing_key: bytes | None, request: bytes
+) -> bytes:
+    """Return the reply of the node at `address`, which must have `signing_key` unless that is None.
 
     Raise ForbiddenError if it has another key or does not admit `identity`, otherwise UnavailableError.
     """
@@ -126,7 +133,7 @@ async def open_guest_connection(
     identity: Identity,
     context: ssl.SSLContext,
     address: str,
-    signing_key: bytes,
+    signing_key: bytes | None,
     denial: str = "does not admit this key",
 ) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
     """Yield the streams after the hello. Errors, also of the body, are those of `send_guest_request`."""
@@ -139,7 +146,7 @@ async def open_guest_connection(
             )
         try:
             tls = writer.get_extra_info("ssl_object")
-            if extract_public_key(tls.getpeercert(binary_form=True)) != signing_key:
+            if signing_key not in (None, extract_public_key(tls.getpeercert(binary_form=True))):
                 raise ForbiddenError(f"the node at {address} has another key than the inviter had")
             if tls.selected_alpn_protocol() != GUEST_PROTOCOL:
                 raise UnavailableError(f"cannot use the node at {address}: {VERSION_MISMATCH_MESSAGE}")

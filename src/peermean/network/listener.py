@@ -64,6 +64,8 @@ class Listener:
         protocol = link.tls.selected_alpn_protocol()
         if protocol == GUEST_PROTOCOL and (guest := self._authenticator.find_guest(_get_certificate(link))):
             self.guests.adopt_link(guest, link)
+        elif protocol == GUEST_PROTOCOL and member is not None and self.guests.member_handler:
+            self.guests.accept_request(member, link, self.guests.member_handler)
         elif member is None or protocol == GUEST_PROTOCOL:
             self._environment.counters.failed_handshakes += 1
             link.abort("unknown certificate")

@@ -10,6 +10,7 @@ from collections.abc import Callable, Collection, Sequence
 from peermean.membership.identity import Identity
 from peermean.membership.member import LightMember
 from peermean.network.framing import Payload
+from peermean.network.guests import GuestHandler
 from peermean.network.transport import Transport
 
 
@@ -38,6 +39,10 @@ class RotatingTransport(Transport):
             if connection := self.light_links.connections.get(member.name):
                 connection.link.abort("the light member is no longer admitted")
         self._authenticator.update_light_members(removed, self._light_members - previous)
+
+    def set_member_request_handler(self, handler: GuestHandler) -> None:
+        """Pass it the requests that admitted members send with `send_guest_request`."""
+        self._listener.guests.member_handler = handler
 
     def dial_with_other_key(self, other_identity: Identity, names: Collection[str]) -> None:
         """Keep a link to each admitted member of `names` that has none with the current key."""

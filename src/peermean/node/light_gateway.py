@@ -1,6 +1,6 @@
 """Answers the queries of light members, and passes the segments of their tunnels to the engines.
 
-Any light member of the newest roster may ask, because one with an old roster may not know its gateways. It
+Any admitted light member may ask, because one with an old roster may not know its gateways. It
 learns only about the sessions of the versions that list it.
 """
 
@@ -16,7 +16,7 @@ from peermean.api.documents import SessionListQuery
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.errors import ConflictError, InvalidInputError, PeermeanError
 from peermean.membership.proposals import Proposal
-from peermean.membership.roster import RosterDelta
+from peermean.membership.successors import create_successor_proof
 from peermean.node.owner.proposals import get_proposal_component
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.batches import decode_batch, get_roster_tag
@@ -100,10 +100,7 @@ class LightGateway:
         if isinstance(query, light.RosterQuery):
             if (roster := lineage.rosters.get(query.version)) is None:
                 return None
-            decision = roster.document.decision
-            return encode(
-                RosterDelta(roster.version, decision) if decision and query.has_previous else roster.document
-            )
+            return encode(create_successor_proof(roster) if query.has_previous else roster.document)
         if isinstance(query, light.TokenQuery):
             return encode(light.TokenReply(self._update_token(name, query.token)))
         if isinstance(query, light.RotationQuery):

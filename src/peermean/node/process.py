@@ -34,6 +34,7 @@ from peermean.node.runtime.engine_selection import load_engine_class
 from peermean.node.runtime.guarded_tasks import run_with_retries
 from peermean.node.runtime.logs import configure_logging
 from peermean.node.runtime.memory import configure_allocator, configure_garbage_collector
+from peermean.node.runtime.roster_fetcher import RosterFetcher
 from peermean.node.runtime.roster_watcher import RosterWatcher
 from peermean.node.runtime.scheduler import configure_thread_switching
 from peermean.protocol.core.job_guard import AbortHistory
@@ -212,6 +213,7 @@ class _Supervisor:
             "later passes": node.passes.run,
             "clock monitor": node.clock.run,
             "earlier roster versions": node.sessions.periods.earlier_versions.run,
+            "later roster versions": RosterFetcher(node.identity, node.engines).run,
             "removal of fetched copies": partial(_remove_own_copies, node),
             "repair of earlier results": partial(_fetch_lost_results, node),
             **{f"webhook {index}": webhook.run for index, webhook in enumerate(node.webhooks)},

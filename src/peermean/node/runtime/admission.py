@@ -1,11 +1,20 @@
 """Which members the transport admits and keeps links to, given all installed roster versions.
 
-The newest version that names a member, also as suspended, decides its key and address.
+A name connects only with its newest record, and its frames reach only the versions that list it.
+
+| In the newest version | It is admitted                                                                   |
+|-----------------------|----------------------------------------------------------------------------------|
+| Active                | Always                                                                           |
+| A removed full member | While a version needs its members; then by its neighbors, if it lacks an outcome |
+| A suspended light one | While a chain that lists it is the newest, or `serves_removed_members`           |
+| An expelled light one | Never: it holds no shares, and its input is dropped                              |
 """
 
 from collections.abc import Iterator, Sequence
 
 from peermean.membership.identity import Identity
+from peermean.membership.member import LightMember, Member
+from peermean.membership.newest_records import find_newest_record
 from peermean.membership.roster import Roster
 from peermean.network.rotating_transport import RotatingTransport
 from peermean.node.runtime.roster_transition import RosterTransition
@@ -27,11 +36,16 @@ class Admission:
     def update_members(self, rosters: Sequence[Roster], versions: Sequence[RunningVersion]) -> None:
         """Admit the members of the newest of `rosters`, and the removed ones that `versions` need."""
         active_rosters, lagging_names = [], set[str]()
+        serving_rosters = [
+            services.roster
+            for services, transition in versions
+            if transition is None or transition.serves_removed_members
+        ]
         for services, transition in versions:
             if transition is None or transition.update_state():
                 active_rosters.append(services.roster)
             else:
-                lagging_names.update(transition.list_lagging_neighbors())
+                lagging_names.update(transition.list_lagging_neighbors(serving_rosters))
         # A late session may need an expelled node during the transition. A suspended one awaits its return.
         is_suspended = any(item.name == self._identity.name for item in rosters[-1].draft.suspended)
         admits_latest = (
@@ -39,17 +53,15 @@ class Admission:
             or rosters[-1].find_index(self._identity.name) is not None
             or any(transition and not transition.has_ended for _, transition in versions)
         )
-        state = rosters[-1], active_rosters, lagging_names, admits_latest
+        state = rosters[-1], active_rosters, serving_rosters, lagging_names, admits_latest
         if state != self._applied_state:
             self._applied_state = state
-            self._transport.set_light_members(rosters[-1].light_members)
-            records = {
-                item.name: item for roster in rosters for item in roster.members + roster.draft.suspended
-            }
+            self._transport.set_light_members(_list_light_members(rosters[-1], serving_rosters))
             admitted_rosters = [*active_rosters, rosters[-1]] if admits_latest else active_rosters
             names = {member.name for roster in admitted_rosters for member in roster.members}
+            records = (find_newest_record(rosters, name) for name in sorted(names | lagging_names))
             self._transport.set_members(
-                [records[name] for name in sorted(names | lagging_names)],
+                [record for record in records if isinstance(record, Member)],
                 {name for roster in active_rosters for name in self._list_neighbor_names(roster)},
                 rosters[-1],
                 {name for roster in active_rosters for name in self._list_standing_names(roster)},
@@ -92,6 +104,14 @@ class Admission:
         peers = [*list_standing_peers(roster.shard_assignment, index), *_list_entry_peers(roster, index)]
         peers += [other for neighbor in roster.neighbors[index] for other in roster.neighbors[neighbor]]
         return (roster.members[peer].name for peer in peers)
+
+
+def _list_light_members(latest_roster: Roster, serving_rosters: Sequence[Roster]) -> tuple[LightMember, ...]:
+    return latest_roster.light_members + tuple(
+        member
+        for member in latest_roster.draft.get_extension().suspended_light_members
+        if any(roster.find_light_index(member.name) is not None for roster in serving_rosters)
+    )
 
 
 def _list_entry_peers(roster: Roster, member: int) -> set[int]:

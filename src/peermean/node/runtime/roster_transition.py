@@ -12,11 +12,12 @@ decided, because its seal refuses those.
 | Its organizer has another key, or lost its role | Unless it is late, and no organizer's key endorses it   |
 | Another member is out                           | If late, only from the owner, within the transition     |
 
-A removed member stays admitted while a session needs it, and until it has the outcome. Only an unfinished
-session of a remaining organizer extends that beyond twice TRANSITION_SECONDS.
+`admission` keeps removed members connected while a session needs them, and for TRANSITION_SECONDS after that
+or after their removal if they may lack an outcome. A removed organizer extends that only with the sessions
+that were admitted in time, so not by announcing further ones.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from peermean.membership.roster import Roster
 from peermean.protocol.engine.engine import Engine
@@ -121,12 +122,30 @@ class RosterTransition:
             host.write(_IDLE_SINCE_KEY, b"" if has_sessions else b"%d" % self._host.get_unix_seconds())
         return has_sessions or (host.read(_CHECKED_KEY) is None and not self.has_ended)
 
-    def list_lagging_neighbors(self) -> Iterator[str]:
-        """Yield the names of the removed neighbors that may still lack an outcome."""
-        if self._host.get_unix_seconds() < int(self._host.read(_IDLE_SINCE_KEY) or 0) + TRANSITION_SECONDS:
-            for index in self._removed_indexes.intersection(self._engine.services.neighbors):
-                if not self._engine.lifecycle.catch_up.has_peer_caught_up(index):
-                    yield self._roster.members[index].name
+    @property
+    def serves_removed_members(self) -> bool:
+        """Whether a session needs them, or TRANSITION_SECONDS have not passed since that or their removal."""
+        idle_since = self._host.read(_IDLE_SINCE_KEY)
+        return (
+            idle_since == b""
+            or self._host.get_unix_seconds() < int(idle_since or 0) + TRANSITION_SECONDS
+            or not self.has_ended
+        )
+
+    def list_lagging_neighbors(self, serving_rosters: Sequence[Roster] = ()) -> Iterator[str]:
+        """Yield the names of the removed neighbors that may still lack an outcome.
+
+        One that has reported a lag counts as long as one of `serving_rosters` lists it.
+        """
+        catch_up = self._engine.lifecycle.catch_up
+        for index in self._removed_indexes.intersection(self._engine.services.neighbors):
+            name = self._roster.members[index].name
+            is_served = self.serves_removed_members or (
+                index in catch_up.peer_inventories
+                and any(roster.find_index(name) is not None for roster in serving_rosters)
+            )
+            if is_served and not catch_up.has_peer_caught_up(index):
+                yield name
 
     def _find_restriction(self, record: SessionRecord, is_standing: bool) -> str | None:
         organizer_name, hint = self._roster.members[record.organizer].name, format_hint(self.latest_roster)
@@ -148,6 +167,8 @@ class RosterTransition:
         if record.organizer not in self._removed_indexes and not self._lacks_endorsement(record):
             return True
         is_late = self._is_late(record)
+        if not is_late and self._engine.chain.sessions.find_session(record.session_id) is not None:
+            return True
         # A node that installed later may have given its input to a late session, which must then end.
         return not self.has_ended and (not is_late or self._engine.chain.is_session_closed(record))
 

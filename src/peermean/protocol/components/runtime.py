@@ -57,7 +57,10 @@ class Runtime:
             host, clock, self._neighbors, self._handle_peer_change
         )
         relay = self._relay = Relay(roster, identity, host, clock, detector)
-        tunnel = Tunnel(roster, identity, host, clock, self._receive_tunneled_frame, self.handle_link_loss)
+        lineage = lineage or Lineage(identity, lambda _: None, [roster])
+        tunnel = Tunnel(
+            roster, identity, host, clock, self._receive_tunneled_frame, self.handle_link_loss, lineage
+        )
         self.reassembler = Reassembler(self.handle_link_loss)
         witness, epoch = Witness(roster, own_index, host), Epoch(roster, identity, host)
         rollback_detectors = [
@@ -82,7 +85,7 @@ class Runtime:
             vote_witnesses,
             self.counters,
             self._queue_own_frame,
-            lineage or Lineage(identity, lambda _: None, [roster]),
+            lineage,
         )
         self._uneventful_round_count = 0
         self._request_counts: Counter[int] = Counter()

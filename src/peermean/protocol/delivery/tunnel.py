@@ -2,7 +2,8 @@
 
 It gives the guarantees of a direct link: frames are authentic, arrive once and in order, and a possible loss
 is reported. So no component needs to know of it. Segments are encrypted under the pairwise key of the two
-ends, and a relay can only drop, delay or repeat them. After a timeout, the next relay gets them again.
+ends, and a relay can only drop, delay or repeat them. After a timeout, the next relay gets them again. As on
+a link, those are the ends' newest keys, so a replaced one opens no tunnel.
 
 Each direction is a numbered *stream* to one process of the receiver. The sender learns that process's
 `incarnation` and latest stream from the answer to a fresh nonce, and opens a higher stream. Recorded segments
@@ -30,6 +31,7 @@ from peermean.crypto.hashing import compute_digest
 from peermean.crypto.sharing.encryption import decrypt_message, encrypt_message
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.membership.identity import Identity
+from peermean.membership.newest_records import find_newest_record
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.frames import BaseFrame, encode
 from peermean.protocol.core.host import Host
@@ -40,6 +42,7 @@ from peermean.protocol.core.timeouts import (
     MIN_UPLINK_BYTES_PER_SECOND,
 )
 from peermean.protocol.delivery.fragments import MAX_ASSEMBLED_BYTES, split_frame
+from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.liveness.clock import Clock
 from peermean.recent_usage import RecentUsage
 
@@ -137,12 +140,15 @@ class Tunnel:
         clock: Clock,
         on_frame: Callable[[int, bytes], None],
         on_loss: Callable[[int], None],
+        lineage: Lineage | None = None,
     ) -> None:
         self.on_light_frame: Callable[[int, bytes], None] = lambda peer, data: None
         self.on_light_loss: Callable[[int], None] = lambda peer: None
         """These two replace `on_frame` and `on_loss` for a light peer."""
-        self.get_light_key: Callable[[int], bytes] = lambda peer: roster.all_members[peer].exchange_key
-        """Returns the newest exchange key of a light peer, so that a replaced one opens no tunnel."""
+        self._lineage = lineage or Lineage(identity, lambda _: None, [roster])
+        self._keys: dict[int, bytes] = {}
+        self._keys_version = 0
+        """The newest roster version when `_keys` were derived."""
         self._roster = roster
         self._identity = identity
         self._own_index = roster.get_any_index(identity.name)
@@ -451,9 +457,17 @@ class Tunnel:
         self._host.send_frame(next_hop, encode(Tunneled(self._own_index, peer, ciphertext)))
 
     def _get_key(self, peer: int) -> bytes:
-        is_light = self._roster.is_light(peer)
-        exchange_key = self.get_light_key(peer) if is_light else self._roster.members[peer].exchange_key
-        return self._identity.get_shared_key(exchange_key)
+        """Between a light and a full member, the full one has the key that the session's version lists."""
+        lineage, identity = self._lineage, self._identity
+        if self._keys_version != lineage.latest.version:
+            self._keys, self._keys_version = {}, lineage.latest.version
+        if peer not in self._keys:
+            if not (self._is_light or self._roster.is_light(peer)):
+                identity, _ = lineage.select_writer(self._roster, identity)
+            listed_record = self._roster.all_members[peer]
+            record = find_newest_record(lineage.rosters.values(), listed_record.name) or listed_record
+            self._keys[peer] = identity.get_shared_key(record.exchange_key)
+        return self._keys[peer]
 
     def _compute_subject(self, source: int, destination: int) -> bytes:
         return compute_digest("tunnel", self._roster.roster_id, source, destination)

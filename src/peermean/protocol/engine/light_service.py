@@ -58,14 +58,6 @@ class LightService(Component):
         self._frame_counts: Counter[int] = Counter()
         self.services.tunnel.on_light_frame = self._receive_frame
         self.services.tunnel.on_light_loss = self._handle_loss
-        self.services.tunnel.get_light_key = self._get_newest_key
-
-    def _get_newest_key(self, peer: int) -> bytes:
-        record, latest = self.services.roster.all_members[peer], self.services.lineage.latest
-        if (index := latest.find_light_index(record.name)) is not None:
-            return latest.light_members[index].exchange_key
-        suspended = latest.draft.list_suspended_records()  # Their inputs to earlier sessions still count.
-        return next((item for item in suspended if item.name == record.name), record).exchange_key
 
     def _receive_frame(self, peer: int, data: bytes) -> None:
         """All light members share one scope, so a defect that they trigger suspends no full member."""

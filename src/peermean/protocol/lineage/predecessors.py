@@ -1,5 +1,7 @@
 """Fetches the earlier versions in whose pending sessions a member with a replaced key may have an input.
 
+A member whose first version continues a chain also fetches those up to the chain's start, to have an engine.
+
 Each version is pinned by its successor's `previous_id`, but its proof is not. So one source sends all of
 them, and they are installed only once each has been verified against its predecessor.
 """
@@ -63,7 +65,7 @@ class PredecessorFetcher:
             raise ProtocolViolationError(f"the earlier roster version is invalid: {error}") from error
 
     def _needs_predecessor(self) -> bool:
-        return any(
+        return not (self._lineage.chains or starts_chain(self._rosters[-1])) or any(
             summary.first_version < self._rosters[-1].version
             and summary.pending_ids
             and self._own_id in summary.list_member_ids()
