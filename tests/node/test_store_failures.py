@@ -9,8 +9,10 @@ import pytest
 from peermean.storage import database as database_module
 from peermean.storage import store as store_module
 from peermean.storage.archive_file import translate_sqlite_errors
+from peermean.storage.database import DATABASE_FILE_NAME
 from peermean.storage.store_format import CorruptionError, StorageError
-from tests.node.test_store import create_durable_future, open_store, wait_until
+from tests.node.test_database_damage import read_state
+from tests.node.test_store import create_durable_future, limit_file_size, open_store, wait_until, write_values
 
 
 @pytest.mark.parametrize("is_blocked", [True, False], ids=["blocked", "unexpected exception"])
@@ -42,6 +44,36 @@ def test_failing_commit_sets_the_error_until_it_succeeds(tmp_path, monkeypatch, 
 
     asyncio.run(run_commit())
     assert caplog.messages.count("store cannot write") == 1
+
+
+@pytest.mark.parametrize(("outcome_size", "has_room"), [(200_000, True), (3_000_000, False)])
+def test_full_disk_commits_again_once_the_deleted_shares_make_room(
+    tmp_path, monkeypatch, outcome_size, has_room
+):
+    monkeypatch.setattr(store_module, "RETRY_DELAY_SECONDS", 0.01)
+    shares = {f"entry/shares/record/{index}": bytes([index]) * 50_000 for index in range(20)}
+    write_values(tmp_path, {"submission/1": bytes(9000)})
+    write_values(tmp_path, shares)
+    expected = {"submission/1": bytes(9000), "register/1": b"1", "outcome/1": bytes(outcome_size)}
+
+    async def run_commits():
+        async with open_store(tmp_path) as store:
+            store.write("entry/shares/record/last", bytes(100_000))
+            store.write("register/1", b"1")
+            futures = [create_durable_future(store)]
+            await wait_until(lambda: store.error)
+            store.write("outcome/1", expected["outcome/1"])
+            store.delete_prefix("entry/")
+            futures.append(create_durable_future(store))
+            await wait_until(lambda: "outcome/1" in store._committing.values or futures[1].done())
+            if has_room:
+                await wait_until(futures[1].done)
+            assert [future.done() for future in futures] == [has_room, has_room]
+            assert (store.error is None) == has_room
+
+    with limit_file_size((tmp_path / DATABASE_FILE_NAME).stat().st_size):
+        asyncio.run(run_commits())
+    assert read_state(tmp_path) == (expected if has_room else shares | {"submission/1": bytes(9000)}, [], 0)
 
 
 def test_read_only_archive_is_an_error_but_no_damage(tmp_path):

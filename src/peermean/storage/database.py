@@ -43,6 +43,7 @@ from peermean.storage.store_format import (
     encode_record,
     encrypt_value,
     get_copy_count,
+    is_dispensable,
     is_replaceable,
     read_copies,
     read_headers,
@@ -142,6 +143,9 @@ class Database:
             _sync_data(self._descriptor)
             sync_directory(directory)
             self._resources = resources.pop_all()
+        self._reset_staging(self._file_status.st_size)
+
+    def _reset_staging(self, file_size: int) -> None:
         extents = [entry.extent for entry in self._index.values() if isinstance(entry, ValueLocation)]
         logs = self._header.log, self._header.spare_log
         self._allocator = _PageAllocator([HEADER_EXTENT, *logs, *extents])
@@ -149,6 +153,11 @@ class Database:
         """The log counts as full, so the first transaction replaces it, with any torn record."""
         self._is_spare_log_zeroed = False
         """Each checkpoint leaves it so. Before the first, it may hold a log that a crash has left."""
+        spare_log = self._header.spare_log
+        self._unwritten_spare_size = min(
+            max(spare_log.offset + spare_log.size - file_size, 0), spare_log.size
+        )
+        """Its bytes beyond the end of the file, which a full disk has not let a checkpoint write."""
         self._write_groups: list[list[_Write]] = []
         """Each group must be durable before the next is written."""
 
@@ -194,6 +203,35 @@ class Database:
         # Freed last, because the previous state must survive a crash during this transaction.
         for location in replaced_locations:
             self._allocator.free_extent(location.extent)
+
+    def restage_transaction(self, values: Mapping[str, bytes | None]) -> None:
+        """Replace a transaction that has found the disk full. `values` must have all keys of that one.
+
+        If the dispensable values that it deletes make enough room, it overwrites them. A crash during that
+        commit can lose them, and nothing else. Raise StorageError if the earlier transaction stays staged.
+        """
+        with translate_os_errors():
+            state, file_size = self._recover_log(), os.fstat(self._descriptor).st_size
+            _sync_data(self._descriptor)
+        self._header, self._index = state
+        self._reset_staging(file_size)
+        extents = {
+            key: entry.extent
+            for key, value in values.items()
+            if value is None
+            and is_dispensable(key)
+            and isinstance(entry := self._index.get(key), ValueLocation)
+        }
+        required_size = sum(
+            get_copy_count(key) * round_to_pages(len(value) + TAG_SIZE)
+            for key, value in values.items()
+            if value and len(value) > MAX_INLINE_SIZE
+        )
+        if sum(extent.size for extent in extents.values()) >= required_size:
+            for key, extent in extents.items():
+                del self._index[key]
+                self._allocator.free_extent(extent)
+        self.stage_transaction(values, is_checkpoint=True)
 
     def commit(self) -> None:
         """Put the staged transaction on stable storage.
@@ -296,7 +334,8 @@ class Database:
         marker = os.urandom(MARKER_SIZE)
         snapshot = encode_record(marker, self._index)
         required_size = len(snapshot) + max(len(snapshot) // 4, MIN_FREE_LOG_BYTES)
-        if not required_size <= self._header.spare_log.size // COPY_COUNT <= MAX_LOG_SLACK * required_size:
+        has_size = required_size <= self._header.spare_log.size // COPY_COUNT <= MAX_LOG_SLACK * required_size
+        if not has_size or self._unwritten_spare_size:
             self._replace_spare_log(COPY_COUNT * round_to_pages(required_size + len(snapshot) // 2))
         old_log, new_log = self._header.log, self._header.spare_log
         self._header = Header(marker, new_log, old_log, copy_count=COPY_COUNT)
@@ -315,9 +354,10 @@ class Database:
         self._allocator.free_extent(old_extent)
         # A crash may have interrupted the previous checkpoint before it overwrote `old_extent`.
         self._write_groups += [
-            [(old_extent.offset, bytes(old_extent.size))],
+            [(old_extent.offset, bytes(old_extent.size - self._unwritten_spare_size))],
             [(0, encode_header(self._header))],
         ]
+        self._unwritten_spare_size = 0
 
 
 def _encrypt_values(run: list[_LargeValue]) -> memoryview:

@@ -6,7 +6,8 @@ loop callbacks or in `advance_commits`, so a job's writes are atomic. A checkpoi
 CHECKPOINT_DELAY_SECONDS. It commits the writes that nobody waits for, and erases deleted values.
 
 After a failed commit, nothing is acknowledged and `error` is set until a retry of the same writes succeeds.
-It is also set while a commit has been blocked for STALL_TIMEOUT_SECONDS.
+On a full disk, a retry includes the later writes once they delete shares.
+`error` is also set while a commit has been blocked for STALL_TIMEOUT_SECONDS.
 A read that fails raises StorageError and changes nothing. Proven damage that has no repair is final for
 this object: `on_corruption` is called, and as after `abort`, it commits and acknowledges nothing more. The
 next one lists the key in `list_lost_keys`, and reads it as absent.
@@ -17,6 +18,7 @@ methods cover both tiers. The log takes precedence, and has a tombstone for each
 
 import asyncio
 import contextlib
+import errno
 import logging
 import time
 from bisect import bisect_left
@@ -40,6 +42,7 @@ from peermean.storage.store_format import (
     CorruptionError,
     DamagedValueError,
     StorageError,
+    is_dispensable,
     is_replaceable,
 )
 from peermean.storage.work_directories import remove_abandoned_directories
@@ -52,6 +55,7 @@ CHECKPOINT_DELAY_SECONDS = 30.0
 STALL_TIMEOUT_SECONDS = 20.0
 STALL_CHECK_COUNT = 4
 """A pause of the whole process counts as only one of these checks."""
+_FULL_DISK_ERROR_CODES = errno.ENOSPC, errno.EDQUOT, errno.EFBIG
 _TOMBSTONE_PREFIX = "store/deleted/"
 
 T = TypeVar("T")
@@ -413,7 +417,18 @@ class Store:
             self._stop()
             self._idle_event.set()
         else:
-            self._loop.call_later(RETRY_DELAY_SECONDS, self._commit_requests.put, True)
+            is_disk_full = getattr(error.__cause__, "errno", None) in _FULL_DISK_ERROR_CODES
+            self._loop.call_later(RETRY_DELAY_SECONDS, self._retry_commit, is_disk_full)
+
+    def _retry_commit(self, is_disk_full: bool) -> None:
+        failed, queued = self._committing, self._queued
+        deleted_keys = (key for key, value in queued.values.items() if value is None)
+        if is_disk_full and not self.is_stopped and any(map(is_dispensable, deleted_keys)):
+            batch = _Batch(failed.values | queued.values, failed.callbacks + queued.callbacks, True)
+            with contextlib.suppress(StorageError):
+                self._database.restage_transaction(batch.values)
+                self._committing, self._queued = batch, _Batch()
+        self._commit_requests.put(True)
 
     def _report_corruption(self, error: CorruptionError) -> None:
         self.error = f"the store is corrupt: {error}"

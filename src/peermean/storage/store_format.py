@@ -26,7 +26,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from peermean.errors import ConflictError
-from peermean.store_keys import get_record_kind
+from peermean.store_keys import LossAction, get_record_kind
 
 FORMAT_VERSION = 5
 ARCHIVE_FILE_NAMES = ("archive.db", "archive-mirror.db")
@@ -132,6 +132,10 @@ def round_to_pages(size: int) -> int:
 
 def is_replaceable(key: str) -> bool:
     return get_record_kind(key).is_replaceable
+
+
+def is_dispensable(key: str) -> bool:
+    return get_record_kind(key).loss_action is LossAction.DELETE
 
 
 def get_copy_count(key: str) -> int:
