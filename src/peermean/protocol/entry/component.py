@@ -20,6 +20,7 @@ from peermean.protocol.entry.lane_masks import LaneMasks
 from peermean.protocol.entry.offset_server import OffsetServer
 from peermean.protocol.entry.prekey_directory import PrekeyNotice, PrekeyQuery
 from peermean.protocol.entry.registers import Registers
+from peermean.protocol.entry.stale_sessions import StaleSessions
 from peermean.protocol.entry.submitter import Submitter
 from peermean.protocol.entry.verifier import Verifier
 from peermean.protocol.entry.version_floors import VersionFloors
@@ -47,6 +48,7 @@ class EntryComponent(Component):
         self.issuer = self.issuer_class(context, self.distributions)
         self.registers = Registers(context)
         self.floors = VersionFloors(context)
+        self.stale_sessions = StaleSessions(context, self.registers)
         self.holder = self.holder_class(context, self.registers, self.floors)
         self.shares = self.holder.shares
         self.offset_server = OffsetServer(context)
@@ -132,6 +134,7 @@ class EntryComponent(Component):
             self._missed_slot_number = slot_number
         if is_observed:
             self.registers.handle_observed_slot(slot_number)
+            self.stale_sessions.handle_observed_slot(slot_number)
 
     def finish_session(self, session_id: bytes) -> None:
         """Delete everything of a session at its outcome, and end its calls."""
