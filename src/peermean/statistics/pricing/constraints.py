@@ -26,19 +26,21 @@ from peermean.statistics.spec import (
 )
 
 MAX_VIOLATION = 1e-8
-"""Relative to the largest magnitude of a row's terms."""
+"""Relative to the magnitude of a row's terms near the prices, however wide the ranges are."""
 MIN_PROVEN_VIOLATION = MAX_VIOLATION / 4
 """Far above rounding errors, and below the solver's relaxation."""
 # An interior-point solver stops a little before a limit.
-_MAX_BINDING_SLACK = 10 * MAX_VIOLATION
+_MAX_BINDING_SLACK = 100 * MAX_VIOLATION
+_ROUNDING_UNIT = 2.0**-52
 
 
 class PriceConstraints:
     """`lower_limits <= A @ prices <= upper_limits`, with `prices` over `lanes`, the linked catalog indexes.
 
-    A has `coefficients` at (`rows`, `columns`). Each row is divided by the largest magnitude that its
-    terms can add up to, so violations are relative. `min_prices` and `max_prices` cover all lanes, as do
-    `previous_prices`, which the topic's history gives, and `substitute_prices`. Those two may have NaN.
+    A has `coefficients` at (`rows`, `columns`). Each row is divided by the size of its terms at
+    `magnitudes`, the linked lanes' typical prices, so violations are relative. `min_prices` and `max_prices`
+    cover all lanes, as do `previous_prices`, which the topic's history gives, and `substitute_prices`. Those
+    two may have NaN.
     """
 
     def __init__(self, spec: SessionSpec, previous_prices: FloatArray | None = None) -> None:
@@ -67,36 +69,41 @@ class PriceConstraints:
         term_lanes = np.array([term[1] for term in terms], np.int64)
         self.lanes, self.columns = np.unique(term_lanes, return_inverse=True)
         self.is_linked: BooleanArray = np.bincount(self.lanes, minlength=spec.lane_count) > 0
-        coefficients = np.array([term[2] for term in terms], np.float64)
-        magnitudes = np.maximum(np.abs(spec.minimums), np.abs(spec.maximums))[term_lanes] + 1
-        row_scales = np.bincount(self.rows, np.abs(coefficients) * magnitudes)
-        self.coefficients: FloatArray = coefficients / row_scales[self.rows]
+        self.coefficients: FloatArray = np.array([term[2] for term in terms], np.float64)
         limits = np.array([_get_limits(constraint, spec.scale) for constraint in linking]).reshape(-1, 2)
-        self.lower_limits: FloatArray = limits[:, 0] / row_scales
-        self.upper_limits: FloatArray = limits[:, 1] / row_scales
+        self.lower_limits: FloatArray = limits[:, 0]
+        self.upper_limits: FloatArray = limits[:, 1]
         self._is_applied: BooleanArray = np.ones(self.row_count, np.bool_)
+        self._scale_rows(np.abs(np.clip(0, *self._get_bounds(self.lanes))) + 1)
 
     def resolve_withheld_lanes(
-        self, is_published: BooleanArray, is_conflicting: BooleanArray | bool = False
+        self, is_published: BooleanArray, free_prices: FloatArray, is_conflicting: BooleanArray | bool = False
     ) -> Self:
         """Return a copy with substituted lanes fixed, and without limits on the rows that do not apply.
 
+        `free_prices` are the published lanes' optima without constraints, and give the copy's `magnitudes`.
         `is_conflicting` marks rows that are infeasible together. Those with a substitute do not apply.
         """
-        # Results of version 1 specifications are final, and their certificates cover every row.
-        if self._spec.catalog.is_legacy:
-            return self
         resolved = copy.copy(self)
-        prices = resolved.substitute_prices = self._choose_substitutes(is_published)
-        is_substituted = ~np.isnan(prices)
+        # Results of version 1 specifications are final, and their certificates cover every row.
+        if not self._spec.catalog.is_legacy:
+            resolved.substitute_prices = self._choose_substitutes(is_published)
+        is_substituted = ~np.isnan(prices := resolved.substitute_prices)
         resolved.min_prices = np.where(is_substituted, prices, self.min_prices)
         resolved.max_prices = np.where(is_substituted, prices, self.max_prices)
+        bounds, lane_clusters = resolved._get_bounds(self.lanes), self.clusters[0]
+        sizes = np.abs(np.clip(np.where(is_published, free_prices, 0)[self.lanes], *bounds))
+        # The cluster's mean gives a lane near 0 a scale that the solver can resolve.
+        sizes += np.bincount(lane_clusters, sizes)[lane_clusters] / np.bincount(lane_clusters)[lane_clusters]
+        resolved._scale_rows(np.minimum(sizes, np.abs(bounds).max(axis=0)) + 1)
+        if self._spec.catalog.is_legacy:
+            return resolved
         is_feasible = ~(self._find_rows(is_substituted) & (resolved._find_infeasible_rows() | is_conflicting))
         couplings = list(compress(self._couplings, is_feasible))
         is_known = CouplingClosure(self._spec, couplings, is_published | is_substituted).is_known
         resolved._is_applied = is_feasible & ~self._find_rows(~is_known)
-        resolved.lower_limits = np.where(resolved._is_applied, self.lower_limits, -np.inf)
-        resolved.upper_limits = np.where(resolved._is_applied, self.upper_limits, np.inf)
+        resolved.lower_limits = np.where(resolved._is_applied, resolved.lower_limits, -np.inf)
+        resolved.upper_limits = np.where(resolved._is_applied, resolved.upper_limits, np.inf)
         return resolved
 
     def list_unapplied_rows(self) -> tuple[str, ...]:
@@ -121,7 +128,9 @@ class PriceConstraints:
         is_free = np.isnan(substitutes)
         labels = self._label_components(is_free[self.columns] & self._is_applied[self.rows])
         row_labels = labels[len(self.lanes) :]
-        lane_terms = (self.multiply_transposed(multipliers) * self._get_bounds(self.lanes)).min(axis=0)
+        bounds = self._get_bounds(self.lanes)
+        lane_terms = (self.multiply_transposed(multipliers) * bounds).min(axis=0)
+        lane_terms -= self.bound_transposed_rounding(multipliers) * np.abs(bounds).max(axis=0)
         offsets = self.multiply_prices(np.nan_to_num(substitutes)) - self.select_limits(multipliers)
         violations = np.bincount(labels, np.concatenate([is_free * lane_terms, multipliers * offsets]))
         # The minimum rejects multipliers so small that their products underflow.
@@ -140,15 +149,31 @@ class PriceConstraints:
     def multiply_transposed(self, multipliers: FloatArray) -> FloatArray:
         return np.bincount(self.columns, self.coefficients * multipliers[self.rows]).astype(np.float64)
 
+    def bound_product_rounding(self, prices: FloatArray) -> FloatArray:
+        """Bound the rounding error of `multiply_prices`, including that of the stored coefficients."""
+        return _bound_sum_rounding(self.rows, self.coefficients * prices[self.columns])
+
+    def bound_transposed_rounding(self, multipliers: FloatArray) -> FloatArray:
+        """Large multipliers of dependent rows cancel, and can absorb the others' terms."""
+        return _bound_sum_rounding(self.columns, self.coefficients * multipliers[self.rows])
+
     def compute_violations(self, prices: FloatArray) -> FloatArray:
+        """Each is relative to the row's terms at `prices` or at `magnitudes`, whichever are larger."""
         values = self.multiply_prices(prices)
-        return np.maximum(np.maximum(self.lower_limits - values, values - self.upper_limits), 0)
+        sizes = np.maximum(np.bincount(self.rows, np.abs(self.coefficients * prices[self.columns])), 1)
+        return np.maximum(np.maximum(self.lower_limits - values, values - self.upper_limits), 0) / sizes
 
     @cached_property
     def clusters(self) -> tuple[IntegerArray, IntegerArray]:
         """The connected component of each linked lane, and of each row. Clusters are independent problems."""
         labels = self._label_components(np.ones(len(self.rows), np.bool_))
         return labels[: len(self.lanes)], labels[len(self.lanes) :]
+
+    def _scale_rows(self, magnitudes: FloatArray) -> None:
+        self.magnitudes = magnitudes
+        row_scales = np.bincount(self.rows, np.abs(self.coefficients) * magnitudes[self.columns])
+        self.coefficients = self.coefficients / row_scales[self.rows]
+        self.lower_limits, self.upper_limits = self.lower_limits / row_scales, self.upper_limits / row_scales
 
     def _label_components(self, is_edge: BooleanArray) -> IntegerArray:
         """Return the component of each linked lane and then each row. `is_edge` selects the terms."""
@@ -198,7 +223,7 @@ class PriceConstraints:
 def list_binding_constraints(spec: SessionSpec, prices: FloatArray) -> list[str]:
     """Return the labels of the constraints that are at a limit under `prices`, which may have NaN."""
     labels = []
-    magnitudes = np.abs(spec.bounds).max(axis=0) + 1
+    magnitudes = np.abs(prices) + 1
     for index, constraint in enumerate(spec.objective.constraints if spec.objective else ()):
         lanes = [spec.lane_indexes[name] for name in constraint.terms]
         coefficients = np.array(list(constraint.terms.values()), np.float64)
@@ -236,6 +261,12 @@ def find_exposing_couplings(
         if has_excess and certain_excess <= (contributor_threshold - 1) * max(len(terms) - 1, 1):
             exposing.append(index)
     return exposing
+
+
+def _bound_sum_rounding(indexes: IntegerArray, terms: FloatArray) -> FloatArray:
+    """Bound the error of `np.bincount(indexes, terms)`. Each term is the result of three rounded steps."""
+    errors: FloatArray = _ROUNDING_UNIT * (np.bincount(indexes) / 2 + 2) * np.bincount(indexes, np.abs(terms))
+    return errors
 
 
 def _get_limits(constraint: Constraint, scale: int) -> tuple[float, float]:

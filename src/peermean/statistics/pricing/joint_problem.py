@@ -4,18 +4,23 @@ Solvers are not bit-identical across machines, so one node proposes prices and L
 all check them with the deterministic arithmetic here. Each lane's cost has a piecewise linear slope, so
 the Lagrangian separates by lane and the duality gap has a closed form. The gap bounds how far the
 proposal's cost is above the optimum, and from it follows each price's tolerance.
+
+The proposer may cheat, so every rounding error that its numbers can enlarge counts against the proposal.
+The permitted gap follows the costs near the prices, not the ranges (journal/price-check.md).
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
 
 from peermean.statistics.pricing.constraints import MAX_VIOLATION, PriceConstraints
-from peermean.statistics.spec import FloatArray
+from peermean.statistics.pricing.piecewise import count_knots_below, get_rows, interpolate_values
+from peermean.statistics.spec import BooleanArray, FloatArray
 from peermean.statistics.vector.columns import Interval
 
-# Relative to the total variation of a cluster's cost.
-MAX_DUALITY_GAP = 1e-9
+# Relative to the variation of a cluster's cost near the prices.
+MAX_DUALITY_GAP = 1e-11
 _MAX_MULTIPLIER = 1e30
 
 
@@ -53,37 +58,64 @@ class JointProblem:
     """Minimizes costs whose slopes run linearly through (`knots`, `slopes`), a column per linked lane.
 
     Each lane's knots span its range. Segments are cut to the price bounds, and slopes are divided by
-    `cost_scales`, which gives the cost of every cluster a total variation of about 1.
+    `cost_scales`, which makes the cost of every cluster vary by about 1 within `constraints.magnitudes`.
     """
 
     def __init__(self, constraints: PriceConstraints, knots: FloatArray, slopes: FloatArray) -> None:
         self.constraints = constraints
-        lane_clusters, _ = constraints.clusters
+        reaches = np.stack([-constraints.magnitudes, constraints.magnitudes])
+        steepest = np.abs(interpolate_values(knots, slopes, reaches)).max(axis=0)
+        variations = self.add_over_clusters(steepest * np.ptp(np.clip(reaches, *knots[[0, -1]]), axis=0))
+        self.cost_scales: FloatArray = np.where(variations > 0, variations, 1)
         widths = np.diff(knots, axis=0)
-        variations = _add_rows(np.maximum(np.abs(slopes[:-1]), np.abs(slopes[1:])) * widths)
-        cluster_variations = np.bincount(lane_clusters, variations)
-        self.cost_scales: FloatArray = np.where(cluster_variations > 0, cluster_variations, 1)[lane_clusters]
         rises = np.maximum(np.diff(slopes, axis=0), 0) / self.cost_scales
         self.curvatures: FloatArray = rises / np.where(widths > 0, widths, np.inf)
         bounds = constraints.min_prices[constraints.lanes], constraints.max_prices[constraints.lanes]
         self.knots: FloatArray = np.clip(knots, *bounds)
-        self.first_slopes = slopes[:-1] / self.cost_scales + self.curvatures * (self.knots[:-1] - knots[:-1])
+        self._range_starts, self._range_slopes = knots[:-1], slopes[:-1] / self.cost_scales
+
+    def compute_slopes(self, prices: FloatArray) -> FloatArray:
+        """Return each segment's slope at its own row of `prices`."""
+        return self._range_slopes + self.curvatures * (prices - self._range_starts)
 
     def is_optimal(self, solution: Solution) -> bool:
         """Return whether `solution` is feasible and optimal within MAX_VIOLATION and MAX_DUALITY_GAP."""
-        if not np.all((self.knots[0] <= solution.prices) & (solution.prices <= self.knots[-1])):
-            return False
-        if not np.all(self.constraints.compute_violations(solution.prices) <= MAX_VIOLATION):
-            return False
+        is_bounded = np.all((self.knots[0] <= solution.prices) & (solution.prices <= self.knots[-1]))
+        return bool(is_bounded and self.find_optimal_lanes(solution).all())
+
+    def find_feasible_lanes(self, prices: FloatArray, max_violation: float) -> BooleanArray:
+        """Return the lanes of the clusters in which no row has a larger violation."""
+        is_feasible = self.constraints.compute_violations(prices) <= max_violation
+        is_selected: BooleanArray = self._add_row_values(np.where(is_feasible, 0.0, 1.0)) == 0
+        return is_selected
+
+    def find_optimal_lanes(self, solution: Solution) -> BooleanArray:
+        """Return the lanes of the clusters that pass `is_optimal`. The prices must be within their bounds."""
+        prices = solution.prices
+        # Constraints can force prices far beyond `magnitudes`, where the cost varies more.
+        slopes = self.compute_slopes(np.clip(prices, self.knots[:-1], self.knots[1:]))
+        steepness = get_rows(np.abs(slopes), count_knots_below(self.knots[1:], prices))
+        scales = np.maximum(self.add_over_clusters(steepness * np.abs(prices)), 1)
+        is_small = self.compute_local_gaps(solution) <= MAX_DUALITY_GAP * scales
+        return is_small & self.find_feasible_lanes(prices, MAX_VIOLATION)
+
+    def compute_local_gaps(self, solution: Solution) -> FloatArray:
+        """Return for each lane the most that its cluster's cost falls if no price moves by over its size.
+
+        The costs are convex, so no more distant optimum hides behind a small gap. Over a wide range, a lane
+        without a cost would multiply the solver's last digits.
+        """
+        prices = solution.prices
+        radii = np.maximum(np.abs(prices), self.constraints.magnitudes)
         # A violated limit costs nothing: the prices are then optimal for a limit moved by the violation.
-        slack_costs = self._add_row_values(np.maximum(self._compute_slack_costs(solution), 0))
-        return bool(np.all(self._compute_gains(solution) + slack_costs <= MAX_DUALITY_GAP))
+        slack_costs = self._add_slack_costs(solution, lambda costs: np.maximum(costs, 0))
+        return (
+            self._compute_gains(solution, np.clip(self.knots, prices - radii, prices + radii)) + slack_costs
+        )
 
     def compute_gaps(self, solution: Solution) -> FloatArray:
         """Return for each lane the duality gap of its cluster, with violations priced like slack."""
-        return self._compute_gains(solution) + self._add_row_values(
-            np.abs(self._compute_slack_costs(solution))
-        )
+        return self._compute_gains(solution, self.knots) + self._add_slack_costs(solution, np.abs)
 
     def bound_prices(
         self, solution: Solution, lowest_slopes: FloatArray, highest_slopes: FloatArray
@@ -95,13 +127,16 @@ class JointProblem:
         """
         prices, starts, stops = solution.prices, self.knots[:-1], self.knots[1:]
         shifts = self.constraints.multiply_transposed(solution.multipliers)
+        errors = self.constraints.bound_transposed_rounding(solution.multipliers)
         splits = np.clip(prices, starts, stops)
-        rises_above = np.add.accumulate((lowest_slopes / self.cost_scales + shifts) * (stops - splits))
+        rises_above = np.add.accumulate(
+            (lowest_slopes / self.cost_scales + shifts - errors) * (stops - splits)
+        )
         rises_below = np.add.accumulate(
-            (-(highest_slopes / self.cost_scales + shifts) * (splits - starts))[::-1]
+            (-(highest_slopes / self.cost_scales + shifts + errors) * (splits - starts))[::-1]
         )
         falls = -np.minimum(np.minimum(rises_above.min(axis=0), rises_below.min(axis=0)), 0)
-        slack_costs = self._add_row_values(np.abs(self._compute_slack_costs(solution)))
+        slack_costs = self._add_slack_costs(solution, np.abs)
         budgets = self.add_over_clusters(falls) - falls + slack_costs + MAX_DUALITY_GAP
         lower = np.where(rises_below[::-1] > budgets, starts, starts[0]).max(axis=0)
         return lower, np.where(rises_above > budgets, stops, stops[-1]).min(axis=0)
@@ -111,23 +146,23 @@ class JointProblem:
         lane_clusters, _ = self.constraints.clusters
         return np.bincount(lane_clusters, values).astype(np.float64)[lane_clusters]
 
-    def _compute_gains(self, solution: Solution) -> FloatArray:
-        """Return for each lane how far its cluster's Lagrangian is above its minimum."""
-        prices, starts, stops = solution.prices, self.knots[:-1], self.knots[1:]
-        first_slopes = self.first_slopes + self.constraints.multiply_transposed(solution.multipliers)
-        splits = np.clip(prices, starts, stops)
-        split_slopes = first_slopes + self.curvatures * (splits - starts)
+    def _compute_gains(self, solution: Solution, knots: FloatArray) -> FloatArray:
+        """Bound for each lane how far its cluster's Lagrangian is above its minimum within `knots`."""
+        starts, stops = knots[:-1], knots[1:]
+        splits = np.clip(solution.prices, starts, stops)
+        slopes = self.compute_slopes(splits) + self.constraints.multiply_transposed(solution.multipliers)
+        errors = self.constraints.bound_transposed_rounding(solution.multipliers)
         # What the Lagrangian gains by moving down through ascending parts and up through descending parts.
-        gains = _integrate_positive_part(split_slopes, self.curvatures, splits - starts)
-        gains += _integrate_positive_part(-split_slopes, self.curvatures, stops - splits)
+        gains = _integrate_positive_part(errors + slopes, self.curvatures, splits - starts)
+        gains += _integrate_positive_part(errors - slopes, self.curvatures, stops - splits)
         return self.add_over_clusters(_add_rows(gains))
 
-    def _compute_slack_costs(self, solution: Solution) -> FloatArray:
-        """Return each multiplier times the distance to the limit that it prices; negative if violated."""
-        constraints, multipliers = self.constraints, solution.multipliers
-        values = constraints.multiply_prices(solution.prices)
-        costs: FloatArray = multipliers * (constraints.select_limits(multipliers) - values)
-        return costs
+    def _add_slack_costs(self, solution: Solution, charge: Callable[[FloatArray], FloatArray]) -> FloatArray:
+        """`charge` gets each multiplier times the distance to its limit, which is negative if violated."""
+        constraints, multipliers, prices = self.constraints, solution.multipliers, solution.prices
+        costs = multipliers * (constraints.select_limits(multipliers) - constraints.multiply_prices(prices))
+        errors = np.abs(multipliers) * constraints.bound_product_rounding(prices)
+        return self._add_row_values(charge(costs) + errors)
 
     def _add_row_values(self, values: FloatArray) -> FloatArray:
         """Return for each lane the sum of `values` over the rows of its cluster."""

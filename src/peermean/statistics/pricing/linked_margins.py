@@ -19,6 +19,7 @@ _BIAS_FACTOR = 1.3
 _SKEW_FACTOR, _NOISE_SHARE = 1.8, 0.5
 # An error passes through at most this many rows, and is averaged in each.
 _PROPAGATION_STEP_COUNT = 4
+_MIN_RELATIVE_RISE = 1e-3
 
 
 @dataclass(frozen=True)
@@ -67,7 +68,17 @@ def estimate_linked_margins(problem: JointProblem, solution: Solution, errors: L
         shares = coefficients * compliances[columns] / row_compliances[rows]
         np.maximum.at(responses, columns, violations * shares)
     combined: FloatArray = np.sqrt(np.square(margins) + np.square(responses))
-    return combined
+    return combined + _estimate_solver_errors(problem, solution, errors, ends)
+
+
+def _estimate_solver_errors(
+    problem: JointProblem, solution: Solution, errors: LaneErrors, ends: FloatArray
+) -> FloatArray:
+    """The proposer can spend the whole duality gap on one light lane. A flat cost's margin spans its minima."""
+    first, last = interpolate_values(errors.knots, errors.slopes, ends) / problem.cost_scales
+    is_flat = last - first <= _MIN_RELATIVE_RISE * np.maximum(np.abs(first), np.abs(last))
+    compliances = (ends[1] - ends[0]) / np.where(is_flat, np.inf, last - first)
+    return np.sqrt(2 * problem.compute_local_gaps(solution) * compliances)
 
 
 def _estimate_biases(problem: JointProblem, prices: FloatArray, errors: LaneErrors) -> FloatArray:

@@ -106,7 +106,9 @@ class SummedCost(ABC):
 
     def _create_problem(self, is_conflicting: BooleanArray | bool) -> JointProblem:
         knots, slopes = self._tabulate_slopes()
-        constraints = self._constraints.resolve_withheld_lanes(self._totals.is_published, is_conflicting)
+        constraints = self._constraints.resolve_withheld_lanes(
+            self._totals.is_published, self.estimate_minimizers(), is_conflicting
+        )
         return JointProblem(constraints, knots[:, self._linked], self._select_linked(slopes))
 
     def _select_linked(self, slopes: FloatArray) -> FloatArray:

@@ -4,9 +4,11 @@ The quadratic program has one variable from 0 to 1 per segment of a lane's slope
 optimum fills each lane's segments in order.
 
 Clarabel's status is ignored. Under any status the last iterate counts only if it passes `is_optimal`.
+Its error is relative to the variables' ranges, so a cluster that fails is solved again in a narrower box.
 """
 
-from collections.abc import Iterator
+import itertools
+from collections.abc import Callable
 from dataclasses import replace
 from typing import Any
 
@@ -17,7 +19,7 @@ from scipy import sparse
 from peermean.statistics.pricing.constraints import MAX_VIOLATION, PriceConstraints
 from peermean.statistics.pricing.joint_problem import JointProblem, Solution
 from peermean.statistics.pricing.prices import SummedCost
-from peermean.statistics.spec import FloatArray
+from peermean.statistics.spec import BooleanArray, FloatArray
 
 _SOLVER_TOLERANCE = 1e-14
 _SOLVER_OPTIONS: tuple[dict[str, object], ...] = (
@@ -27,15 +29,15 @@ _SOLVER_OPTIONS: tuple[dict[str, object], ...] = (
 )
 # A session is accepted only with this margin, so that its relaxed problem has strictly feasible points.
 _MAX_INITIAL_VIOLATION = MAX_VIOLATION / 10
+_BOX_SHRINK_FACTOR = 1e-3
+"""Far above the solver's relative error, so that the next box still contains the optimum."""
 
 
 def minimize_cost(cost: SummedCost) -> Solution:
     """Return a solution that passes `JointProblem.is_optimal`, or else the last attempt."""
     farkas_multipliers = _prove_infeasibility(cost.get_problem(None).constraints)
     problem = cost.get_problem(farkas_multipliers)
-    for solution in _generate_solutions(problem, MAX_VIOLATION):
-        if problem.is_optimal(solution):
-            break
+    solution = _solve_clusters(problem, MAX_VIOLATION, problem.find_optimal_lanes)
     return replace(solution, farkas_multipliers=farkas_multipliers)
 
 
@@ -43,9 +45,12 @@ def is_feasible(constraints: PriceConstraints) -> bool:
     """The answer may differ between machines, so only the organizer asks."""
     knots = np.stack([constraints.min_prices, constraints.max_prices])[:, constraints.lanes]
     problem = JointProblem(constraints, knots, np.zeros_like(knots))
-    return any(
-        constraints.compute_violations(solution.prices).max() <= _MAX_INITIAL_VIOLATION
-        for solution in _generate_solutions(problem, _MAX_INITIAL_VIOLATION)
+
+    def find_feasible_lanes(solution: Solution) -> BooleanArray:
+        return problem.find_feasible_lanes(solution.prices, _MAX_INITIAL_VIOLATION)
+
+    return bool(
+        find_feasible_lanes(_solve_clusters(problem, _MAX_INITIAL_VIOLATION, find_feasible_lanes)).all()
     )
 
 
@@ -59,9 +64,7 @@ def _prove_infeasibility(constraints: PriceConstraints) -> FloatArray | None:
     )
     coefficients = constraints.coefficients * (max_prices - min_prices)[constraints.columns]
     rows = sparse.csr_array((coefficients, (constraints.rows, constraints.columns)))
-    selector, limits, _ = _select_limits(
-        constraints, MAX_VIOLATION / 3, np.ones(constraints.row_count, np.bool_)
-    )
+    selector, limits, _ = _select_limits(constraints, MAX_VIOLATION / 3, rows, min_prices)
     lane_count, limit_count = len(min_prices), len(limits)
     lanes, violations = sparse.eye_array(lane_count), sparse.eye_array(limit_count)
     result = clarabel.DefaultSolver(
@@ -70,12 +73,7 @@ def _prove_infeasibility(constraints: PriceConstraints) -> FloatArray | None:
         sparse.block_array(
             [[selector @ rows, -violations], [lanes, None], [-lanes, None], [None, -violations]], format="csc"
         ),
-        np.concatenate(
-            [
-                limits - selector @ constraints.multiply_prices(min_prices),
-                np.repeat([1, 0], [lane_count, lane_count + limit_count]),
-            ]
-        ),
+        np.concatenate([limits, np.repeat([1, 0], [lane_count, lane_count + limit_count])]),
         [clarabel.NonnegativeConeT(2 * (lane_count + limit_count))],
         _build_settings({}),
     ).solve()
@@ -83,16 +81,35 @@ def _prove_infeasibility(constraints: PriceConstraints) -> FloatArray | None:
     return multipliers if constraints.find_conflicting_rows(multipliers).any() else None
 
 
-def _generate_solutions(problem: JointProblem, max_violation: float) -> Iterator[Solution]:
-    """Try the exact limits, then relaxed ones: an interior-point method can stall without an interior."""
-    for relaxation in (0, max_violation / 2):
-        for options in _SOLVER_OPTIONS:
-            yield _run_solver(problem, relaxation, options)
+def _solve_clusters(
+    problem: JointProblem, max_violation: float, find_solved_lanes: Callable[[Solution], BooleanArray]
+) -> Solution:
+    """Keep the solution of each cluster that passes, and try again for the others."""
+    constraints, (lane_clusters, row_clusters) = problem.constraints, problem.constraints.clusters
+    solution = Solution(problem.knots[0], np.zeros(constraints.row_count))
+    is_solved = np.zeros(len(constraints.lanes), np.bool_)
+    range_widths = problem.add_over_clusters(np.ptp(problem.knots, axis=0))
+    min_radii = _BOX_SHRINK_FACTOR**2 * problem.add_over_clusters(constraints.magnitudes)
+    # Try the exact limits, then relaxed ones: an interior-point method can stall without an interior.
+    for relaxation, options in itertools.product((0, max_violation / 2), _SOLVER_OPTIONS):
+        radii, is_selected = range_widths, ~is_solved
+        while is_selected.any():
+            box = solution.prices + np.outer([-1, 1], radii * is_selected)
+            attempt = _run_solver(problem, np.clip(problem.knots, *box), relaxation, options)
+            is_selected_row = np.isin(row_clusters, lane_clusters[is_selected])
+            solution = Solution(
+                attempt.prices, np.where(is_selected_row, attempt.multipliers, solution.multipliers)
+            )
+            is_solved, radii = find_solved_lanes(solution), _BOX_SHRINK_FACTOR * radii
+            is_selected = ~is_solved & (radii > min_radii)
+    return solution
 
 
-def _run_solver(problem: JointProblem, relaxation: float, options: dict[str, object]) -> Solution:
-    constraints, first_prices = problem.constraints, problem.knots[0]
-    all_lengths = np.diff(problem.knots, axis=0)
+def _run_solver(
+    problem: JointProblem, knots: FloatArray, relaxation: float, options: dict[str, object]
+) -> Solution:
+    """`knots` are those of `problem`, cut to a box. Rows and costs are scaled to about 1 within it."""
+    constraints, first_prices, all_lengths = problem.constraints, knots[0], np.diff(knots, axis=0)
     segments = np.nonzero(all_lengths)
     lengths = all_lengths[segments]
     if len(lengths) == 0:
@@ -101,38 +118,48 @@ def _run_solver(problem: JointProblem, relaxation: float, options: dict[str, obj
         (lengths, (segments[1], np.arange(len(lengths)))), (len(first_prices), len(lengths))
     )
     rows = sparse.csr_array((constraints.coefficients, (constraints.rows, constraints.columns))) @ to_prices
-    selector, limits, equality_count = _select_limits(constraints, relaxation, np.diff(rows.indptr) > 0)
+    selector, limits, equality_count = _select_limits(constraints, relaxation, rows, first_prices)
+    row_scales = abs(selector @ rows).sum(axis=1)
+    first_slopes = problem.compute_slopes(knots[:-1])
+    steepest = np.maximum(np.abs(first_slopes), np.abs(problem.compute_slopes(knots[1:])))
+    variations = problem.add_over_clusters((steepest * all_lengths).sum(axis=0))
+    cost_scales = np.where(variations > 0, variations, 1)
     identity = sparse.eye_array(len(lengths))
     inequality_count = len(limits) - equality_count + 2 * len(lengths)
     result = clarabel.DefaultSolver(
-        sparse.diags_array(problem.curvatures[segments] * lengths * lengths, format="csc"),
-        problem.first_slopes[segments] * lengths,
-        sparse.vstack([selector @ rows, identity, -identity], format="csc"),
-        np.concatenate(
-            [limits - selector @ constraints.multiply_prices(first_prices), np.repeat([1, 0], len(lengths))]
-        ),
+        sparse.diags_array((problem.curvatures / cost_scales)[segments] * lengths * lengths, format="csc"),
+        (first_slopes / cost_scales)[segments] * lengths,
+        sparse.vstack([sparse.diags_array(1 / row_scales) @ selector @ rows, identity, -identity], "csc"),
+        np.concatenate([limits / row_scales, np.repeat([1, 0], len(lengths))]),
         [clarabel.ZeroConeT(equality_count), clarabel.NonnegativeConeT(inequality_count)],
         _build_settings(options),
     ).solve()
-    prices = np.clip(first_prices + to_prices @ np.nan_to_num(result.x), first_prices, problem.knots[-1])
-    return Solution(prices, selector.T @ np.nan_to_num(result.z[: len(limits)]))
+    prices = np.clip(first_prices + to_prices @ np.nan_to_num(result.x), first_prices, knots[-1])
+    multipliers = selector.T @ (np.nan_to_num(result.z[: len(limits)]) / row_scales)
+    _, first_terms = np.unique(constraints.rows, return_index=True)
+    return Solution(prices, multipliers * cost_scales[constraints.columns[first_terms]])
 
 
 def _select_limits(
-    constraints: PriceConstraints, relaxation: float, has_variables: np.ndarray
+    constraints: PriceConstraints, relaxation: float, rows: Any, first_prices: FloatArray
 ) -> tuple[Any, np.ndarray, int]:
-    """Return S, b and a count, such that `S @ A @ prices <= b`, with equality in the first `count` rows.
+    """Return S, b and a count, such that `S @ rows @ x <= b`, with equality in the first `count` rows.
 
-    A row's value is between -1 and 1, so limits beyond that cannot bind and are left out.
+    `rows @ x` is the change of the rows' values from those at `first_prices`. Each `x` is between 0 and 1,
+    and limits that it cannot reach are left out.
     """
-    lower, upper = constraints.lower_limits - relaxation, constraints.upper_limits + relaxation
-    is_equality = has_variables & (lower == upper)
-    is_inequality = has_variables & ~is_equality
-    upper_rows = np.concatenate([np.flatnonzero(is_equality), np.flatnonzero(is_inequality & (upper < 1))])
-    lower_rows = np.flatnonzero(is_inequality & (lower > -1))
+    values, reaches = constraints.multiply_prices(first_prices), abs(rows).sum(axis=1)
+    lower, upper = (
+        constraints.lower_limits - values - relaxation,
+        constraints.upper_limits - values + relaxation,
+    )
+    is_equality = (reaches > 0) & (lower == upper)
+    is_inequality = (reaches > 0) & ~is_equality
+    has_upper, has_lower = is_inequality & (upper < reaches), is_inequality & (lower > -reaches)
+    upper_rows = np.concatenate([np.flatnonzero(is_equality), np.flatnonzero(has_upper)])
     identity = sparse.eye_array(constraints.row_count, format="csr")
-    selector = sparse.vstack([identity[upper_rows], -identity[lower_rows]], format="csr")
-    return selector, np.concatenate([upper[upper_rows], -lower[lower_rows]]), int(is_equality.sum())
+    selector = sparse.vstack([identity[upper_rows], -identity[np.flatnonzero(has_lower)]], format="csr")
+    return selector, np.concatenate([upper[upper_rows], -lower[has_lower]]), int(is_equality.sum())
 
 
 def _build_settings(options: dict[str, object]) -> Any:
