@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from peermean.statistics.catalog import LaneSpec
+from peermean.statistics.pricing import constraints, linked_margins
 from peermean.statistics.pricing.constraints import PriceConstraints
 from peermean.statistics.pricing.joint_problem import Solution, decode_solution
 from peermean.statistics.pricing.solver import is_feasible
@@ -18,9 +19,9 @@ SCALE = 100
 WIDEST_MAXIMUM = 99_999_999_999
 
 
-def create_spec(lane_count, constraints, maximum=6000, minimum=400, mode="exact", penalty=1):
+def create_spec(lane_count, rows, maximum=6000, minimum=400, mode="exact", penalty=1):
     lanes = [LaneSpec(f"L{index}", minimum, maximum, {}) for index in range(lane_count)]
-    objective = Objective("quadratic", penalty, constraints=tuple(constraints))
+    objective = Objective("quadratic", penalty, constraints=tuple(rows))
     return SessionSpec("topic", "period", lanes, statistics=(), objective=objective, mode=mode)
 
 
@@ -29,9 +30,9 @@ def create_budget(lane_count, limit):
 
 
 class LinkedSession:
-    def __init__(self, spec, seed):
+    def __init__(self, spec, seed, min_center=1000):
         generator = np.random.default_rng(seed)
-        centers = generator.uniform(1000, 2500, spec.lane_count)
+        centers = generator.uniform(min_center, 2500, spec.lane_count)
         costs = np.rint(centers * generator.uniform(0.9, 1.1, (MEMBER_COUNT, spec.lane_count)))
         self.means = costs.mean(axis=0)
         submissions = create_submissions((SCALE * costs).astype(np.int64), None, np.ones(costs.shape, bool))
@@ -63,9 +64,9 @@ EQUAL_PRICES = [Constraint({f"L{first}": 1, f"L{second}": -1}, 0, 0) for first, 
 
 def forge_equal_prices(session, price, large_multiplier):
     """On lane 0, the dependent rows (0, 2), (0, 3) and (2, 3) can absorb the multiplier of row (0, 1)."""
-    constraints, cost = session.problem.constraints, session.layout._read_cost(*session.sums)
+    cost = session.layout._read_cost(*session.sums)
     slopes = cost.weights * (price - cost.estimate_minimizers()) / session.problem.cost_scales
-    shifts = -slopes / constraints.coefficients[0]
+    shifts = -slopes / session.problem.constraints.coefficients[0]
     multipliers = {(lane, 4): shifts[lane] for lane in (0, 2, 3)}
     multipliers[1, 4] = -shifts[4] - sum(multipliers.values())
     multipliers[0, 1] = multipliers[1, 4] - shifts[1]
@@ -75,11 +76,13 @@ def forge_equal_prices(session, price, large_multiplier):
 
 @pytest.mark.parametrize("mode", ["exact", "protected"])
 @pytest.mark.parametrize("seed", range(3))
-def test_multipliers_of_dependent_rows_do_not_hide_a_gap(mode, seed):
+def test_multipliers_of_dependent_rows_do_not_hide_a_gap(mode, seed, monkeypatch):
     # Each lane's magnitude is then its maximum, so all rows have one scale.
-    session = LinkedSession(create_spec(5, EQUAL_PRICES, maximum=2800, mode=mode), seed)
+    session = LinkedSession(create_spec(5, EQUAL_PRICES, maximum=2800, mode=mode), seed, min_center=2000)
     for price, exponent in itertools.product((500.0, 2750.0), range(0, 31, 2)):
         assert not session.is_accepted(forge_equal_prices(session, SCALE * price, 10.0**exponent))
+    monkeypatch.setattr(constraints, "_ROUNDING_UNIT", 0.0)
+    assert session.is_accepted(forge_equal_prices(session, SCALE * 2750.0, 1e25))
 
 
 @pytest.mark.parametrize("maximum", [6000, 100_000, WIDEST_MAXIMUM])
@@ -110,14 +113,14 @@ def test_slack_constraint_on_wide_ranges_moves_no_price(mode, maximum):
     assert protections.binding_constraints == ()
 
 
-def test_margin_grows_by_what_the_proposer_has_moved():
+def test_margin_includes_what_the_proposer_has_moved(monkeypatch):
     session = LinkedSession(create_spec(200, [create_budget(200, 10**6)], mode="protected"), seed=2)
     proposal = session.find_furthest_accepted(1000 * SCALE * np.eye(200)[0])
-    honest, moved = (
-        session.read_columns(item, "price", "price_margin") for item in (session.solution, proposal)
-    )
-    shift, growth = np.subtract(moved, honest)[:, 0]
-    assert growth >= 0.99 * shift > 0
+    optimum = session.layout._read_cost(*session.sums).estimate_minimizers()[0] / SCALE
+    prices, margins = session.read_columns(proposal, "price", "price_margin")
+    monkeypatch.setattr(linked_margins, "_estimate_solver_errors", lambda *_: 0)
+    (other_margins,) = session.read_columns(proposal, "price_margin")
+    assert margins[0] - other_margins[0] >= 0.999 * (prices[0] - optimum) > 0.01
 
 
 def test_constraint_can_force_prices_far_beyond_the_costs():

@@ -72,11 +72,12 @@ class JointProblem:
         self.curvatures: FloatArray = rises / np.where(widths > 0, widths, np.inf)
         bounds = constraints.min_prices[constraints.lanes], constraints.max_prices[constraints.lanes]
         self.knots: FloatArray = np.clip(knots, *bounds)
-        self._range_starts, self._range_slopes = knots[:-1], slopes[:-1] / self.cost_scales
+        self.first_slopes = slopes[:-1] / self.cost_scales + self.curvatures * (self.knots[:-1] - knots[:-1])
 
     def compute_slopes(self, prices: FloatArray) -> FloatArray:
         """Return each segment's slope at its own row of `prices`."""
-        return self._range_slopes + self.curvatures * (prices - self._range_starts)
+        slopes: FloatArray = self.first_slopes + self.curvatures * (prices - self.knots[:-1])
+        return slopes
 
     def is_optimal(self, solution: Solution) -> bool:
         """Return whether `solution` is feasible and optimal within MAX_VIOLATION and MAX_DUALITY_GAP."""
