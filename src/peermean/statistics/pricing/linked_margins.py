@@ -74,7 +74,7 @@ def estimate_linked_margins(problem: JointProblem, solution: Solution, errors: L
 def _estimate_solver_errors(
     problem: JointProblem, solution: Solution, errors: LaneErrors, ends: FloatArray
 ) -> FloatArray:
-    """The proposer can spend the whole duality gap on one light lane. A flat cost's margin spans its minima."""
+    """The proposer can spend the whole gap on one light lane. A flat cost's margin spans its minima."""
     first, last = interpolate_values(errors.knots, errors.slopes, ends) / problem.cost_scales
     is_flat = last - first <= _MIN_RELATIVE_RISE * np.maximum(np.abs(first), np.abs(last))
     compliances = (ends[1] - ends[0]) / np.where(is_flat, np.inf, last - first)
