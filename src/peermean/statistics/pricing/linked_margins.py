@@ -78,7 +78,8 @@ def _estimate_solver_errors(
     first, last = interpolate_values(errors.knots, errors.slopes, ends) / problem.cost_scales
     is_flat = last - first <= _MIN_RELATIVE_RISE * np.maximum(np.abs(first), np.abs(last))
     compliances = (ends[1] - ends[0]) / np.where(is_flat, np.inf, last - first)
-    return np.sqrt(2 * problem.compute_local_gaps(solution) * compliances)
+    distances: FloatArray = np.sqrt(2 * problem.compute_local_gaps(solution) * compliances)
+    return distances
 
 
 def _estimate_biases(problem: JointProblem, prices: FloatArray, errors: LaneErrors) -> FloatArray:
