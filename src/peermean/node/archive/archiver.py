@@ -1,7 +1,7 @@
 """Decides which keys move from the store's log to its archive, and when (journal/archive.md).
 
-The store reads both tiers alike, so these choices affect only size and speed. The first pass over the store
-of an earlier release is its migration.
+The store reads both tiers alike, so these choices affect only size and speed, unless a reader uses
+`list_recent_keys`. The first pass over the store of an earlier release is its migration.
 """
 
 import asyncio
@@ -25,6 +25,7 @@ from peermean.node.archive.session_index import (
 from peermean.node.runtime.host import get_key_prefix
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import LOCK_PREFIX
+from peermean.protocol.proposals.storage import PROPOSAL_KEY_PREFIXES
 from peermean.protocol.sessions.history import HISTORY_PREFIX
 from peermean.protocol.sessions.registry import get_announcement_key
 from peermean.protocol.sessions.repeats import FILTER_PREFIX, SUMMARY_PREFIX, get_filter_key
@@ -183,8 +184,9 @@ class Archiver:
             unfinished = read_recent_records(store, roster, "unfinished")
             keys_by_id |= {record.session_id.hex(): [] for record in unfinished}
         for key in (key for prefix in prefixes for key in store.list_recent_keys(prefix)):
-            *_, session_id = "", *_DIGEST_PATTERN.findall(key)
-            keys_by_id.get(session_id, other_keys).append(key)
+            if not key.startswith(PROPOSAL_KEY_PREFIXES):
+                *_, session_id = "", *_DIGEST_PATTERN.findall(key)
+                keys_by_id.get(session_id, other_keys).append(key)
         moves = []
         for row in rows:
             moves += _plan_session(row, *sessions[row])

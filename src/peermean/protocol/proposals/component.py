@@ -49,7 +49,10 @@ class ProposalComponent(Component):
 
     def start(self) -> None:
         """The store may hold proposals of later versions, so only void ones are deleted."""
-        for proposal in () if self._is_stopped else list(self._pool.storage.list_proposals()):
+        if self._is_stopped:
+            return
+        self._pool.storage.restore_archived_keys()
+        for proposal in list(self._pool.storage.list_proposals()):
             if self._pool.is_void(proposal):
                 self._pool.remove_proposal(proposal.proposal_id)
             elif self._pool.is_current(proposal):

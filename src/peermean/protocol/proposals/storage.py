@@ -16,6 +16,9 @@ from peermean.protocol.proposals.tally import Tally
 
 _PROPOSAL_PREFIX = f"{LOCK_PREFIX}proposal/"
 _DETAIL_PREFIX = f"{LOCK_PREFIX}proposal-detail/"
+PROPOSAL_KEY_PREFIXES = _PROPOSAL_PREFIX, _DETAIL_PREFIX
+"""These keys must stay in the store's log, so that an unreadable archive fails no frame's handler."""
+_VETO_PERIOD_NAME = "veto-period-start"
 
 
 class _StoredOpinion(msgspec.Struct, array_like=True, frozen=True):
@@ -27,6 +30,16 @@ class _StoredOpinion(msgspec.Struct, array_like=True, frozen=True):
 class ProposalStorage:
     def __init__(self, host: Host) -> None:
         self._host = host
+
+    def restore_archived_keys(self) -> None:
+        """Copy to the log what release 0.5.0 has archived, and has not listed since.
+
+        A veto period starts again, because no operator may have seen the proposal meanwhile.
+        """
+        for prefix in PROPOSAL_KEY_PREFIXES:
+            for key in sorted(set(self._host.list_keys(prefix)) - set(self._host.list_recent_keys(prefix))):
+                if not key.endswith(f"/{_VETO_PERIOD_NAME}") and (value := self._host.read(key)) is not None:
+                    self._host.write(key, value)
 
     def list_proposals(self) -> Iterator[Proposal]:
         for key in self._host.list_recent_keys(_PROPOSAL_PREFIX):
@@ -47,7 +60,7 @@ class ProposalStorage:
             index = roster.find_index(item.name)
             if index is not None and roster.members[index].signing_key == item.signing_key:
                 tally.opinions[item.opinion.verdict][index] = item.opinion
-        if stored_time := self._read_detail(tally.proposal_id, "veto-period-start"):
+        if stored_time := self._read_detail(tally.proposal_id, _VETO_PERIOD_NAME):
             tally.veto_period_started_at = float(stored_time)
         if stored_verdict := self._read_detail(tally.proposal_id, "own-verdict"):
             tally.own_verdict = Verdict(int(stored_verdict))
@@ -61,7 +74,7 @@ class ProposalStorage:
     def write_veto_period_start(self, tally: Tally, unix_seconds: float | None) -> None:
         tally.veto_period_started_at, tally.veto_poll = unix_seconds, None
         value = b"" if unix_seconds is None else repr(unix_seconds).encode()
-        self._host.write(_get_key(tally.proposal_id, "veto-period-start"), value)
+        self._host.write(_get_key(tally.proposal_id, _VETO_PERIOD_NAME), value)
 
     def write_own_verdict(self, tally: Tally, verdict: Verdict) -> None:
         """With it, the member signs again after a key rotation."""
@@ -69,7 +82,6 @@ class ProposalStorage:
         self._host.write(_get_key(tally.proposal_id, "own-verdict"), b"%d" % verdict)
 
     def _read_detail(self, proposal_id: bytes, name: str) -> bytes | None:
-        """The key is never archived, so an unreadable archive must not fail the lookup."""
         key = _get_key(proposal_id, name)
         return self._host.read(key) if self._host.list_recent_keys(key) else None
 
