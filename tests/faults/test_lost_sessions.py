@@ -188,7 +188,7 @@ def test_abstention_without_its_holders_signature_is_rejected(holder):
 def test_confirmation_without_its_members_signature_is_rejected(member):
     network = CheckedNetwork(MEMBER_COUNT, seed=1)
     confirmations = network.get_engine(ORGANIZER).chain.loss_confirmations
-    confirmations._set_sessions([bytes(32)])
+    confirmations._set_statement(bytes(32))
     signature = network.simulation.identities[5].sign(confirmations._statement)
     frame = LossSignatures(confirmations._statement, {member: signature}, is_first=True)
     with pytest.raises(ProtocolViolationError, match="not signed by it"):

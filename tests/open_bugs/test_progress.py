@@ -1,11 +1,8 @@
 """A session ends while a quorum is live, and no other organizer delays it."""
 
-from peermean.testing.checked_network import CheckedNetwork
-from peermean.testing.engine_adapter import describe_frame
 from tests.faults.test_recovery import replace_disk
 from tests.open_bugs.support import (
     MEMBER,
-    MEMBER_COUNT,
     create_simulation,
     parametrize_trigger,
     require_condition,
@@ -26,23 +23,6 @@ def test_linked_prices_are_agreed_after_disks_are_lost_during_the_solve(lost_dis
         simulation.run_for(4)
         replace_disk(simulation, member, {})
     assert wait_for_status(session, timeout_seconds=600).status == "done"
-
-
-@parametrize_trigger("lost_disk_count", 4, 5, "the members that abstain leave no quorum for the slot")
-def test_session_ends_after_disks_are_lost_in_its_undecided_slot(lost_disk_count):
-    network = CheckedNetwork(MEMBER_COUNT, seed=1)
-    simulation, session_id = network.simulation, network.open_session()
-    agreement = network.get_engine(0).chain.head.agreement
-    stop_dropping = simulation.drop_frames(lambda _, __, data: describe_frame(data).type_name == "Vote")
-    network.close_session(session_id)
-    simulation.run_for(1)
-    require_condition(agreement.proposed_views, "the slot has no proposal")
-    for member in range(1, 1 + lost_disk_count):
-        network.replace_disk(member, {})
-        simulation.run_for(2)
-    stop_dropping()
-    simulation.run_for(300)
-    assert network.get_status(0, session_id).is_final
 
 
 @parametrize_trigger("absent_count", 3, 4, "the new chain's disk check needs 5 neighbors")

@@ -90,18 +90,22 @@ def verify_decision(previous: Roster, decision: RosterDecision) -> None:
         raise InvalidInputError(f"no quorum of roster version {previous.version} has signed the decision")
 
 
+def decode_amendment(decision: RosterDecision) -> DecidedChange:
+    try:
+        amendment: DecidedChange = msgspec.msgpack.decode(decision.decode_value()[1], type=DecidedChange)
+    except msgspec.DecodeError as error:
+        raise InvalidInputError(f"the decision has no valid amendment: {error}") from error
+    return amendment
+
+
 def apply_decision(previous: Roster, decision: RosterDecision) -> Roster:
     """Return the version that `decision` proves. Raise InvalidInputError unless it succeeds `previous`.
 
     An honest signer has run `apply_amendment`, and has got the same ID. So its checks are not repeated.
     """
     verify_decision(previous, decision)
-    roster_id, encoded = decision.decode_value()
-    try:
-        amendment = msgspec.msgpack.decode(encoded, type=DecidedChange)
-    except msgspec.DecodeError as error:
-        raise InvalidInputError(f"the decision has no valid amendment: {error}") from error
-    roster = _derive_version(previous, amendment)
+    roster_id, _ = decision.decode_value()
+    roster = _derive_version(previous, decode_amendment(decision))
     if roster.roster_id != roster_id:
         raise InvalidInputError(f"the amendment does not give the decided roster {roster_id.hex()[:16]}")
     decided = Roster(replace(roster.document, decision=decision), roster_id)

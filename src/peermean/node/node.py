@@ -144,7 +144,7 @@ class Node:
         if self.engines.is_superseded or self.engines.transport.key_conflicts.is_refused:
             return Health("duplicate-key")
         is_ready = current.engine.owner.accepts_submissions and not self.engines.roster_exchange.is_stale
-        return Health("ready" if is_ready else "starting")
+        return Health("ready" if is_ready and not current.engine.describe_stall() else "starting")
 
     def get_neighbor_health(self) -> dict[str, str]:
         current = self.engines.current
@@ -174,6 +174,7 @@ class Node:
             f"two nodes have run with the key of {name} in the last minute" for name in duplicate_names
         ]
         errors = [self._archiver.error, *(webhook.error for webhook in self.webhooks)]
+        errors.append(current.engine.describe_stall() if current else None)
         errors += [self.clock.describe_wrong_clock(), *self.passes.errors.values()]
         # A standing input's stored notice can equal the error of its latest pass.
         messages = (render_message(text, shows_own_costs) for text in self._automation.errors.values())

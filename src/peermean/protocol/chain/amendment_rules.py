@@ -22,10 +22,11 @@ from msgspec.structs import replace
 
 from peermean.decoding import ProtocolViolationError
 from peermean.errors import InvalidInputError
-from peermean.membership.amendments import RENEWAL, DecidedChange, apply_amendment
+from peermean.membership.amendments import RENEWAL, DecidedChange, apply_amendment, decode_amendment
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.chain.other_chains import OtherChains
+from peermean.protocol.chain.refusals import LOST_SESSION_REASON
 from peermean.protocol.chain.values import Agenda, RepeatConsent, RosterItems
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap
 from peermean.protocol.core.slots import MAX_SESSION_COUNT
@@ -100,10 +101,12 @@ class AmendmentRules:
         )
 
     def needs_renewal(self) -> bool:
-        """Return whether a new session of this chain would not have the current light members."""
+        """Return whether a new session of this chain would follow a gap, or lack current light members."""
         roster = self._lineage.rosters.get(self._version)
-        if self.state.seal is not None or roster is None or not self.state.continued_count:
+        if self.state.seal is not None or roster is None:
             return False
+        if self._has_renewable_gap() or not self.state.continued_count:
+            return self._has_renewable_gap()
         return roster.light_members != self._services.roster.light_members or bool(
             self._find_expelled_mask().any()
         )
@@ -130,6 +133,7 @@ class AmendmentRules:
     def is_overtaken(self, record: SessionRecord) -> bool:
         return (
             self.state.seal is not None
+            and self.state.unconfirmed_gap is None
             and record.session_id not in self._admitted_ids
             and record.session_id not in self._reserved_ids
             and self._eligibility.find_pending_record(record.session_id) is not None
@@ -138,7 +142,9 @@ class AmendmentRules:
     def describe_refusal(self, session_id: bytes) -> str:
         """Return the reason for one of `RosterItems.refused_ids`."""
         has_started = session_id in self._admitted_ids or session_id in self._reserved_ids
-        return ABANDONED_REASON if has_started else OVERTAKEN_REASON
+        if has_started:
+            return ABANDONED_REASON
+        return LOST_SESSION_REASON if self.state.gap else OVERTAKEN_REASON
 
     def iterate_deferrals(self, record: SessionRecord) -> Iterator[Deferral]:
         """Yield the new deferrals of `record` that this member can confirm."""
@@ -266,7 +272,11 @@ class AmendmentRules:
     def _must_refuse(self, record: SessionRecord) -> bool:
         if self.state.seal is None or self._eligibility.find_pending_record(record.session_id) is None:
             return False
-        return self.is_overtaken(record) or self._others.is_abandoned(record)
+        is_abandoned = self.state.unconfirmed_gap is None and self._others.is_abandoned(record)
+        return is_abandoned or self.is_overtaken(record)
+
+    def _has_renewable_gap(self) -> bool:
+        return self.state.gap is not None and self._lineage.starts_engines
 
     def _find_expelled_mask(self) -> MemberMask:
         """Before the seal, only this chain's own decisions expel."""
@@ -320,10 +330,16 @@ class AmendmentRules:
         return replace(state, seal=Seal(items.next_roster_id, items.reserved_ids))
 
     def _verify_change(self, roster_id: bytes, amendment: DecidedChange | None) -> RosterChange | None:
-        """A member that has installed a successor votes for no other."""
+        """A member that has installed a successor, or is bound to one, votes for no other."""
         previous, installed = map(self._lineage.rosters.get, (self._version, self._version + 1))
         if previous is None or (installed is not None and installed.roster_id != roster_id):
             return None
+        if required := self._find_required_change():
+            return (
+                required
+                if (required.roster.roster_id, required.amendment) == (roster_id, amendment)
+                else None
+            )
         if amendment is None:
             return next(filter(partial(_has_id, roster_id), self._iterate_file_changes()), None)
         if amendment == RENEWAL and not self.needs_renewal():
@@ -339,14 +355,29 @@ class AmendmentRules:
     def _find_change(self) -> RosterChange | None:
         if self.state.seal is not None:
             return None
+        if change := self._find_required_change():
+            # Without a gap, the decision of an installed version is normally about to arrive.
+            key = "installed", self._lineage.latest.version
+            is_forgotten = not self._is_sealing(change) and self._others.has_known(key, MAX_LAG_SECONDS)
+            return change if self.state.gap or is_forgotten else None
         change = next(self._iterate_file_changes(), None)
         if change is None and (latest := self._lineage.latest).version == self._version:
-            if self._others.renewals.is_requested and self.needs_renewal():
+            if (self._others.renewals.is_requested or self._has_renewable_gap()) and self.needs_renewal():
                 return RosterChange(apply_amendment(latest, RENEWAL), RENEWAL)
             for amendment in self._others.list_amendments():
                 with suppress(InvalidInputError):  # The proposals move to a new version in a later job.
                     return RosterChange(apply_amendment(latest, amendment), amendment)
         return change
+
+    def _find_required_change(self) -> RosterChange | None:
+        """Return the next version if a slot that this chain has forgotten or skipped may have decided it."""
+        if installed := self._lineage.rosters.get(self._version + 1):
+            decision = installed.document.decision
+            return RosterChange(installed, decode_amendment(decision)) if decision else None
+        previous = self._lineage.rosters.get(self._version)
+        if previous and self.state.gap and (amendment := self._others.read_locked_amendment(self._version)):
+            return RosterChange(apply_amendment(previous, amendment), amendment)
+        return None
 
     def _iterate_file_changes(self) -> Iterator[RosterChange]:
         installed = self._lineage.rosters.get(self._version + 1)

@@ -2,8 +2,10 @@
 
 It stores the latest decision, and the earlier ones that still have unfinished sessions. A member that is
 behind fetches a later decision and continues after it, because each decision has a whole checkpoint.
+The head follows the latest decision, except while it is a resumption slot; see `slot_skips`.
 """
 
+import math
 from collections.abc import Callable, Collection
 from functools import partial
 
@@ -19,7 +21,7 @@ from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.chain.grace_period import PendingRequestReports
 from peermean.protocol.chain.input_migration import InputMigration
 from peermean.protocol.chain.inputs import InputRequests
-from peermean.protocol.chain.loss_confirmations import LossConfirmations
+from peermean.protocol.chain.loss_confirmations import NO_GAP, LossConfirmations, UndecidedSessions
 from peermean.protocol.chain.migration_barrier import MigrationBarrier
 from peermean.protocol.chain.other_chains import OtherChains
 from peermean.protocol.chain.parts import PartLoader
@@ -29,6 +31,7 @@ from peermean.protocol.chain.released_values import ReleasedValue, decode_any_sl
 from peermean.protocol.chain.result_run import ResultCallback
 from peermean.protocol.chain.rules import SlotRules
 from peermean.protocol.chain.slot import Slot, SlotServices
+from peermean.protocol.chain.slot_skips import SlotSkips
 from peermean.protocol.chain.values import SlotValue
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.frames import Finished, encode
@@ -41,7 +44,7 @@ from peermean.protocol.core.slots import (
     find_slot_number,
 )
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS
+from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, MAX_LAG_SECONDS
 from peermean.protocol.entry.prekey_store import ChainPosition
 from peermean.protocol.instance.context import SCRATCH_PREFIX
 from peermean.protocol.instance.router import FrameRouter
@@ -59,6 +62,8 @@ from peermean.statistics.plan import PassTotals
 
 UPDATE_PRIORITY = -1
 _DECISION_PREFIX = "decision/"
+_CONFIRMED_GAP_KEY = "confirmed-gap"
+"""The latest `Gap.slot_number` for which this member has had every confirmation."""
 
 
 class NumberedDecision(msgspec.Struct, array_like=True, frozen=True):
@@ -86,10 +91,18 @@ class Chain:
         on_result: ResultCallback,
     ) -> None:
         self.slots: dict[int, Slot] = {}
+        self.next_slot_number = 0
+        """That of the slot after the latest decision."""
         self._services = services
         self._registry = registry
         self._create_eligibility = partial(
-            Eligibility, services.host, registry, histories, deadlines, lineage=services.lineage
+            Eligibility,
+            services.host,
+            registry,
+            histories,
+            deadlines,
+            lineage=services.lineage,
+            has_skipped_decision=self._has_skipped_decision,
         )
         self.eligibility = self._create_eligibility(0, Checkpoint())
         self._finish_round_trips: dict[int, float] = {}
@@ -103,7 +116,15 @@ class Chain:
         self.abstentions = Abstentions(
             services, self.sessions, self.pool, self.pipeline.entry.registers.holders
         )
-        self.loss_confirmations = LossConfirmations(services, self._list_lost_sessions, self.queue_update)
+        self.loss_confirmations = LossConfirmations(
+            services, self._find_undecided_sessions, self._handle_confirmation
+        )
+        self.skips = SlotSkips(
+            services,
+            lambda: self.eligibility.slot_number,
+            lambda: self.pipeline.entry.registers.is_disk_unverified,
+            self._skip_slots,
+        )
         self.inputs = InputRequests(
             services,
             registry,
@@ -138,6 +159,7 @@ class Chain:
         )
         self._shared = SlotServices(services, self.sessions, router, self._apply_decision, on_result)
         self._latest_value: SlotValue | None = None
+        self._head_active_at_seconds = math.inf
         self._close_times: dict[bytes, float] = {}
         """Per session that is closed or cancelled, the monotonic time since which this process knows that."""
 
@@ -161,6 +183,18 @@ class Chain:
         return bool(self.head.agreement.proposed_views)
 
     @property
+    def is_recovering(self) -> bool:
+        """Whether lost disks keep this chain from running new sessions, or may do so."""
+        is_resuming = self.skips.is_resuming or self.skips.is_vote_withheld(self.head.number)
+        return self._services.lineage.starts_engines and (is_resuming or self.succession.gap is not None)
+
+    @property
+    def is_head_missing_own_vote(self) -> bool:
+        """Whether the head has been undecided for `MAX_LAG_SECONDS`, and this member cannot vote in it."""
+        active_seconds = self._services.host.get_monotonic_seconds() - self._head_active_at_seconds
+        return active_seconds > MAX_LAG_SECONDS and not self.head.context.can_vote()
+
+    @property
     def unfinished_slot_number(self) -> int:
         """A holder acts under the slot of a session's admission until the outcome."""
         slots = set(self.slots.values()).difference(self._list_released_slots())
@@ -175,7 +209,7 @@ class Chain:
 
     @property
     def head(self) -> Slot:
-        """The slot after the latest decision."""
+        """The undecided slot."""
         return self.slots[self.eligibility.slot_number]
 
     def start(self) -> None:
@@ -184,6 +218,7 @@ class Chain:
         for key in host.list_keys(_DECISION_PREFIX):
             stored = _decision_decoder.decode(host.read(key) or b"")
             self._adopt_decision(stored.slot_number, stored.decision)
+        self._move_head()
         self._erase_obsolete_keys()
         self.queue_update()
         self.sessions.start()
@@ -271,12 +306,13 @@ class Chain:
         return bool(self.eligibility.checkpoint.consumed_forks) or any(map(self._lacks_decision, unfinished))
 
     def list_slot_numbers(self) -> list[int]:
-        return list(self.slots)
+        """A resumption slot is listed as `next_slot_number`, so that peers offer the later decisions."""
+        return [self.next_slot_number if slot is self.head else slot.number for slot in self.slots.values()]
 
     def list_offered_decisions(self, slot_numbers: Collection[int], session_ids: set[bytes]) -> list[bytes]:
         """Return the consensus IDs to offer to a peer with those slots and those unfinished sessions."""
         peer_head_number = max([0, *slot_numbers])
-        offered_numbers = {peer_head_number} if peer_head_number < self.head.number else set()
+        offered_numbers = {peer_head_number} if peer_head_number < self.next_slot_number else set()
         for slot in self.slots.values():
             if slot.decided and slot.number not in slot_numbers and session_ids & {*slot.session_ids}:
                 offered_numbers.add(slot.number)
@@ -284,28 +320,28 @@ class Chain:
 
     def is_decided(self, consensus_id: bytes) -> bool:
         number = find_slot_number(self._services.roster, consensus_id)
-        return number is not None and number < self.head.number
+        return number is not None and number < self.next_slot_number
 
     def needs_decision(self, consensus_id: bytes) -> bool:
         """Return whether it is that of the head, or may be that of a consumed session without a slot."""
         number = find_slot_number(self._services.roster, consensus_id)
-        if number is None or number >= self.head.number or number in self.slots:
-            return number == self.head.number
-        return any(map(self._lacks_decision, self._registry.unfinished))
+        if number is None or number >= self.next_slot_number or number in self.slots:
+            return number in (self.next_slot_number, self.head.number)
+        return self._accepts_skipped_slot(number) or any(map(self._lacks_decision, self._registry.unfinished))
 
     def read_decision(self, consensus_id: bytes) -> bytes | None:
         """Return the encoded decision of that slot, or else the latest one."""
         host, number = self._services.host, find_slot_number(self._services.roster, consensus_id)
         if number is None or number >= self.head.number:
             return None
-        return host.read(_get_decision_key(number)) or host.read(_get_decision_key(self.head.number - 1))
+        return host.read(_get_decision_key(number)) or host.read(_get_decision_key(self.next_slot_number - 1))
 
     def add_fetched_decision(self, data: bytes) -> None:
         roster, fetched = self._services.roster, decode_peer_data(data, _decision_decoder, "decision")
         number, decision = fetched.slot_number, fetched.decision
         if number < 0 or not decision.verify(roster, compute_consensus_id(roster, number), MANIFEST_ROLE):
             raise ProtocolViolationError(f"the decision of slot {number} has no valid quorum")
-        if number >= self.head.number or self.needs_decision(compute_consensus_id(roster, number)):
+        if number >= self.next_slot_number or self.needs_decision(compute_consensus_id(roster, number)):
             self._adopt_decision(number, decision)
 
     def queue_update(self) -> None:
@@ -317,13 +353,52 @@ class Chain:
     def _awaits_admission(self, session_id: bytes) -> bool:
         return session_id in self._registry.unfinished and session_id not in self.sessions.states
 
-    def _list_lost_sessions(self) -> list[bytes]:
-        return [
+    def _find_undecided_sessions(self) -> UndecidedSessions:
+        if gap := self.succession.unconfirmed_gap:
+            return UndecidedSessions(gap.slot_number, self.eligibility.list_pending_ids())
+        lost_ids = (
             session_id
             for session_id, admission in self.head.agreement.rules.admissions.items()
             if self.abstentions.is_session_lost(session_id, admission.slot_number)
             and session_id in self._registry.unfinished
-        ]
+        )
+        return UndecidedSessions(NO_GAP, tuple(sorted(lost_ids)))
+
+    def _handle_confirmation(self) -> None:
+        gap = self.succession.unconfirmed_gap
+        if gap and self.loss_confirmations.list_confirmed_ids(gap.slot_number):
+            self._services.host.write(_CONFIRMED_GAP_KEY, b"%d" % gap.slot_number)
+        self.queue_update()
+
+    def _accepts_skipped_slot(self, number: int) -> bool:
+        """A member that may have voted to confirm the gap must not help to finish a skipped slot."""
+        gap = self.succession.unconfirmed_gap
+        if gap is None or number not in range(gap.first_skipped_number, gap.slot_number):
+            return False
+        return self._services.host.read(_CONFIRMED_GAP_KEY) != b"%d" % gap.slot_number
+
+    def _has_skipped_decision(self, session_id: bytes) -> bool:
+        return self.succession.gap is not None and self.find_slot(session_id) is not None
+
+    def _skip_slots(self) -> None:
+        lock, version = self.head.agreement.consensus.voter.lock, self._services.roster.version
+        if lock and (amendment := decode_any_slot_value(lock.value).amendment):
+            self.others.store_locked_amendment(version + self.succession.continued_count, amendment)
+        self._move_head()
+        self.queue_update()
+
+    def _move_head(self) -> None:
+        """Let the head follow the latest decision. A resumption slot keeps its consensus."""
+        head, number = self.head, max(self.next_slot_number, self.skips.resumption_slot_number)
+        checkpoint = self._latest_value.checkpoint if self._latest_value else Checkpoint()
+        self.eligibility = self._create_eligibility(number, checkpoint)
+        if number == head.number:
+            head.agreement.rules = self._create_rules()
+            return
+        self._head_active_at_seconds = math.inf
+        if head.decided is None:
+            self.slots.pop(head.number).stop()
+        self._add_slot(number)
 
     def _update_slots(self) -> None:
         """Take every step that has become possible."""
@@ -370,8 +445,8 @@ class Chain:
                 if record and record.signed_cancellation is not None:
                     slot.refuse_half_opened_session(session_id)
 
-    def _add_slot(self, number: int) -> Slot:
-        rules = SlotRules(
+    def _create_rules(self) -> SlotRules:
+        return SlotRules(
             self._services.roster,
             self._registry,
             self.sessions,
@@ -382,8 +457,12 @@ class Chain:
             self.admission_requests,
             self.eligibility,
             self._latest_value,
+            self.next_slot_number,
+            self.barrier.distances,
         )
-        slot = self.slots[number] = self.slot_class(self._shared, number, rules)
+
+    def _add_slot(self, number: int) -> Slot:
+        slot = self.slots[number] = self.slot_class(self._shared, number, self._create_rules())
         self._shared.router.add_endpoint(slot)
         return slot
 
@@ -397,13 +476,10 @@ class Chain:
             return
         self._store_decision(number, decision)
         slot.apply_decision(decision, value)
-        if number >= self.head.number:
+        if number >= self.next_slot_number:
             self.pipeline.entry.handle_decision(number, is_observed=bool(slot.agreement.proposed_views))
-            if slot is not self.head:
-                self.slots.pop(self.head.number).stop()
-            self.eligibility = self._create_eligibility(number + 1, value.checkpoint)
-            self._latest_value = value
-            self._add_slot(number + 1)
+            self.next_slot_number, self._latest_value = number + 1, value
+            self._move_head()
             for listener in self.decision_listeners:
                 listener(number, decision, value)
         self.sessions.add_admissions([*value.admissions, *(opening.admission for opening in value.openings)])
@@ -450,6 +526,10 @@ class Chain:
     def _run_update(self) -> None:
         self._is_update_queued = False
         self._update_slots()
+        now_seconds = self._services.host.get_monotonic_seconds()
+        self._head_active_at_seconds = (
+            min(self._head_active_at_seconds, now_seconds) if self.is_head_active else math.inf
+        )
         if self.is_active:
             self._services.clock.set_active(True)
 
@@ -496,7 +576,7 @@ class Chain:
     def _erase_obsolete_keys(self) -> None:
         """Erase the decisions and the scratch keys of past slots."""
         host, roster = self._services.host, self._services.roster
-        kept_keys = set(map(_get_decision_key, [*self.slots, self.head.number - 1]))
+        kept_keys = set(map(_get_decision_key, [*self.slots, self.next_slot_number - 1]))
         for key in set(host.list_keys(_DECISION_PREFIX)) - kept_keys:
             host.delete_prefix(key)
         stored_ids = {

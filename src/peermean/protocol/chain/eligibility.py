@@ -1,6 +1,6 @@
 """Which sessions a slot may open or refuse, given the checkpoint before it and this member's records."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.checkpoint import Checkpoint
@@ -25,7 +25,10 @@ class Eligibility:
         slot_number: int,
         checkpoint: Checkpoint,
         lineage: Lineage | None = None,
+        has_skipped_decision: Callable[[bytes], bool] = lambda session_id: False,
     ) -> None:
+        """`has_skipped_decision` returns whether a slot that `checkpoint` omits has consumed a session."""
+        self._has_skipped_decision = has_skipped_decision
         self.checkpoint = checkpoint
         self.slot_number = slot_number
         self._lineage = lineage
@@ -40,7 +43,7 @@ class Eligibility:
     def may_be_in_checkpoint(self, record: SessionRecord) -> bool:
         """A consumed sequence number stands for `record`, unless an outcome shows whom else it stands for."""
         if not self.checkpoint.has_sequence(record):
-            return False
+            return self._has_skipped_decision(record.session_id)
         forks = self.checkpoint.consumed_forks
         return record.session_id in forks or not any(
             other.slot_number is not None
@@ -55,6 +58,10 @@ class Eligibility:
             record and record.is_half_opened == is_half_opened and not self.may_be_in_checkpoint(record)
         )
         return record if is_pending else None
+
+    def list_pending_ids(self) -> tuple[bytes, ...]:
+        """Return the unconsumed sessions, sorted."""
+        return tuple(sorted(filter(self.find_pending_record, self._registry.unfinished)))
 
     def is_closed(self, record: SessionRecord) -> bool:
         return record.is_closed or self._deadlines.is_due(record)

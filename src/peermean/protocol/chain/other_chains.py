@@ -2,11 +2,13 @@
 
 from collections.abc import Callable, Collection, Iterator, Sequence
 
+import msgspec
 import numpy as np
 
-from peermean.membership.amendments import Amendment
+from peermean.membership.amendments import Amendment, DecidedChange
 from peermean.protocol.chain.renewal import RenewalRequests
 from peermean.protocol.chain.summary_exchange import SummaryExchange
+from peermean.protocol.core.frames import encode
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap
 from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import ABANDONED_SESSION_SECONDS, DISTANT_CLOSE_SECONDS
@@ -18,6 +20,8 @@ from peermean.protocol.sessions.registry import SessionRecord
 
 _EXPELLED_AT_PREFIX = "expelled-at/"
 """Per organizer, the Unix time since which this member knows of its expulsion."""
+_LOCKED_AMENDMENT_PREFIX = "locked-amendment/"
+"""Per version, the amendment of it on which this member was locked in a skipped slot."""
 
 
 class OtherChains:
@@ -55,6 +59,13 @@ class OtherChains:
             self._timer_keys.add((key, duration_seconds))
             self.services.host.call_later(max(remaining_seconds, 1e-3), handle_timeout)
         return remaining_seconds <= 0
+
+    def store_locked_amendment(self, version: int, amendment: DecidedChange) -> None:
+        self.services.host.write(f"{_LOCKED_AMENDMENT_PREFIX}{version}/", encode(amendment))
+
+    def read_locked_amendment(self, version: int) -> DecidedChange | None:
+        stored = self.services.host.read(f"{_LOCKED_AMENDMENT_PREFIX}{version}/")
+        return msgspec.msgpack.decode(stored, type=DecidedChange) if stored else None
 
     def find_own_summary(self) -> ChainSummary | None:
         next_version = self._lineage.find_next_chain_version(self._roster.version)

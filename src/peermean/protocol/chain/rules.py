@@ -6,9 +6,11 @@
 |                | and the conditions of `admission`                     |                                 |
 | Cancellation   | Not consumed; the organizer's signature               | Consumed as refused             |
 | Closed session | Admitted earlier; a certified snapshot of every shard | Consumed, as opened or refused  |
-| Lost session   | Admitted earlier; every member's loss confirmation    | Consumed as refused             |
+| Lost session   | Every member's loss confirmation                      | Consumed as refused             |
+| Gap            | A resumption slot, which has no other item            | No session proceeds             |
+| Confirmation   | A gap; every member's loss confirmation               | The sessions proceed            |
 
-`amendment_rules` has the other items.
+`amendment_rules` has the other items, and `slot_skips` the reasons for the last two.
 A snapshot is final, so a session with too few inputs is refused at once. The sessions of one period count
 each member only in the first that is opened.
 """
@@ -29,7 +31,7 @@ from peermean.protocol.chain.admitted_sessions import AdmittedSessions, SessionT
 from peermean.protocol.chain.amendment_rules import AmendmentRules, decode_expelled
 from peermean.protocol.chain.counted_members import CountedMembers
 from peermean.protocol.chain.eligibility import Eligibility
-from peermean.protocol.chain.loss_confirmations import LossConfirmations
+from peermean.protocol.chain.loss_confirmations import NO_GAP, LossConfirmations
 from peermean.protocol.chain.other_chains import OtherChains
 from peermean.protocol.chain.pool import CertificatePool
 from peermean.protocol.chain.refusals import LOST_SESSION_REASON, describe_cancellation
@@ -38,19 +40,24 @@ from peermean.protocol.chain.values import Admission, Agenda, Opening, RepeatCon
 from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.quorum import MemberMask, encode_bitmap
 from peermean.protocol.core.slots import MAX_SESSION_COUNT
-from peermean.protocol.lineage.succession import Succession
+from peermean.protocol.lineage.succession import Gap, Succession
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.snapshot.certificates import decode_members
 from peermean.statistics.versions import FORMAT_VERSION
 
 ROSTER_CHANGE_ID = b"roster"
 """Among the IDs of ready sessions, it stands for the next roster version."""
+GAP_ID = b"gap"
+"""It stands for the gap of a resumption slot, or for its confirmation. No other ID is ready with it."""
 MAX_CONSENT_COUNT = 8 * MAX_SESSION_COUNT
 """Bounds a slot's value. Beyond it, a repeat counts only if its session closes last."""
 
 
 class SlotRules:
-    """`eligibility` and `previous` are the state before the slot."""
+    """`eligibility` and `previous` are the state before the slot.
+
+    `previous` precedes slot `next_slot_number`. `migrating_ids` are the sessions of an earlier release.
+    """
 
     def __init__(
         self,
@@ -64,11 +71,17 @@ class SlotRules:
         requests: AdmissionRequests,
         eligibility: Eligibility,
         previous: SlotValue | None,
+        next_slot_number: int,
+        migrating_ids: Container[bytes],
     ) -> None:
         self.admissions = {item.session_id: item for item in previous.admissions} if previous else {}
         succession = previous.succession if previous else Succession()
         self.amendments = AmendmentRules(others, registry, eligibility, self.admissions, succession)
         self.slot_number = eligibility.slot_number
+        self._first_skipped_number = next_slot_number if next_slot_number < self.slot_number else None
+        self._unconfirmed_gap = succession.unconfirmed_gap
+        self._unadmitted_ids = frozenset(succession.gap.unadmitted_ids if succession.gap else ())
+        self._migrating_ids = migrating_ids
         self._consents = previous.consents if previous else ()
         self._roster = roster
         self._registry = registry
@@ -94,7 +107,7 @@ class SlotRules:
         turn_counters = defaultdict[tuple[bool, int], Iterator[int]](itertools.count)
 
         def assign_rank(session_id: bytes) -> tuple[bool, int]:
-            if session_id == ROSTER_CHANGE_ID:
+            if session_id in (ROSTER_CHANGE_ID, GAP_ID):
                 return False, -1
             is_new = session_id not in self.admissions
             return is_new, next(turn_counters[is_new, self._registry.unfinished[session_id].organizer])
@@ -113,6 +126,8 @@ class SlotRules:
         return [item.session_id for item in self._eligibility.list_cancellations(self.admissions)]
 
     def build_agenda(self, ready_ids: Sequence[bytes], is_retry: bool = False) -> Agenda:
+        if GAP_ID in ready_ids:
+            return self._build_gap_agenda()
         participants, cancellations, closed_ids, lost_ids, other_records = [], [], [], [], []
         session_ids = [key for key in ready_ids if key != ROSTER_CHANGE_ID]
         for record in map(self._registry.read_required_record, session_ids):
@@ -142,6 +157,9 @@ class SlotRules:
 
         `amendment` defaults to the one that this member would propose for the agenda's next roster.
         """
+        is_gap_item = agenda.first_skipped_number is not None or agenda.confirmed_ids
+        if is_gap_item or self._first_skipped_number is not None:
+            return self._derive_gap_value(coordinator, agenda)
         items = agenda.roster_items
         amendment = amendment or self.amendments.find_amendment(items.next_roster_id)
         self._check_structure(agenda)
@@ -183,6 +201,10 @@ class SlotRules:
             )
             for item in agenda.participants
         ]
+        if gap := succession.gap:
+            started_ids = {*consumed_ids, *(item.session_id for item in agenda.participants)}
+            unadmitted_ids = tuple(key for key in gap.unadmitted_ids if key not in started_ids)
+            succession = replace(succession, gap=replace(gap, unadmitted_ids=unadmitted_ids))
         retained_consents = self._select_consents([*self._consents, *consents], admissions)
         if retained_consents is None:
             return None
@@ -197,6 +219,34 @@ class SlotRules:
             checkpoint=checkpoint,
             admissions=tuple(admissions),
             consents=retained_consents,
+        )
+
+    def _build_gap_agenda(self) -> Agenda:
+        """Return an empty one unless a gap or its confirmation is due."""
+        if self._first_skipped_number is not None or self._unconfirmed_gap is None:
+            return Agenda(first_skipped_number=self._first_skipped_number)
+        confirmed_ids = self._loss_confirmations.list_confirmed_ids(self._unconfirmed_gap.slot_number)
+        is_current = confirmed_ids and confirmed_ids == self._eligibility.list_pending_ids()
+        return Agenda(confirmed_ids=confirmed_ids if is_current else ())
+
+    def _derive_gap_value(self, coordinator: int, agenda: Agenda) -> SlotValue | None:
+        if agenda != self._build_gap_agenda():
+            return None
+        gap = self._unconfirmed_gap
+        if (first_number := self._first_skipped_number) is not None:
+            gap = Gap(gap.first_skipped_number if gap else first_number, self.slot_number)
+        elif gap is not None:
+            unadmitted_ids = tuple(key for key in agenda.confirmed_ids if key not in self.admissions)
+            gap = replace(gap, is_confirmed=True, unadmitted_ids=unadmitted_ids)
+        return SlotValue(
+            succession=replace(self.amendments.state, gap=gap),
+            coordinator=coordinator,
+            agenda=agenda,
+            openings=(),
+            refusals=(),
+            checkpoint=self._eligibility.checkpoint,
+            admissions=tuple(self.admissions.values()),
+            consents=self._consents,
         )
 
     def _select_consents(
@@ -226,6 +276,9 @@ class SlotRules:
         return None if own_mask is None or other_mask is None else own_mask | other_mask
 
     def _iterate_ready_sessions(self) -> Iterator[bytes]:
+        if self._build_gap_agenda() != Agenda():
+            yield GAP_ID
+            return
         if self.amendments.find_ready_change():
             yield ROSTER_CHANGE_ID
         yield from self.list_cancelled_sessions()
@@ -247,6 +300,8 @@ class SlotRules:
             if session_id not in self.admissions
             and record.signed_cancellation is None
             and self._eligibility.may_propose(record)
+            and self._unconfirmed_gap is None
+            and not self._is_lost(session_id)
             and self.amendments.may_admit(record)
             and not self.amendments.has_item(record)
         ]
@@ -271,14 +326,17 @@ class SlotRules:
         return due_records
 
     def _may_open(self, record: SessionRecord) -> bool:
-        return self.pool.is_complete(record.session_id) and self._find_counted_mask(record) is not None
+        is_closed = self._unconfirmed_gap is None and self.pool.is_complete(record.session_id)
+        return is_closed and self._find_counted_mask(record) is not None
 
     def _is_lost(self, session_id: bytes) -> bool:
-        return (
-            session_id in self.admissions
-            and self._loss_confirmations.is_confirmed(session_id)
-            and session_id in self._registry.unfinished
-        )
+        """The members still have their inputs to a migrating session, and share them after its admission."""
+        if self._unconfirmed_gap is not None or session_id not in self._registry.unfinished:
+            return False
+        if session_id in self._unadmitted_ids:
+            return session_id not in self._migrating_ids
+        lost_ids = self._loss_confirmations.list_confirmed_ids(NO_GAP)
+        return session_id in self.admissions and session_id in lost_ids
 
     def _check_structure(self, agenda: Agenda) -> None:
         session_ids, used_certificates = agenda.session_ids, set[int]()
@@ -286,6 +344,8 @@ class SlotRules:
             session_ids or agenda.roster_items.next_roster_id
         ):
             raise ProtocolViolationError("the agenda is empty or repeats a session")
+        if self._unconfirmed_gap is not None and (agenda.participants or agenda.closed_ids):
+            raise ProtocolViolationError("the agenda admits or opens a session before the gap is confirmed")
         if any(len(item.summary_digests) != len(item.history_ids) for item in agenda.participants):
             raise ProtocolViolationError("an admission lacks the digest of a history")
         if any(item.session_id in self.admissions for item in agenda.participants):
@@ -310,9 +370,9 @@ class SlotRules:
 
     def _may_admit(self, participant: Participant) -> bool:
         record = self._eligibility.find_pending_record(participant.session_id)
-        if record is None or not (
-            self._registry.is_period_checked(record) and self.amendments.may_admit(record)
-        ):
+        if record is None or self._is_lost(record.session_id):
+            return False
+        if not (self._registry.is_period_checked(record) and self.amendments.may_admit(record)):
             return False
         return self._sessions.parts.has_sources([participant]) and self._eligibility.is_history_current(
             record, participant.history_id

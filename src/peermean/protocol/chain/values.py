@@ -66,7 +66,11 @@ class Agenda(msgspec.Struct, array_like=True, frozen=True):
     requests: Annotated[tuple[AdmissionRequest, ...], _AGENDA_LIMIT] = ()
     """For the open `participants` whose topic has an admitted, unfinished session."""
     lost_ids: Annotated[tuple[bytes, ...], _AGENDA_LIMIT] = ()
-    """The admitted sessions to refuse, because too many holders abstain."""
+    """The sessions to refuse, because too many holders abstain, and those of `Gap.unadmitted_ids`."""
+    first_skipped_number: int | None = None
+    """Only in a resumption slot: the number of the slot after the decision that it follows."""
+    confirmed_ids: tuple[bytes, ...] = ()
+    """All unconsumed sessions, to confirm the gap. The agenda then has no other item."""
 
     @property
     def session_ids(self) -> list[bytes]:

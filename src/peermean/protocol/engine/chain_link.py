@@ -70,7 +70,10 @@ class ChainLink(Component):
 
     @property
     def is_about_to_seal(self) -> bool:
-        return self._chain.head.agreement.rules.amendments.is_seal_imminent()
+        chain = self._chain
+        if chain.is_recovering:
+            return not chain.others.has_known("recovery", SEAL_TIMEOUT_SECONDS)
+        return chain.head.agreement.rules.amendments.is_seal_imminent()
 
     def handle_round(self) -> None:
         if self._chain.succession.seal is not None:
@@ -140,6 +143,9 @@ class ChainLink(Component):
 
     def _handle_session_finished(self, session_id: bytes) -> None:
         self._summarizer.handle_session_finished(session_id)
+        if self.is_retired:  # A member has returned with a result that the others had forgotten.
+            self._has_retired = self._has_final_summary = False
+            self.services.host.delete_prefix(_RETIRED_KEY)
         if self.services.own_index in self._roster.organizers:
             record = self._registry.read_required_record(session_id)
             if record.refusal in (OVERTAKEN_REASON, LOST_SESSION_REASON) and record.is_owner_announcement:

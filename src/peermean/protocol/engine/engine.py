@@ -17,6 +17,7 @@ from peermean.protocol.engine.light_service import LightService
 from peermean.protocol.engine.observations import ObservationRecorder
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.engine.repair import reset_unrepairable_store
+from peermean.protocol.engine.status import MISSING_VOTE_MESSAGE, RECOVERY_MESSAGE
 from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.proposals.component import ProposalComponent
@@ -77,6 +78,7 @@ class Engine(Runtime):
         self.add_components(ObservationRecorder(self.services, self.lifecycle.registry, self.chain.sessions))
         self.add_components(LightService(self.chain), self.chain.abstentions, self.chain.loss_confirmations)
         self.add_components(self.chain.barrier, self.chain.admission_requests, self.chain.pending_requests)
+        self.add_components(self.chain.skips)
         self.owner.input_listeners += self.chain.request_admissions, self.chain.pending_requests.send_report
 
     @property
@@ -101,6 +103,12 @@ class Engine(Runtime):
             and self.owner.is_ready
             and lifecycle.is_caught_up()
         )
+
+    def describe_stall(self) -> str | None:
+        """Return why this member does not help the chain to run new sessions, or None if it does."""
+        if self.chain.is_recovering:
+            return RECOVERY_MESSAGE
+        return MISSING_VOTE_MESSAGE if self.chain.is_head_missing_own_vote else None
 
     def start(self) -> None:
         self.lifecycle.start()
@@ -138,12 +146,14 @@ class Engine(Runtime):
 
     def _abandon_check(self, detector: RollbackDetector) -> None:
         if self.lifecycle.is_caught_up():
-            # Nobody acts in a slot before a session or a proposal has reached it.
-            begun_slot_number = self.chain.head.number - (not self.chain.is_head_active)
+            # Nobody acts in a slot before a session or a proposal has reached it. A resumption slot
+            # follows the loss, and decides nothing about a session.
+            begun_slot_number = self.chain.next_slot_number - (not self.chain.is_head_active)
             detector.abandon_check(
                 begun_slot_number,
                 self.chain.unfinished_slot_number,
                 self.lifecycle.repair.has_unchecked_inputs,
+                self.services.rollback_detector.is_jointly_restored,
             )
 
     def _handle_round(self) -> None:
@@ -168,8 +178,16 @@ class Engine(Runtime):
         super()._notify_round()
 
     def _confirm_disk(self, number: int, decision: Decision, value: SlotValue) -> None:
-        """A disk that has voted for a slot before the seal replaces none that has run the next chain."""
+        """A disk that has voted for a slot before the seal replaces none that has run the next chain.
+
+        After a gap most disks are replaced, and too few would witness in the next chain. So it suffices to
+        have seen a slot's proposal before that chain's start.
+        """
         services = self.services
+        if value.succession.gap and self.chain.slots[number].agreement.proposed_views:
+            if not any(services.lineage.iterate_later_chains(services.roster.version)):
+                services.rollback_detector.confirm_replaced_disk(number)
+            return
         is_superseded = value.succession.seal or services.lineage.find_next_chain_version(
             services.roster.version
         )

@@ -21,6 +21,7 @@ class EngineSet(ABC):
 
     def __init__(self, identity: Identity, engine_class: type[Engine]) -> None:
         self.lineage = Lineage(identity, self._store_roster)
+        self.lineage.starts_engines = True
         self.roster_exchange = RosterExchange(identity.name, self.lineage, self._send_roster_frame)
         self.engines: list[Engine] = []
         """Oldest first."""

@@ -97,6 +97,7 @@ class SessionLifecycle:
             self.router,
             self._finish_part,
         )
+        self.chain.skips.is_caught_up = self.is_caught_up
         self.outcome_exchange = OutcomeExchange(
             services, registry, self.outcomes, uploader, downloader, self.chain
         )
@@ -131,7 +132,9 @@ class SessionLifecycle:
     def is_caught_up(self) -> bool:
         has_announcements = all(map(self.catch_up.has_all_announcements, self._services.roster.organizers))
         is_checked = all(map(self.registry.is_period_checked, self._list_pending_records()))
-        return has_announcements and is_checked and self.catch_up.has_all_decisions(self.chain.head.number)
+        return (
+            has_announcements and is_checked and self.catch_up.has_all_decisions(self.chain.next_slot_number)
+        )
 
     def check_own_period(self, spec: SessionSpec) -> bool:
         """Return whether this member knows the state of its own sessions in that period, or else fetch it."""

@@ -14,6 +14,7 @@ from peermean.errors import (
 )
 from peermean.protocol.engine.owner_inputs import OwnerInputs
 from peermean.protocol.engine.owner_queries import NOT_READY_MESSAGE, UNKNOWN_VERDICT_MESSAGE
+from peermean.protocol.engine.status import RECOVERY_MESSAGE
 from peermean.protocol.sessions.announcement import prepare_spec, sign_announcement
 from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, MAX_UNFINISHED_SUMS, SessionRecord
 from peermean.statistics.spec import SessionSpec
@@ -93,6 +94,8 @@ class OwnerApi(OwnerInputs):
     def _check_announcement_allowed(self, spec: SessionSpec) -> None:
         if not self.accepts_announcements:
             raise ConflictError(f"roster version {self._roster.version} is superseded")
+        if self._chain.is_recovering:
+            raise UnavailableError(f"{RECOVERY_MESSAGE}; retry")
         is_caught_up = self._lifecycle.catch_up.has_all_announcements(self._own_index)
         if not (self._is_exempt_from_checks or (self._services.rollback_detector.is_ready and is_caught_up)):
             raise UnavailableError(NOT_READY_MESSAGE)

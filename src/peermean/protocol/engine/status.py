@@ -17,6 +17,13 @@ from peermean.protocol.status import InputStatus, SessionStatus, Status
 
 MAX_AWAITED_MEMBER_COUNT = 20
 _CANNOT_VOTE_REASON = "since its start, this node has reached too few members within two hops to vote"
+RECOVERY_MESSAGE = (
+    "many members have lost or restored their disks, so sessions wait until a quorum has renewed the roster"
+)
+MISSING_VOTE_MESSAGE = (
+    "sessions wait for a quorum in which this node cannot vote, because it may have lost an earlier vote or "
+    "has too few witnesses; start the absent nodes"
+)
 _FORK_LIMIT_REASON = (
     "its organizer has signed too many announcements with equal sequence numbers, so none of its sessions "
     "runs under this roster version; amend the roster and announce it again"
@@ -102,6 +109,8 @@ class StatusBuilder:
         elif members := chain.loss_confirmations.list_missing_members(record.session_id):
             status, reason, phase = "delayed", chain.loss_confirmations.describe_delay(members), "queued"
             awaited_names = [self._roster.members[item].name for item in members[:MAX_AWAITED_MEMBER_COUNT]]
+        elif chain.skips.is_resuming and slot is None:
+            status, reason, phase = "delayed", RECOVERY_MESSAGE, "queued"
         elif chain.is_session_closed(record):
             phase, reason, closed_seconds, endpoints = self._get_running_state(record)
             if reason and record.signed_cancellation is not None:

@@ -90,7 +90,7 @@ class Summarizer:
             self._roster.version,
             last_version,
             state.seal is not None,
-            self._chain.head.number,
+            self._chain.next_slot_number,
             b"".join(self._roster.member_ids),
             tuple(sessions[session_id] for session_id in sorted(sessions)),
         )

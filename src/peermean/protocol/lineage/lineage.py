@@ -69,6 +69,8 @@ class Lineage:
         self.summaries = SummaryStore()
         self.listeners: list[Callable[[], None]] = []
         """Called when `rosters`, `candidates` or `sealed_ids` has changed."""
+        self.starts_engines = False
+        """Whether an added version gets its engine. A single engine cannot renew its chain."""
         self._identity = identity
         self._store_roster = store_roster
         self._chain_versions: list[int] = []

@@ -35,6 +35,18 @@ class Seal(msgspec.Struct, array_like=True, frozen=True):
     """Per unconsumed session, the bitmap of the members that its ended deferrals exclude."""
 
 
+class Gap(msgspec.Struct, array_like=True, frozen=True):
+    """The slots that a chain has skipped; see `chain.slot_skips`."""
+
+    first_skipped_number: int
+    slot_number: int
+    """That of the resumption slot, which follows them."""
+    is_confirmed: bool = False
+    """Whether every member has confirmed that no skipped slot has consumed one of its sessions."""
+    unadmitted_ids: tuple[bytes, ...] = ()
+    """The confirmed sessions without an admission, until they are admitted or consumed."""
+
+
 class Succession(msgspec.Struct, array_like=True, frozen=True):
     """The state after a slot."""
 
@@ -43,6 +55,12 @@ class Succession(msgspec.Struct, array_like=True, frozen=True):
     opened_count: int = 0
     """The number of sessions that this engine has opened in the chain. It shows that none is hidden."""
     seal: Seal | None = None
+    gap: Gap | None = None
+    """The latest one."""
+
+    @property
+    def unconfirmed_gap(self) -> Gap | None:
+        return self.gap if self.gap and not self.gap.is_confirmed else None
 
 
 class _ValuePrefix(msgspec.Struct, array_like=True, frozen=True):

@@ -42,7 +42,8 @@ intact member loses neither a vote nor an input, however late that is.
 
 **A joint restore** makes more than F witnesses faulty. A backup therefore carries `RESTORED_KEY`. A member
 that starts with it does not rely on restored witnesses for its inputs, and discards those if over F answers
-are restored or `LOST`. Its votes follow the rules above, or the chain could never continue from the backups.
+are restored or `LOST`. No further answer can then bound its votes, so rule 3 applies to every group, and
+`chain.slot_skips` keeps a quorum of such members from repeating a slot.
 As a holder it abstains in all earlier sessions, even if a later backup of a witness has exposed its disk.
 Protocol version 2 did not witness inputs, so no answer confirms those of its backups.
 
@@ -203,6 +204,11 @@ class RollbackDetector:
         return self._host.read(_REPLACED_KEY) is not None
 
     @property
+    def is_jointly_restored(self) -> bool:
+        """Whether this process has started on a replaced disk, and so have over F of its witnesses."""
+        return self.is_disk_replaced and self._are_witnesses_restored()
+
+    @property
     def is_overdue(self) -> bool:
         elapsed_seconds = self._host.get_monotonic_seconds() - self._started_at_seconds
         return not self.is_checked and elapsed_seconds > OUTAGE_SECONDS
@@ -344,13 +350,19 @@ class RollbackDetector:
             self._finish_check(unverified_slot_number=None)
 
     def abandon_check(
-        self, begun_slot_number: int, unfinished_slot_number: int, has_unchecked_inputs: bool
+        self,
+        begun_slot_number: int,
+        unfinished_slot_number: int,
+        has_unchecked_inputs: bool,
+        is_jointly_restored: bool = False,
     ) -> None:
         """Apply rules 2 to 4. The numbers are those of the last begun and the first unfinished slot."""
         if self.is_checked or len(self._answers) < self._read_count:
             return
-        is_final = self._is_unverifiable(self._answers) or (
-            self._is_conclusive(self._answers) and self._has_input_verdict()
+        is_final = (
+            is_jointly_restored
+            or self._is_unverifiable(self._answers)
+            or (self._is_conclusive(self._answers) and self._has_input_verdict())
         )
         if not (is_final or self.is_overdue):
             return

@@ -16,6 +16,7 @@ needs a read quorum of each group before it votes, so a witness that is not faul
 - A higher epoch checks every group as usual, and so finds or prevents each action of the first process.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from operator import attrgetter
@@ -47,6 +48,8 @@ class VoteWitnesses:
         self, host: Host, failure_detector: FailureDetector, epoch: Epoch, detectors: list[RollbackDetector]
     ) -> None:
         self.detectors = detectors
+        self.is_vote_withheld: Callable[[int], bool] = lambda slot_number: False
+        """The chain replaces it. A withheld vote stays pending."""
         self._host = host
         self._epoch = epoch
         self._failure_detector = failure_detector
@@ -140,7 +143,7 @@ class VoteWitnesses:
         for vote in list(self._pending_votes):
             if any(detector.is_state_lost(vote.slot_number) for detector in self.detectors):
                 self._pending_votes.remove(vote)
-            elif vote.is_witnessed and is_checked:
+            elif vote.is_witnessed and is_checked and not self.is_vote_withheld(vote.slot_number):
                 self._pending_votes.remove(vote)
                 vote.send_vote()
             elif self._count_live_neighbors() < HONEST_MAJORITY_COUNT:

@@ -1,0 +1,195 @@
+"""After a joint restore a quorum runs new sessions by itself, and no session gets a second answer."""
+
+import random
+
+import pytest
+
+from peermean.errors import UnavailableError
+from peermean.protocol.chain.refusals import LOST_SESSION_REASON
+from peermean.protocol.engine.status import RECOVERY_MESSAGE
+from peermean.store_keys import OWN_KEY, RESTORED_KEY
+from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
+
+*RESTORED_MEMBERS, INTACT_MEMBER = MEMBERS
+
+
+def create_backup(network, member):
+    disk = network.nodes[member].disk
+    return disk | {key.removesuffix(OWN_KEY) + RESTORED_KEY: b"1" for key in disk if key.endswith(OWN_KEY)}
+
+
+def create_backups(network, members):
+    network.run_for(3)
+    return {member: create_backup(network, member) for member in members}
+
+
+def stop_and_restore(network, backups):
+    for member in range(len(network.nodes)):
+        network.crash(member)
+    for member, backup in backups.items():
+        network.nodes[member].disk = dict(backup)
+
+
+def restore_backups(network, backups):
+    """The other members stay off."""
+    network.run_for(3)
+    stop_and_restore(network, backups)
+    for member in backups:
+        network.restart(member)
+
+
+def describe_stall(network, member):
+    return network.get_member(member).current_engine.describe_stall()
+
+
+def wait_until_recovered(network):
+    def is_ready(member):
+        owner = network.get_member(member).current_engine.owner
+        return owner.accepts_submissions and not describe_stall(network, member)
+
+    network.run_until(lambda: all(map(is_ready, network.list_live_members())))
+
+
+def run_session(network, period):
+    """Return the ID of a new session that has counted every live member."""
+    network.submit_inputs(session_id := network.announce_session(period))
+    assert network.finish_session(session_id) == network.list_active_members()
+    return session_id
+
+
+def collect_answers(network, session_id, members=MEMBERS):
+    statuses = (network.find_status(member, session_id) for member in members)
+    return {status and (status.status, status.reason if status.is_final else None) for status in statuses}
+
+
+def list_open_sessions(network):
+    return network.get_member(0).current_engine.owner.list_unfinished_sessions()
+
+
+@pytest.mark.parametrize("has_result", [False, True])
+def test_session_without_an_admission_in_the_backups_does_not_run_again(has_result):
+    network = Network()
+    network.announce_session("January")
+    network.run_for(1)
+    session_id = network.announce_session("February")
+    backups = create_backups(network, RESTORED_MEMBERS)
+    network.submit_inputs(session_id, MEMBERS[:7])
+    if has_result:
+        network.finish_session(session_id)
+    restore_backups(network, backups)
+    network.run_for(60)
+    assert collect_answers(network, session_id, RESTORED_MEMBERS) == {("delayed", None)}
+    assert network.find_status(0, session_id).awaited_members == [network.get_name(INTACT_MEMBER)]
+
+    network.restart(INTACT_MEMBER)
+    network.run_for(30)
+    expected = ("done", None) if has_result else ("refused", LOST_SESSION_REASON)
+    assert collect_answers(network, session_id) == {expected}
+    periods = {status.period for status in list_open_sessions(network)}
+    assert periods == ({"January"} if has_result else {"January", "February"})
+
+
+@pytest.mark.parametrize("new_period", ["forgotten", "other"])
+def test_result_that_only_the_intact_node_has_reaches_the_others(new_period):
+    network = Network()
+    backups = create_backups(network, RESTORED_MEMBERS)
+    forgotten_id = run_session(network, "forgotten")
+    restore_backups(network, backups)
+    wait_until_recovered(network)
+    new_id = run_session(network, new_period)
+    assert new_id != forgotten_id
+    network.run_for(30)
+    assert network.get_member(0).engines[0].is_retired
+
+    network.restart(INTACT_MEMBER)
+    network.run_for(30)
+    assert collect_answers(network, forgotten_id) == collect_answers(network, new_id) == {("done", None)}
+    for member in MEMBERS:
+        summary = network.get_member(member).lineage.summaries.summaries[1]
+        assert [item.session_id.hex() for item in summary.sessions] == [forgotten_id]
+
+
+def test_open_session_that_only_the_intact_node_knows_is_refused_as_lost():
+    network = Network()
+    backups = create_backups(network, RESTORED_MEMBERS)
+    network.submit_inputs(forgotten_id := network.announce_session("forgotten"))
+    restore_backups(network, backups)
+    wait_until_recovered(network)
+    run_session(network, "other")
+    network.run_for(30)
+    network.restart(INTACT_MEMBER)
+    network.run_for(30)
+    assert collect_answers(network, forgotten_id) == {("refused", LOST_SESSION_REASON)}
+
+
+@pytest.mark.parametrize("is_sealing", [False, True])
+def test_chain_decides_an_installed_version_again(is_sealing):
+    network = Network()
+    backups = create_backups(network, MEMBERS)
+    light_member = network.identities[0].from_seed("light", bytes(32)).describe_light_member()
+    network.amend_roster(**({"policy": NEW_POLICY} if is_sealing else {"added": (light_member,)}))
+    network.wait_for_version(2)
+    restore_backups(network, backups)
+    wait_until_recovered(network)
+    run_session(network, "first")
+    version = network.get_roster().version
+    assert network.amend_roster(policy={"minimum_inputs": 4}).version == version + 1
+
+
+def test_restored_members_without_a_quorum_report_the_stall_and_take_no_announcement():
+    network = Network()
+    restore_backups(network, create_backups(network, MEMBERS))
+    network.run_until(lambda: describe_stall(network, 0), step_seconds=0.002)
+    stop_dropping = network.drop_frames(lambda source, destination, data: source in MEMBERS[7:])
+    network.run_for(10)
+    assert describe_stall(network, 0) == RECOVERY_MESSAGE
+    with pytest.raises(UnavailableError, match="restored their disks"):
+        network.start_announcement("first")
+    stop_dropping()
+    for member in MEMBERS[7:]:
+        network.restart(member)
+    wait_until_recovered(network)
+    run_session(network, "first")
+
+
+def run_random_restore(seed):
+    """Take backups at random instants under load, and start the members in random order."""
+    generator = random.Random(seed)
+    members = list(range(generator.choice([9, 12, 16])))
+    network, backups, session_ids = Network(len(members), seed), {}, []
+    *restored_members, intact_member = [0, *generator.sample(members[1:], len(members) - 1)]
+    network.run_for(2)
+    for member in restored_members:
+        network.call_later(
+            generator.uniform(0, generator.choice([0.3, 1.0])),
+            lambda member=member: backups.setdefault(member, create_backup(network, member)),
+        )
+    while len(backups) < len(restored_members) or len(session_ids) < 2:
+        session_ids.append(session_id := network.announce_session(f"before {len(session_ids)}"))
+        if generator.random() < 0.8:
+            network.submit_inputs(session_id)
+        if generator.random() < 0.7:
+            network.close_session(session_id)
+        network.run_for(generator.uniform(0, 0.2))
+    network.run_for(generator.choice([0, 3]))
+    answers = {key: collect_answers(network, key, [intact_member]) for key in session_ids}
+    stop_and_restore(network, backups)
+    for member in generator.sample(restored_members, len(restored_members)):
+        network.restart(member)
+        network.run_for(generator.choice([0, 0, 1, 8]))
+    wait_until_recovered(network)
+    run_session(network, "after")
+    network.restart(intact_member)
+    network.run_for(60)
+    for session_id, earlier_answers in answers.items():
+        (answer,) = collect_answers(network, session_id, members)
+        assert answer is None or answer[0] in ("done", "refused"), network.find_status(0, session_id)
+        assert earlier_answers != {("done", None)} or answer == ("done", None)
+        if answer == ("done", None):
+            network.wait_for_result(session_id, members)
+    run_session(network, "last")
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_backups_from_random_instants_recover(seed):
+    run_random_restore(seed)
