@@ -40,6 +40,7 @@ class Pipeline:
             component.open_session(session)
 
     def freeze_sessions(self, session_ids: Sequence[bytes]) -> None:
+        self.entry.stale_sessions.abstain_before_freeze(session_ids)
         self.snapshots.close_sessions(session_ids)
 
     def handle_certificate(self, certificate: SnapshotCertificate) -> None:
