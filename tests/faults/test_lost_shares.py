@@ -13,13 +13,15 @@ from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD, ROW_COUNT
 from peermean.crypto.sharing.shamir import interpolate_rows
 from peermean.decoding import ProtocolViolationError
+from peermean.protocol.chain.refusals import LOST_SESSION_REASON
 from peermean.protocol.repair.blinded_shares import BlindedShares, RecoverySubject
-from peermean.protocol.repair.exchange import FetchReply, Kind
+from peermean.protocol.repair.exchange import Exchange, FetchReply, Kind
 from peermean.protocol.repair.lost_shares import LostShareRecovery
 from peermean.store_keys import EPHEMERAL_SEGMENT, RESTORED_KEY
 from peermean.testing.cheaters import ATTACK_COUNTER
 from peermean.testing.cheaters._engine import InterceptingCheater
 from peermean.testing.checked_network import CheckedNetwork
+from peermean.testing.freight import generate_market
 from peermean.testing.resources import Resources
 
 
@@ -79,6 +81,17 @@ def test_stalled_opening_recovers_after_a_restart_of_all_but_one_member():
     assert network.count_events("repair_recovered_shares") > 0
 
 
+def test_recovery_of_long_shares_does_not_saturate_slow_uplinks():
+    network = CheckedNetwork(9, 1, max_delay_seconds=0.03, resources=Resources(uplink_bits_per_second=20e6))
+    session_id = network.announce_session(
+        market=generate_market(9, 2000, 1, True), statistics=["mean", "median"]
+    )
+    move_members(network, session_id)
+    network.close_session(session_id)
+    assert network.wait_for_result(session_id) == list(network.members)
+    assert network.count_events("repair_recovered_shares") > network.count_events("repair_failed_recoveries")
+
+
 def test_failed_attempts_are_repeated():
     network = CheckedNetwork(9, seed=1)
     session_id = create_stalled_session(network)
@@ -99,6 +112,39 @@ def test_opening_with_enough_complete_holders_starts_no_recovery():
     assert network.count_events("fetched_blinding") == 0
 
 
+def lose_disks_across_an_admission(later_count):
+    """Two members return with empty disks after all submissions, and `later_count` others lose theirs."""
+    network = CheckedNetwork(9, seed=1)
+    network.simulation.run_for(3)
+    for member in (7, 8):
+        network.simulation.crash(member)
+    session_id = network.open_session()
+    for member in network.members[: -3 - later_count : -1]:
+        network.replace_disk(member, {})
+        network.simulation.run_for(10)
+    return network, session_id
+
+
+def test_session_without_enough_shares_is_refused_although_some_lost_disks_never_joined_it():
+    network, session_id = lose_disks_across_an_admission(later_count=3)
+    network.simulation.restart(8)
+    network.simulation.run_for(5)
+    network.close_session(session_id)
+    network.simulation.wait_until_final(session_id, network.members)
+    assert network.get_status(0, session_id).reason == LOST_SESSION_REASON
+
+    next_id = network.open_session(period=network.history.sessions[session_id].spec.period)
+    network.close_session(next_id)
+    assert network.wait_for_result(next_id) == list(network.members)
+
+
+def test_lost_disks_that_never_joined_a_session_still_acknowledge_its_inputs():
+    network, session_id = lose_disks_across_an_admission(later_count=1)
+    network.commit_inputs(session_id, (7, 8))
+    network.close_session(session_id)
+    assert network.wait_for_result(session_id) == list(network.members)
+
+
 class RecoveryCheater(InterceptingCheater):
     """It replaces each of its answers of `kind` by the result of `alter_value`, or omits it for None."""
 
@@ -115,7 +161,7 @@ class RecoveryCheater(InterceptingCheater):
 
     def find_context(self, key):
         helpers = [get_helper(self.network, member) for member in self.network.members]
-        requests = (helper._requests_by_digest.get(key.digest) for helper in helpers)
+        requests = (helper._requests.get(key.digest) for helper in helpers)
         request = next(filter(None, requests), None)
         return request and helpers[0].create_context(request.subject)
 
@@ -194,6 +240,16 @@ def request_value(network, kind, sender, source, subject, key_subject=None):
     return provider.serve_value(sender, key, msgspec.msgpack.encode(subject))
 
 
+def collect_blinded_shares(network, subject, helpers):
+    """Return what `helpers` send the target of `subject`, by share index."""
+    with suspend_recovery(), patch.object(Exchange, "send_value") as send_value:
+        for helper in helpers:
+            request_value(network, Kind.BLINDED_SHARES, subject.target, helper, subject)
+        network.simulation.run_for(2)
+    answers = [call.args[2] for call in send_value.call_args_list]
+    return {index: np.frombuffer(data, "<u4") for item in answers for index, data in item.shares.items()}
+
+
 @pytest.mark.parametrize(
     ("changes", "message"),
     [
@@ -220,12 +276,14 @@ def test_helper_serves_no_sharing_of_another_shard(stalled_recovery):
     """The target's indexes there belong to other holders here."""
     network, subject = stalled_recovery
     subject = replace(subject, shard_index=(subject.shard_index + 1) % 4)
-    assert request_value(network, Kind.BLINDED_SHARES, 1, 0, subject) == BlindedShares()
+    assert collect_blinded_shares(network, subject, [0]) == {}
 
 
-def test_dealer_sends_a_holder_only_its_own_shares_of_a_blinding(stalled_recovery):
+def test_dealer_sends_a_holder_only_its_own_shares_of_a_blinding_once(stalled_recovery):
     network, subject = stalled_recovery
+    subject = replace(subject, nonce=b"dealer")
     blinding = request_value(network, Kind.BLINDING, 6, 2, subject)
+    assert request_value(network, Kind.BLINDING, 6, 2, subject) is None
     assert isinstance(blinding, Blinding)
     shard = network.roster.shard_assignment.shards[subject.shard_index]
     assert tuple(blinding.salted_shares) == shard.share_indexes[6]
@@ -238,11 +296,7 @@ def test_false_claim_of_a_loss_yields_only_the_own_shares(stalled_recovery):
     for store in stores:
         true_shares |= store.read_shares(subject.session_id, subject.sharing_id) or {}
     helpers = [member for member in network.members if member != subject.target]
-    with suspend_recovery():
-        for _ in range(2):
-            answers = [request_value(network, Kind.BLINDED_SHARES, 1, helper, subject) for helper in helpers]
-            network.simulation.run_for(1)
-    blinded = {index: np.frombuffer(data, "<u4") for item in answers for index, data in item.shares.items()}
+    blinded = collect_blinded_shares(network, subject, helpers)
     basis = list(blinded)[: PRIVACY_THRESHOLD + ROW_COUNT]
     points = range(-ROW_COUNT, 64)
     seen, actual = (
@@ -262,6 +316,4 @@ def test_helper_serves_nothing_before_the_opening_is_overdue():
     subject = RecoverySubject(
         session_id, shares.origins[sharing_id].shard_index, sharing_id, 1, (2, 3, 4, 5), b""
     )
-    for _ in range(2):
-        assert request_value(network, Kind.BLINDED_SHARES, 1, 0, subject) is None
-        network.simulation.run_for(1)
+    assert collect_blinded_shares(network, subject, [0]) == {}

@@ -46,11 +46,9 @@ class RecoverySubject(msgspec.Struct, array_like=True, frozen=True, forbid_unkno
 
 
 class BlindedShares(msgspec.Struct, array_like=True, frozen=True, forbid_unknown_fields=True):
-    missing_dealers: tuple[int, ...] = ()
-    """Those from which the helper has no valid blinding yet."""
-    commitment_digest: bytes = b""
-    shares: dict[int, bytes] = {}
-    """By share index. Empty if a blinding or the helper's own share is missing."""
+    commitment_digest: bytes
+    shares: dict[int, bytes]
+    """By share index."""
 
 
 _subject_decoder = msgspec.msgpack.Decoder(RecoverySubject)
@@ -65,10 +63,8 @@ class _Request:
     """By dealer."""
 
     def create_answer(self) -> BlindedShares:
-        if missing := tuple(item for item in self.subject.dealers if item not in self.commitment_digests):
-            return BlindedShares(missing)
         digest = compute_digest("share recovery commitments", sorted(self.commitment_digests.items()))
-        return BlindedShares((), digest, {key: encode_vector(share) for key, share in self.shares.items()})
+        return BlindedShares(digest, {key: encode_vector(share) for key, share in self.shares.items()})
 
 
 class RecoveryHelper:
@@ -82,14 +78,17 @@ class RecoveryHelper:
         self._secret = b""
         self._manifest_times: dict[bytes, float] = {}
         """By session, the clock's seconds at which this process has resolved its manifest."""
-        self._requests: dict[tuple[bytes, int, int], _Request] = {}
-        """The latest one, by session, shard index and target."""
-        self._requests_by_digest: dict[bytes, _Request] = {}
+        self._request_digests: dict[int, bytes] = {}
+        """By target, that of its latest subject."""
+        self._requests: dict[bytes, _Request] = {}
+        """By the digest of the subject."""
+        self._dealt_digests: dict[tuple[int, int], bytes] = {}
+        """By helper and target, the latest subject for which the helper has been sent a blinding."""
         provider = Provider(
             Blinding,
             self._serve_blinding,
             self._consume_blinding,
-            lambda key: msgspec.msgpack.encode(self._requests_by_digest[key.digest].subject),
+            lambda key: msgspec.msgpack.encode(self._requests[key.digest].subject),
             is_secret=True,
             cost_bytes=REQUEST_COST_BYTES,
         )
@@ -105,8 +104,9 @@ class RecoveryHelper:
 
     def finish_session(self, session_id: bytes) -> None:
         self._manifest_times.pop(session_id, None)
-        for key in [key for key in self._requests if key[0] == session_id]:
-            self._remove_request(key)
+        for request in list(self._requests.values()):
+            if request.subject.session_id == session_id:
+                self._remove_request(request.subject.target)
 
     def create_context(self, subject: RecoverySubject) -> BlindingContext:
         return BlindingContext(
@@ -116,28 +116,29 @@ class RecoveryHelper:
             self._entry.context.get_aligned_length(subject.session_id) // subject.sharing_id.role.row_count,
         )
 
-    def serve_blinded_shares(self, peer: int, key: FetchKey, argument: bytes) -> BlindedShares | None:
-        """The first request gets its answer once the blindings have arrived, and a repeated one at once."""
+    def serve_blinded_shares(self, peer: int, key: FetchKey, argument: bytes) -> None:
+        """The answer follows once the blindings have arrived."""
         subject = self._decode_subject(peer, key, argument)
         if subject.target != peer:
             raise ProtocolViolationError(f"member {peer} requests the share of member {subject.target}")
-        if not self.is_opening_overdue(key.session_id):
-            return None
-        if request := self._requests_by_digest.get(key.digest):
-            return request.create_answer()
+        if key.digest in self._requests or not self.is_opening_overdue(key.session_id):
+            return
+        self._remove_request(peer)
         shares = self._entry.shares.read_held_shares(key.session_id, key.shard_index, subject.sharing_id)
-        if shares is None:
-            return BlindedShares()
-        request_key = key.session_id, key.shard_index, peer
-        self._remove_request(request_key)
-        self._requests[request_key] = self._requests_by_digest[key.digest] = _Request(subject, dict(shares))
-        for item in subject.create_keys(Kind.BLINDING, subject.dealers):
-            self._exchange.fetcher.fetch_key(item, [item.member], is_required=True)
-        return None
+        if shares is not None:
+            self._request_digests[peer] = key.digest
+            self._requests[key.digest] = _Request(subject, dict(shares))
+            for item in subject.create_keys(Kind.BLINDING, subject.dealers):
+                self._exchange.fetcher.fetch_key(item, [item.member], is_required=True)
 
-    def _remove_request(self, request_key: tuple[bytes, int, int]) -> None:
-        if request := self._requests.pop(request_key, None):
-            del self._requests_by_digest[request.subject.compute_digest()]
+    def serve_missing_dealers(self, peer: int, key: FetchKey, argument: bytes) -> list[int]:
+        """Return the dealers from which this helper has no valid blinding yet."""
+        if (request := self._requests.get(key.digest)) is None:
+            return []
+        return [dealer for dealer in request.subject.dealers if dealer not in request.commitment_digests]
+
+    def _remove_request(self, target: int) -> None:
+        if request := self._requests.pop(self._request_digests.pop(target, b""), None):
             for key in request.subject.create_keys(Kind.BLINDING, request.subject.dealers):
                 self._exchange.fetcher.cancel_key(key)
 
@@ -154,14 +155,17 @@ class RecoveryHelper:
             raise ProtocolViolationError(f"dealers must be distinct, and hold {subject.basis_size} indexes")
         return subject
 
-    def _serve_blinding(self, peer: int, key: FetchKey, argument: bytes) -> Blinding:
+    def _serve_blinding(self, peer: int, key: FetchKey, argument: bytes) -> Blinding | None:
         subject = self._decode_subject(peer, key, argument)
+        if self._dealt_digests.get((peer, subject.target)) == key.digest:
+            return None  # The first copy may still be in the uplink's queue.
+        self._dealt_digests[peer, subject.target] = key.digest
         self._secret = self._secret or self._services.host.generate_random_bytes(DIGEST_SIZE)
         share_indexes = self._shards[key.shard_index].share_indexes[peer]
         return deal_blinding(self.create_context(subject), self._secret, share_indexes)
 
     def _consume_blinding(self, dealer: int, key: FetchKey, blinding: Blinding) -> bool:
-        request = self._requests_by_digest[key.digest]
+        request = self._requests[key.digest]
         subject, own_index = request.subject, self._services.own_index
         share_indexes = self._shards[key.shard_index].share_indexes[own_index]
         for index, vector in verify_blinding(self.create_context(subject), blinding, share_indexes).items():

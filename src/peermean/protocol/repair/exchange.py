@@ -30,6 +30,7 @@ class Kind(IntEnum):
     VERSION_LIST = 6
     BLINDING = 7
     BLINDED_SHARES = 8
+    MISSING_DEALERS = 9
 
 
 class FetchKey(NamedTuple):
