@@ -99,7 +99,7 @@ A dealer also uploads its long dealings one at a time. In the simulator, one run
 
 | Resource | Bound |
 |---|---|
-| Shares, a verifier's offsets, issued masks | 80 per owner and session. Requested repairs and withdrawals are exempt. The issuer's count is not stored |
+| Shares, a verifier's offsets, issued masks | 80 per owner and session, above its [floor](version-floors.md). Requested repairs and withdrawals are exempt. The issuer's count is not stored |
 | Lane-mask sharings | 8 per dealer, shard and session. 96 cheating holders and 2,686 elements make that 8 MB on a holder of the lane-mask shard (computed) |
 | An issuer's masks in memory | 4 per neighbor, for 2 minutes after their last use |
 | Unpaired evidence at a verifier | 48 MB, or 145 bytes per element of the longest session. The owner with the most loses its oldest |

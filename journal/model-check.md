@@ -47,7 +47,7 @@ Quorums count share indexes. † marks a rule that rests on an argument alone. T
 3. The quorums are 36 receipts, 45 `Registered`, 36 reports and 36 opened shares. They do not shrink when members leave.
 4. Versions are ordered by (rank, key generation, number, digest). The ranks are standing < migrated < manual. A register belongs to a stable member ID.
 5. Only a live call goes above a shown version, and then repeats both phases with new secrets. A background retry resends the same entry.
-6. The first phase ends with its call. Without 36 receipts by then, the writer never sends `Certify`.
+6. The first phase ends with its call. Without 36 receipts by then, the writer never sends `Certify`. † With the stored certificate of rule 10 in that place, a repeat of the request may continue the first phase, but never the second (`repeat_model`).
 7. A withdrawal has both phases and a fresh nonce. Its certificate is a second, different signature of the member, made only after 36 receipts.
 8. A withdrawal is written even if this disk shows no input (`migration_model`). † The same holds for a repeated input, and a disk that may be old must read 36 holders before it shows `none` or `committed`.
 9. † The sessions of one header have one rank. If it is manual, each has a live call that began before the attempt.
@@ -69,7 +69,7 @@ Quorums count share indexes. † marks a rule that rests on an argument alone. T
     also for a duplicate and after repair. A refusal shows the promise.
 15. The freeze fixes the entries. A frozen holder still acknowledges those, repairs shares and gives receipts for lane masks. † It forwards the close, or an organizer could close one shard early.
 16. `Registered` is counted per session. A frozen session of a header blocks no other.
-17. Shares of all versions stay until the outcome, and a header until the last outcome of its sessions. A finished session is never reopened.
+17. Shares of all versions stay until the outcome or a higher [floor](version-floors.md) (`floor_model`), and a header until the last outcome of its sessions. A finished session is never reopened.
 18. No answer leaves before its write is synced, not even the answer to a duplicate. † Recovery syncs the log that it reads.
 19. The witnesses store the holder's first answer in a session before it leaves, and its freeze before the report. † They get all other writes in the background.
 20. A holder whose disk fails the check never again answers or reports in a session that it may have joined, even after catching up. A new key never does so in sessions of earlier versions, and a session keeps the witnesses of its own version.

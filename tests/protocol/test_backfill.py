@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from peermean.errors import ConflictError, RepeatedDataError, UnavailableError
+from peermean.errors import ConflictError, UnavailableError
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.frames import (
     AnnouncementReply,
@@ -130,7 +130,7 @@ def test_unfetched_results_count_toward_the_exposure_budget_despite_lying_neighb
     scenario.forged_answers = {neighbor: {"result_count": 0} for neighbor in scenario.neighbors[:FAULT_BOUND]}
     ledger = scenario.simulation.nodes[MEMBER].engine.lifecycle.submissions.exposure
     ledger._budget = OLD_SESSION_COUNT
-    with pytest.raises(RepeatedDataError, match=f"gone to {OLD_SESSION_COUNT} sessions"):
+    with pytest.raises(UnavailableError, match="still fetching"):
         scenario.submit_to_period(OLD_SESSION_COUNT, mode="protected")
     ledger._budget += 1
     scenario.submit_to_period(OLD_SESSION_COUNT + 1, mode="protected")

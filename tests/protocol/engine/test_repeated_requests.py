@@ -2,12 +2,14 @@
 
 import pytest
 
+from peermean.crypto.sharing.parameters import GROUP_THRESHOLD
 from peermean.errors import UnavailableError
 from peermean.protocol.core.timeouts import INPUT_CALL_SECONDS
+from peermean.protocol.entry.submitter import MAX_SUSPENSION_SECONDS
 from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
 from peermean.protocol.register.versions import Rank
 from peermean.testing.checked_network import CheckedNetwork
-from tests.protocol.engine.support import MEMBER, MEMBER_COUNT, MEMBERS, OTHERS
+from tests.protocol.engine.support import MEMBER, MEMBER_COUNT, MEMBERS, OTHERS, run_on_member
 from tests.protocol.engine.test_inputs import finish_session, submit_automatic_input
 
 
@@ -41,6 +43,43 @@ def test_repeat_has_its_own_timeout(network):
     assert repeat.error is None
     with pytest.raises(UnavailableError, match="unchanged"):
         network.wait_for_acknowledgement(repeat)
+
+
+def time_out_before_the_certificate(network, session_id):
+    """Withhold the verifiers' signatures until the call has answered, and then deliver them."""
+    submitter, signatures = network.get_engine(MEMBER).chain.pipeline.entry.submitter, []
+    submitter.handle_signature = lambda *arguments: signatures.append(arguments)
+    call = network.submit_input(MEMBER, session_id)
+    network.simulation.run_until(lambda: len(signatures) >= GROUP_THRESHOLD, step_seconds=0.001)
+    del submitter.handle_signature
+    run_on_member(network, MEMBER, lambda engine: engine.chain.inputs.end_call(bytes.fromhex(session_id)))
+    for arguments in signatures:
+        run_on_member(network, MEMBER, lambda _, arguments=arguments: submitter.handle_signature(*arguments))
+    with pytest.raises(UnavailableError, match="unchanged"):
+        network.wait_for_acknowledgement(call)
+
+
+@pytest.mark.parametrize(
+    ("revision", "delay_seconds", "expected_attempt_count"),
+    [(0, 1, 1), (1, 1, 2), (0, MAX_SUSPENSION_SECONDS + 1, 2)],
+    ids=["repeat", "correction", "late repeat"],
+)
+def test_only_a_prompt_repeat_resumes_the_dealing_of_a_failed_call(
+    network, revision, delay_seconds, expected_attempt_count
+):
+    session_id = network.open_session(OTHERS)
+    time_out_before_the_certificate(network, session_id)
+    network.simulation.run_for(delay_seconds)
+    network.wait_for_acknowledgement(network.submit_input(MEMBER, session_id, revision))
+    assert count_attempts(network) == expected_attempt_count
+    assert finish_session(network, session_id) == MEMBERS
+
+
+def test_suspended_dealing_does_not_count_without_a_repeat(network):
+    session_id = network.open_session(OTHERS)
+    time_out_before_the_certificate(network, session_id)
+    network.simulation.run_for(1)
+    assert finish_session(network, session_id) == OTHERS
 
 
 def test_manual_repeat_of_a_standing_submission_gets_the_manual_rank(network):

@@ -102,16 +102,19 @@ def test_budget_that_an_earlier_release_has_used_up_is_freed(network, monkeypatc
     network.check_committed(network.submit_input(OWNER, session_id))
 
 
-def test_withdrawal_frees_a_budget_of_failed_attempts(network):
-    session_id = open_ready_session(network)
-    withheld = alter_type(network, OWNER, frames.Certify, lambda peer, frame: frame if is_healed else None)
+def fail_attempts_while_quorums_answer(network, session_id):
     is_healed = False
+    alter_type(network, OWNER, frames.Certify, lambda peer, frame: frame if is_healed else None)
     abandon_versions(network, session_id, BUDGET_VERSION_COUNT)
-    assert withheld
     is_healed = True
-    assert network.wait_for_results([network.submit_input(OWNER, session_id)]) == [WriteResult.OVER_BUDGET]
+
+
+def test_withdrawal_frees_the_storage_of_failed_attempts(network):
+    session_id = open_ready_session(network)
+    fail_attempts_while_quorums_answer(network, session_id)
     network.check_committed(network.withdraw_input(OWNER, session_id))
     network.check_committed(network.submit_input(OWNER, session_id))
+    assert count_stored_versions(network, session_id) == 2
 
 
 def test_floor_of_one_session_keeps_the_other_parts_of_a_batch_also_after_a_restart(network):

@@ -20,6 +20,7 @@ from typing import TypeVar
 import msgspec
 
 from peermean.crypto.circuit import Witness
+from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError, LimitExceededError, PeermeanError, UnavailableError
 from peermean.protocol.chain.counted_versions import MAX_CANDIDATE_COUNT, Candidates, CountedVersions
 from peermean.protocol.chain.transitions import (
@@ -278,8 +279,9 @@ class InputRequests(Component):
         self.services.rollback_detector.call_when_witnessed(session.slot_number, lambda: None)
         if submission := self._submissions.read_submission(record):
             build_witness = partial(self._build_witness, session, submission)
+            input_digest = compute_digest("submission", submission.to_bytes())
             call.end = self._entry.submit_input(
-                session_id, build_witness, request.rank, on_result, request.allows_repeat
+                session_id, build_witness, request.rank, on_result, request.allows_repeat, input_digest
             )
         elif self._submissions.is_withdrawn(record):
             call.end = self._entry.withdraw_input(session_id, on_result, request.rank)

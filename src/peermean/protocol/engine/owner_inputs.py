@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from peermean.errors import (
     ConflictError,
+    RepeatedDataError,
     UnavailableError,
 )
 from peermean.protocol.chain.inputs import ConfirmationCallback, find_repeat_error
@@ -61,16 +62,22 @@ class OwnerInputs(OwnerQueries):
         allows_repeat = allow_repeat and spec.mode == "exact"
         if not (allows_repeat or record.has_input):
             self._restore_period_locks(record.compute_period_digest(), record)
-        save = partial(
-            self._submissions.save_submission,
-            record,
-            spec,
-            submission,
-            allow_repeat,
-            is_dry_run,
-            standing,
-            sum(owner._count_uncharged_sessions(record) for owner in self.chain_owners),
-        )
+        save_submission = partial(self._submissions.save_submission, record, spec, submission, allow_repeat)
+        uncharged_count = sum(owner._count_uncharged_sessions(record) for owner in self.chain_owners)
+        unfetched_count = sum(owner._registry.count_unfetched_results(record) for owner in self.chain_owners)
+
+        def save() -> Exposure | None:
+            try:
+                return save_submission(is_dry_run, standing, uncharged_count + unfetched_count)
+            except RepeatedDataError:
+                if not unfetched_count:
+                    raise
+            save_submission(is_dry_run=True, standing=standing, unfetched_count=uncharged_count)
+            raise UnavailableError(
+                f"this node is still fetching {unfetched_count} results of the topic, which may count toward "
+                "its exposure budget; retry"
+            )
+
         if is_dry_run:
             return save()
         rank = Rank.MANUAL if standing is None else Rank.STANDING
@@ -207,7 +214,7 @@ class OwnerInputs(OwnerQueries):
     def _count_uncharged_sessions(self, record: SessionRecord) -> int:
         """Count the topic's other sessions that may have a lost contribution. Their outcomes charge it."""
         topic = normalize_name(record.topic)
-        return self._registry.count_unfetched_results(record) + sum(
+        return sum(
             other is not record and not other.has_input and normalize_name(other.topic) == topic
             for other in filter(self._chain.may_count_lost_input, self._registry.unfinished.values())
         )

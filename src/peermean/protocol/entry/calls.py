@@ -23,6 +23,8 @@ class Call:
     rank: Rank
     allows_repeat: bool
     on_result: Callable[[WriteResult], None]
+    input_digest: bytes | None = None
+    """Equal for the repeats of one input. Without it, the call continues no earlier attempt."""
     attempt: Attempt | None = None
     added_at_round_trips: float = 0.0
     was_held: bool = False
@@ -39,6 +41,10 @@ class Call:
     def batch_key(self) -> tuple[bool, Rank, bool, int]:
         """Calls with equal keys can share a version."""
         return self.build_witness is None, self.rank, self.allows_repeat, self.partition_number
+
+    def is_repeat_of(self, other: "Call") -> bool:
+        names = "session_id", "input_digest", "rank", "allows_repeat"
+        return all(getattr(self, name) == getattr(other, name) for name in names)
 
 
 def is_burst(calls: list[Call], now_round_trips: float) -> bool:

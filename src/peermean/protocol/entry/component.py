@@ -159,13 +159,16 @@ class EntryComponent(Component):
         rank: Rank,
         on_result: Callable[[WriteResult], None],
         allows_repeat: bool = False,
+        input_digest: bytes | None = None,
     ) -> Callable[[], None]:
         """Write an input or a correction. Return a function that ends the call; a pending input continues.
 
         `on_result` gets one result other than RETRY, never synchronously. SUPERSEDED includes an automatic
         call that may not replace the session's version. Raise LimitExceededError if too many calls wait.
         """
-        return self.submitter.add_call(Call(session_id, build_witness, rank, allows_repeat, on_result))
+        return self.submitter.add_call(
+            Call(session_id, build_witness, rank, allows_repeat, on_result, input_digest)
+        )
 
     def withdraw_input(
         self, session_id: bytes, on_result: Callable[[WriteResult], None], rank: Rank = Rank.MANUAL

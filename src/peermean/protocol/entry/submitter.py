@@ -7,6 +7,9 @@ a certificate is stored, and is registered again after a restart.
 One session without a quorum must block no other. So a stalled batch is halved until that session is alone,
 and a stalled dealing yields its mask to a waiting call, at intervals that double. Under overload, a batch
 that keeps losing its oldest call is retried without its older half.
+
+A long dealing can take more than one call. So it is *suspended* at its call's end: it continues for a while,
+but its certificate is stored only once a repeat of the request resumes it. Any other dealing ends it.
 """
 
 import itertools
@@ -18,6 +21,7 @@ from peermean.decoding import ProtocolViolationError
 from peermean.errors import ConflictError, LimitExceededError
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.timeouts import (
+    INPUT_CALL_SECONDS,
     REPORT_ROUND_TRIPS,
     REQUEST_ROUND_TRIPS,
     STALL_ROUND_TRIPS,
@@ -47,6 +51,8 @@ from peermean.protocol.register.attempts import Attempt, Stage, WriteResult
 from peermean.protocol.register.versions import Rank
 from peermean.protocol.register.writer import InputState, Writer, WriterEffects
 
+MAX_SUSPENSION_SECONDS = INPUT_CALL_SECONDS / 2
+"""For the client to send its file again, and for the node to read it."""
 _CAUSE_RESULTS = {Cause.INVALID: WriteResult.UNAVAILABLE, Cause.OVER_BUDGET: WriteResult.OVER_BUDGET}
 
 
@@ -61,6 +67,8 @@ class _Operation:
     """Whether the writes of the current stage are durable, so that its requests may leave."""
     refusing_holders: set[int] = field(default_factory=set)
     """Those whose latest answer in the first phase was no promise."""
+    ended_call: Call | None = None
+    """Set while the dealing is suspended."""
 
 
 class Submitter:
@@ -101,8 +109,9 @@ class Submitter:
         call.added_at_round_trips = self._services.clock.count_round_trips()
         self._calls.add_call(call)
         if call.session_id in self._context.sessions:
-            self._detect_burst(call)
-            self._schedule_attempts()
+            if not self._resume_operation(call):
+                self._detect_burst(call)
+                self._schedule_attempts()
         else:
             self._finish_call(call, WriteResult.CLOSED)
         return partial(self._finish_call, call, None)
@@ -139,7 +148,7 @@ class Submitter:
         for operation in list(self._operations.values()):
             if len(operation.attempt.session_ids) > 1 and self._is_stalled(operation):
                 self._split_operation(operation)
-            else:
+            elif operation.ended_call is None:
                 self._check_timeouts(operation)
         for operation in self._operations.values():
             certification = operation.dealing and operation.dealing.certification
@@ -177,13 +186,7 @@ class Submitter:
         operation = self._find_operation(frame.version_digest)
         if operation and operation.dealing and (certification := operation.dealing.certification):
             certification.collector.add_signature(verifier, frame.signature)
-            if certificate := certification.collector.certificate:
-                operation.dealing.release_secrets()
-                operation.dealing = None
-                self._context.end_evidence_upload()
-                self._apply_effects(self.writer.register_entry(operation.attempt, certificate))
-                self._begin_stage(operation)
-                self._schedule_attempts()
+            self._register_if_certified(operation)
 
     def handle_rejection(self, peer: int, rejection: frames.Rejection) -> None:
         if rejection.cause is Cause.UNAVAILABLE:
@@ -202,6 +205,43 @@ class Submitter:
             operation = self._find_issued_operation(peer, rejection.subject)
         if operation and operation.dealing:
             self._replace_issuer(operation, operation.dealing, rejection.cause)
+
+    def _register_if_certified(self, operation: _Operation) -> None:
+        dealing = operation.dealing
+        certificate = (
+            dealing.certification.collector.certificate if dealing and dealing.certification else None
+        )
+        if dealing and certificate and operation.ended_call is None:
+            dealing.release_secrets()
+            operation.dealing = None
+            self._context.end_evidence_upload()
+            self._apply_effects(self.writer.register_entry(operation.attempt, certificate))
+            self._begin_stage(operation)
+            self._schedule_attempts()
+
+    def _suspend_operation(self, operation: _Operation, call: Call) -> bool:
+        """Return whether the dealing of the ended `call` continues. In a batch it would block the others."""
+        is_sharing = operation.dealing is not None and operation.dealing.distribution is not None
+        if not (is_sharing and call.input_digest and len(operation.attempt.session_ids) == 1):
+            return False
+        operation.ended_call = call
+
+        def end_suspension() -> None:
+            if operation.ended_call is call and operation.attempt in self._operations:
+                self._remove_operation(operation)
+
+        self._services.host.call_later(MAX_SUSPENSION_SECONDS, end_suspension)
+        return True
+
+    def _resume_operation(self, call: Call) -> bool:
+        """Return whether `call` continues a suspended dealing. Its acknowledgements are all still to come."""
+        for operation in self._operations.values():
+            is_repeat = operation.ended_call is not None and call.is_repeat_of(operation.ended_call)
+            if is_repeat and self._calls.list_calls(call.session_id) == [call]:
+                operation.ended_call, call.attempt = None, operation.attempt
+                self._register_if_certified(operation)
+                return True
+        return False
 
     def _detect_burst(self, call: Call) -> None:
         """Nobody awaits a standing submission. Any other call waits only if it overlaps a recent one."""
@@ -247,6 +287,8 @@ class Submitter:
 
     def _reserve_dealing(self, call: Call) -> bool:
         """Return whether the batch of `call` may deal now. At the limit, a stalled dealing ends for it."""
+        for suspended in [item for item in self._operations.values() if item.ended_call]:
+            self._remove_operation(suspended)
         operations = [item for item in self._operations.values() if item.dealing]
         if any(map(self._may_be_uploading, operations)) and not call.partition_number:
             return False
@@ -445,7 +487,9 @@ class Submitter:
     def _finish_call(self, call: Call, result: WriteResult | None) -> None:
         if not self._calls.remove_call(call):
             return
-        if call.attempt is not None:
+        if call.attempt is not None and (
+            result or not self._suspend_operation(self._operations[call.attempt], call)
+        ):
             self._record_interruption(call.attempt)
             self.writer.detach_call(call.attempt)
             if not call.attempt.active_session_ids:

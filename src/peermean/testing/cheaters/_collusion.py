@@ -69,6 +69,7 @@ class ForgingEntry(ColludingEntry):
         rank: Rank,
         on_result: Callable[[WriteResult], None],
         allows_repeat: bool = False,
+        input_digest: bytes | None = None,
     ) -> Callable[[], None]:
         def build_forged_witness() -> Witness:
             record_attack(self.services)

@@ -37,6 +37,7 @@ class _Entry(EntryComponent):
         rank: Rank,
         on_result: Callable[[WriteResult], None],
         allows_repeat: bool = False,
+        input_digest: bytes | None = None,
     ) -> Callable[[], None]:
         submit = partial(super().submit_input, session_id, build_witness, rank)
         end_functions: list[Callable[[], None]] = []
