@@ -114,7 +114,7 @@ def test_withdrawal_frees_the_storage_of_failed_attempts(network):
     fail_attempts_while_quorums_answer(network, session_id)
     network.check_committed(network.withdraw_input(OWNER, session_id))
     network.check_committed(network.submit_input(OWNER, session_id))
-    assert count_stored_versions(network, session_id) == 2
+    assert count_stored_versions(network, session_id) == 1
 
 
 def test_floor_of_one_session_keeps_the_other_parts_of_a_batch_also_after_a_restart(network):
