@@ -1,16 +1,23 @@
 """Who can connect after changes of the roster, and with which key, on running nodes."""
 
+import contextlib
+from pathlib import Path
+
 import msgspec
+import pytest
 
 from peermean.client import Client
+from peermean.errors import ConflictError
 from peermean.membership.identity import Identity
-from tests.alliance.support import create_file, run_alliance
+from tests.alliance.support import STANDING_TOPIC, create_file, run_alliance
 from tests.alliance.test_former_neighbors import apply_proposal
 from tests.alliance.test_live_changes import kill_nodes, open_directory, run_node, wait_for_version
 from tests.alliance.test_periods_across_versions import create_node, run_new_nodes
 from tests.alliance.test_superseded_versions import is_admitted
 from tests.light.test_light_commands import join_light_member
 from tests.node.support import TIMEOUT_SECONDS, wait_until
+
+FETCHED_SUMMARY_METRIC = 'peermean_engine_events_total{event="fetched_chain_summaries"}'
 
 
 def test_key_is_refused_after_its_replacement_by_a_light_member(tmp_path):
@@ -67,3 +74,39 @@ def test_absent_members_return_after_all_others_have_rotated_their_keys(tmp_path
         wait_for_version(alliance.nodes, alliance.clients[0].get_node().rosters[-1].version)
         wait_until(lambda: alliance.clients[9].withdraw_input(session_id))
         assert sorted(alliance.finish_session(session_id).excluded) == ["light", alliance.nodes[9].name]
+
+
+@contextlib.contextmanager
+def run_promoted_member(tmp_path):
+    """Yield the alliance, the client of a node, and an open session with its input as a light member."""
+    with run_alliance(tmp_path / "cluster") as alliance:
+        config_file = join_light_member(alliance.cluster, tmp_path / "light", "promoted")
+        first_id = alliance.announce_session("van")
+        with Client.from_config(config_file) as light_client:
+            light_client.submit_file(first_id, create_file(2000))
+        node, request = create_node(alliance, tmp_path, "promoted")
+        with (
+            run_new_nodes(alliance.assemble_amendment(updated=[request]), [node], alliance.nodes),
+            node.create_client() as client,
+        ):
+            wait_until(lambda: client.get_metrics().get(FETCHED_SUMMARY_METRIC, 0) >= 2)
+            yield alliance, client, first_id
+
+
+def test_light_member_that_becomes_a_full_one_is_not_acknowledged_twice(tmp_path):
+    with run_promoted_member(tmp_path) as (alliance, client, first_id):
+        second_id = alliance.announce_session("van", decimals=1)
+        client.wait_for_announcement(second_id, TIMEOUT_SECONDS)
+        with pytest.raises(ConflictError, match=f"{first_id} is open"):
+            wait_until(lambda: client.submit_file(second_id, create_file(3000)))
+
+
+def test_suspended_member_follows_its_standing_file(tmp_path):
+    with run_alliance(tmp_path, standing_indexes=[9]) as alliance:
+        client, node = alliance.clients[9], alliance.nodes[9]
+        (cost_file := Path(node.config_file).with_name("costs.csv")).unlink()
+        session_id = alliance.announce_session(STANDING_TOPIC)
+        apply_proposal(alliance, range(9), suspend=[node.name])
+        wait_until(lambda: client.get_node().rosters[-1].version == 2)
+        cost_file.write_bytes(create_file(2000))
+        wait_until(lambda: client.get_session(session_id).input_state == "committed")

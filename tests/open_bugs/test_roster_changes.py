@@ -1,10 +1,13 @@
-"""Changes of the roster that overlap with another proposal or with an announcement."""
+"""Changes of the roster that overlap with another proposal, an announcement or an open session."""
 
 import contextlib
 
-from peermean.errors import ConflictError
+import pytest
+
+from peermean.errors import ConflictError, NotFoundError
 from peermean.membership.identity import Identity
 from peermean.testing.proposal_network import ProposalNetwork
+from tests.alliance.test_member_access import run_promoted_member
 from tests.open_bugs.support import parametrize_trigger
 from tests.protocol.amendments.support import MEMBERS, Network
 
@@ -40,3 +43,9 @@ def test_session_has_the_light_members_that_joined_before_its_announcement(is_cu
     engines = network.get_member(0).engines
     rosters = [item.services.roster for item in engines if item.lifecycle.registry.unfinished]
     assert [roster.find_light_index("a") for roster in rosters] == [0]
+
+
+@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="a node runs no version that lists it as light")
+def test_light_member_that_becomes_a_full_one_withdraws(tmp_path):
+    with run_promoted_member(tmp_path) as (_, client, session_id):
+        assert not client.withdraw_input(session_id).has_input

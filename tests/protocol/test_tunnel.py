@@ -222,3 +222,19 @@ def test_tunnel_takes_only_the_newest_key_of_its_ends(simulation, has_new_key):
     send_frame(simulation, Note(b"correction"))
     simulation.run_for(10)
     assert get_recorder(simulation).notes == [(SOURCE, b"correction")] * has_new_key
+
+
+def test_members_that_have_become_outbound_only_use_the_tunnel_of_an_earlier_version(simulation):
+    roster, ends = simulation.roster, (0, 1)
+    members = [
+        replace(item, address=None) if index in ends else item for index, item in enumerate(roster.members)
+    ]
+    successor = Roster(
+        replace(roster.document, draft=replace(roster.draft, version=2, members=tuple(members)))
+    )
+    for node in simulation.nodes:
+        node.engine.services.lineage.set_rosters([roster, successor])
+    simulation.drop_frames(lambda sender, recipient, _: sender in ends and recipient in ends)
+    send_frame(simulation, Note(b"withdrawal"), *ends)
+    simulation.run_for(10)
+    assert get_recorder(simulation, 1).notes == [(0, b"withdrawal")]

@@ -116,7 +116,8 @@ class Node:
             self._reclaim_instances()
             self.delays.collect_delays()
             self.sessions.record_catch_ups()
-            if (status := self.get_health().status) in ("ready", "starting"):
+            status = self.get_health().status
+            if status in ("ready", "starting") or (status == "not-a-member" and self.engines.is_suspended):
                 await self._automation.run_due_actions(can_announce=status == "ready")
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
 

@@ -61,8 +61,9 @@ class Services:
         """Return False if `peer` needs the slower tunnel: it is light, or both ends are outbound-only."""
         if self.roster.is_light(peer):
             return False
-        members = self.roster.members
-        return peer == self.own_index or bool(members[peer].address or members[self.own_index].address)
+        return (
+            peer == self.own_index or self.tunnel.has_address(peer) or self.tunnel.has_address(self.own_index)
+        )
 
     def record_observation(self, member: int, description: str) -> None:
         """Note what no honest `member` does, even a slow or restored one. Only the owner sees it."""

@@ -192,10 +192,12 @@ class PeriodLookup:
         normalized_name = normalize_session_name(topic, period)
         with suppress(*() if needs_replies else (UnavailableError,)):
             await self.earlier_versions.wait_for_first_attempt()
-        may_lack_sessions = self._may_lack_sessions(version, normalized_name)
+        period_digest = compute_period_digest(topic, period)
+        may_lack_sessions = self._may_lack_sessions(
+            version, normalized_name
+        ) or self._is_listed_without_engine(period_digest)
         if not (may_lack_sessions or self._may_lack_versions()):
             return []
-        period_digest = compute_period_digest(topic, period)
         summarized_versions = self._list_summarized_versions(period_digest) - {version.roster.version}
         earlier_groups = {
             number: group
@@ -231,6 +233,16 @@ class PeriodLookup:
             _require_replies(number, len(groups[number] & replies.keys()), required_count)
         sessions += self._list_summarized_sessions(period_digest, version.roster.version)
         return sessions + self._list_fetched_sessions(normalized_name)
+
+    def _is_listed_without_engine(self, period_digest: bytes) -> bool:
+        """Return whether the period has a session in a chain that lists this member, such as a light one."""
+        store, own_id = self._engines.lineage.summaries, compute_member_id(self._engines.own_name)
+        return any(
+            self._find_running_version(summary.first_version) is None and own_id in summary.list_member_ids()
+            for summary, _ in store.iterate_sessions(
+                period_digest, self._engines.installed_rosters[-1].version
+            )
+        )
 
     def _list_summarized_versions(self, period_digest: bytes) -> set[int]:
         """Return the versions of the chains whose summary has no pending session of the period."""
@@ -358,8 +370,12 @@ class PeriodLookup:
     def _describe_session(self, row: SessionRow, requester_name: str) -> PeriodSession | None:
         version = self._find_running_version(row.roster_version)
         roster = version.roster if version else self._earlier_results.find_roster(row.roster_version)
-        if roster is None or (requester_index := roster.find_index(requester_name)) is None:
+        if roster is None or (roster.find_index(requester_name), roster.find_light_index(requester_name)) == (
+            None,
+            None,
+        ):
             return None
+        requester_index = roster.get_any_index(requester_name)
         if row.status == "refused":
             return PeriodSession(row.id, roster.version, "refused")
         if row.status == "open":

@@ -150,6 +150,15 @@ class EngineGroup(EngineSet):
         return self.versions[-1] if self.current_engine is not None else None
 
     @property
+    def is_suspended(self) -> bool:
+        """Its inputs to the sessions of earlier versions still count."""
+        return any(
+            item.name == self.own_name
+            for roster in self.installed_rosters[-1:]
+            for item in roster.draft.suspended
+        )
+
+    @property
     def is_superseded(self) -> bool:
         """Whether a copy of this member has run since the engines started, so that they must start again."""
         return any(version.engine.services.vote_witnesses.is_superseded for version in self.versions)

@@ -31,6 +31,7 @@ from peermean.crypto.hashing import compute_digest
 from peermean.crypto.sharing.encryption import decrypt_message, encrypt_message
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.membership.identity import Identity
+from peermean.membership.member import Member, Record
 from peermean.membership.newest_records import find_newest_record
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.frames import BaseFrame, encode
@@ -147,8 +148,9 @@ class Tunnel:
         """These two replace `on_frame` and `on_loss` for a light peer."""
         self._lineage = lineage or Lineage(identity, lambda _: None, [roster])
         self._keys: dict[int, bytes] = {}
-        self._keys_version = 0
-        """The newest roster version when `_keys` were derived."""
+        self._has_address: dict[int, bool] = {}
+        self._cached_version = 0
+        """The newest roster version when `_keys` and `_has_address` were filled."""
         self._roster = roster
         self._identity = identity
         self._own_index = roster.get_any_index(identity.name)
@@ -183,6 +185,16 @@ class Tunnel:
     @cached_property
     def _incarnation(self) -> bytes:
         return self._host.generate_random_bytes(NONCE_SIZE)
+
+    def has_address(self, member: int) -> bool:
+        """Return whether the full `member` has an address in this version, and still has one."""
+        self._expire_caches()
+        if member not in self._has_address:
+            record = self._find_newest_record(member)
+            self._has_address[member] = bool(
+                self._roster.members[member].address and isinstance(record, Member) and record.address
+            )
+        return self._has_address[member]
 
     def send_frame(self, peer: int, data: bytes) -> None:
         sender = self._senders.get(peer) or self._senders.setdefault(peer, self._create_sender(peer))
@@ -260,7 +272,7 @@ class Tunnel:
         if first_end not in range(len(members)) or first_end == last_end:
             raise ProtocolViolationError("a tunnel must connect a full member with another member")
         if not self._roster.is_light(last_end):
-            if last_end >= len(members) or members[first_end].address or members[last_end].address:
+            if last_end >= len(members) or self.has_address(first_end) or self.has_address(last_end):
                 raise ProtocolViolationError("a tunnel must connect two outbound-only members")
             if self._roster.is_light(peer):
                 raise ProtocolViolationError("a light member is no relay")
@@ -292,11 +304,11 @@ class Tunnel:
             _move_to_front(gateways, min(peer, self._own_index))
             nonce = self._host.generate_random_bytes(NONCE_SIZE)
             return _Sender(gateways, nonce, progressed_at_seconds=self._clock.get_seconds())
-        members, neighbors = self._roster.members, self._roster.neighbors
+        neighbors = self._roster.neighbors
         candidates = dict.fromkeys((*neighbors[peer], *neighbors[self._own_index]))
-        relays = deque(member for member in candidates if members[member].address)
+        relays = deque(filter(self.has_address, candidates))
         if len(relays) <= 2 * FAULT_BOUND:
-            relays = deque(index for index, member in enumerate(members) if member.address)
+            relays = deque(filter(self.has_address, range(self._roster.member_count)))
         relays.rotate(self._own_index)
         return _Sender(relays, self._host.generate_random_bytes(NONCE_SIZE))
 
@@ -458,16 +470,21 @@ class Tunnel:
 
     def _get_key(self, peer: int) -> bytes:
         """Between a light and a full member, the full one has the key that the session's version lists."""
-        lineage, identity = self._lineage, self._identity
-        if self._keys_version != lineage.latest.version:
-            self._keys, self._keys_version = {}, lineage.latest.version
+        self._expire_caches()
         if peer not in self._keys:
+            identity = self._identity
             if not (self._is_light or self._roster.is_light(peer)):
-                identity, _ = lineage.select_writer(self._roster, identity)
-            listed_record = self._roster.all_members[peer]
-            record = find_newest_record(lineage.rosters.values(), listed_record.name) or listed_record
-            self._keys[peer] = identity.get_shared_key(record.exchange_key)
+                identity, _ = self._lineage.select_writer(self._roster, identity)
+            self._keys[peer] = identity.get_shared_key(self._find_newest_record(peer).exchange_key)
         return self._keys[peer]
+
+    def _find_newest_record(self, member: int) -> Record:
+        record = self._roster.all_members[member]
+        return find_newest_record(self._lineage.rosters.values(), record.name) or record
+
+    def _expire_caches(self) -> None:
+        if self._cached_version != (version := self._lineage.latest.version):
+            self._keys, self._has_address, self._cached_version = {}, {}, version
 
     def _compute_subject(self, source: int, destination: int) -> bytes:
         return compute_digest("tunnel", self._roster.roster_id, source, destination)
