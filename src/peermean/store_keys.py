@@ -38,7 +38,7 @@ RECORD_KINDS = {
     # A lost vote or register makes the member abstain, and a sharing survives only 28 lost shares.
     "scratch/": RecordKind(LossAction.DELEGATE, is_replaceable=True),
     "register/": RecordKind(LossAction.DELEGATE),
-    "entry/(?:shares|offsets|floor)/": RecordKind(LossAction.DELETE, is_replaceable=True),
+    "entry/(?:shares|offsets|lane-masks|floor)/": RecordKind(LossAction.DELETE, is_replaceable=True),
     "snapshot/list/|repair/": RecordKind(LossAction.DELETE, is_replaceable=True),
     "submission/|lock/|counted-versions/|liars$": RecordKind(LossAction.DELEGATE),
     # No copy of a prekey may outlive its deletion.

@@ -19,12 +19,13 @@ def damage_value(network, member, prefix, position):
     assert network.get_engine(member).services.rollback_detector.loss_cause is None
 
 
-def test_one_lost_share_on_every_node_loses_no_input():
+@pytest.mark.parametrize("prefix", ["entry/shares/record/", "entry/lane-masks/record/"])
+def test_one_lost_value_on_every_node_loses_no_input(prefix):
     network = CheckedNetwork(9, seed=1)
     session_ids = [network.open_session(), network.open_session(topic="reefer")]
     network.simulation.run_for(3)
     for member in network.members:
-        damage_value(network, member, "entry/shares/record/", member)
+        damage_value(network, member, prefix, member)
     for session_id in session_ids:
         states = {network.get_status(member, session_id).input_state for member in network.members}
         assert states == {"committed"}
@@ -46,7 +47,10 @@ def test_lost_share_on_most_holders_of_one_shard_is_recovered():
     assert network.count_events("repair_recovered_shares") > 0
 
 
-@pytest.mark.parametrize("prefix", ["entry/shares/key/", "entry/offsets/record/", "register/", "prekeys/eph"])
+@pytest.mark.parametrize(
+    "prefix",
+    ["entry/shares/key/", "entry/offsets/record/", "entry/lane-masks/record/", "register/", "prekeys/eph"],
+)
 def test_lost_record_of_a_holder_keeps_its_own_input(prefix):
     network = CheckedNetwork(9, seed=1)
     network.simulation.run_for(3)
