@@ -1,3 +1,5 @@
+import os
+
 import pytest
 
 from peermean.node.runtime.memory import configure_garbage_collector
@@ -15,3 +17,12 @@ def pytest_collection_modifyitems(items):
 def pytest_collection_finish():
     """With its default settings, the garbage collector takes an eighth of a simulation's time."""
     configure_garbage_collector()
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport():
+    """CI installs every tool that a test needs, so a skipped test is an error there."""
+    report = yield
+    if os.environ.get("CI") and report.skipped and not hasattr(report, "wasxfail"):
+        report.outcome, report.longrepr = "failed", f"skipped in CI: {report.longrepr}"
+    return report

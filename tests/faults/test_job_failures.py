@@ -24,7 +24,7 @@ from peermean.testing.simulator import Simulation
 
 MEMBERS = range(9)
 ORGANIZER, MEMBER = 0, 5
-SHARD_COUNT = 16
+SHARD_COUNT = 48
 
 
 class InjectedError(Exception):
@@ -83,14 +83,12 @@ def run_session_with_error(failing_access):
 
 
 @pytest.mark.parametrize("shard_index", range(SHARD_COUNT))
-def test_error_at_each_kind_of_read_or_write_of_a_session_breaks_no_promise(shard_index):
+def test_error_at_each_read_or_write_of_a_session_breaks_no_promise(shard_index):
     accesses = run_session_with_error(None)
     assert {("write", "outcome/*"), ("read", "lock/history/*/*/record"), ("write", "submission/*")} < {
         *accesses
     }
-    first_indexes = {accesses.index(access) for access in accesses}
-    last_indexes = {access: index for index, access in enumerate(accesses) if access[0] == "write"}
-    for index in sorted(first_indexes.union(last_indexes.values()))[shard_index::SHARD_COUNT]:
+    for index in range(shard_index, len(accesses), SHARD_COUNT):
         assert run_session_with_error(index)[: index + 1] == accesses[: index + 1]
 
 

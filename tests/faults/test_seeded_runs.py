@@ -16,12 +16,12 @@ def check_seed(run_class, seed, **options):
     assert report.counters["recorded decisions"]
 
 
-@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("seed", range(200))
 def test_promises_hold_under_independent_faults(seed):
     check_seed(FaultRun, seed, organizer_count=1, max_incident_count=0, large_alliance_share=0)
 
 
-@pytest.mark.parametrize("seed", range(10, 30))
+@pytest.mark.parametrize("seed", range(40))
 def test_promises_hold_under_incidents_with_a_cheating_organizer(seed):
     check_seed(FaultRun, seed)
 
