@@ -3,13 +3,16 @@
 import pytest
 
 from peermean.crypto.sharing.holder import repair_share
+from peermean.crypto.sharing.parameters import SHARE_COUNT
 from peermean.protocol.chain.agreement import AgendaAgreement
 from peermean.protocol.entry.verifier import Verifier
 from peermean.protocol.register import snapshots
 from peermean.protocol.repair.fraud import FraudRecovery
+from peermean.protocol.repair.lost_shares import LostShareRecovery
 from peermean.protocol.snapshot import signer
 from peermean.protocol.snapshot.reporter import list_proposers
 from peermean.protocol.summation.neighbor_filter import NeighborFilter
+from peermean.protocol.summation.share_collector import ShareCollector
 from peermean.testing.cheater_trial import Trial
 from peermean.testing.cheaters import trials
 from tests.cheaters.evidence import create_trial
@@ -52,6 +55,7 @@ def test_forged_certificate_blocks_the_session_unless_the_holders_verify_it(monk
 
 def test_false_offsets_block_the_opening_without_the_recovery(monkeypatch):
     monkeypatch.setattr(FraudRecovery, "request_disclosures", lambda *_, **__: None)
+    monkeypatch.setattr(LostShareRecovery, "add_sharing", lambda *_: None)
     assert list_failed_checks(create_trial("false-offsets")) == {"progress"}
 
 
@@ -91,6 +95,24 @@ def test_false_states_spread_unless_the_filter_needs_six_equal_copies(monkeypatc
     assert list_failed_checks(trial) & {"exactness", "accusation", "equivocation"}
 
 
-def test_false_shares_shift_the_sum_unless_36_lie_on_one_polynomial(monkeypatch):
-    monkeypatch.setattr("peermean.crypto.sharing.opening.READ_QUORUM", 20)
-    assert list_failed_checks(create_trial("false-shares")) & {"exactness", "accusation", "equivocation"}
+@pytest.mark.parametrize("seed", range(1, 4))
+def test_false_shares_shift_the_sum_unless_36_lie_on_one_polynomial(monkeypatch, seed):
+    """Every replica handles the shares in one order, in which the cheaters' come first."""
+    trial, add_payload, held_payloads = (
+        create_trial("false-shares", seed=seed),
+        ShareCollector.add_payload,
+        {},
+    )
+
+    def add_false_shares_first(self, peer, payload):
+        payloads = held_payloads.setdefault(self, {})
+        payloads[peer not in trial.strategies, payload.share_index] = peer, payload
+        for key in sorted(payloads) if len(payloads) == SHARE_COUNT else ():
+            if self.decoder.vector is None:
+                add_payload(self, *payloads[key])
+
+    monkeypatch.setattr(ShareCollector, "add_payload", add_false_shares_first)
+    with monkeypatch.context() as patch:
+        patch.setattr("peermean.crypto.sharing.opening.READ_QUORUM", 20)
+        assert list_failed_checks(trial) & {"exactness", "accusation", "equivocation"}
+    assert not list_failed_checks(create_trial("false-shares", seed=seed))
