@@ -7,6 +7,7 @@ from peermean.protocol.chain.abstentions import Abstention, AbstentionNotices
 from peermean.protocol.chain.loss_confirmations import LossSignatures
 from peermean.protocol.chain.refusals import CANCELLATION_REASON, LOST_SESSION_REASON
 from peermean.protocol.chain.values import Agenda
+from peermean.protocol.engine.status import UNWRITABLE_REASON
 from peermean.store_keys import RESTORED_KEY
 from peermean.testing.checked_network import CheckedNetwork
 from tests.protocol.engine.support import MEMBER_COUNT, MEMBERS
@@ -38,6 +39,7 @@ def list_open_sessions(network):
     ("member_count", "cause_loss"),
     [
         pytest.param(MEMBER_COUNT, restore_all_backups, id="joint restore"),
+        pytest.param(MEMBER_COUNT, lambda network: lose_disks(network, range(6)), id="the organizer's disk"),
         pytest.param(24, restore_all_backups, id="joint restore of 24"),
         pytest.param(
             MEMBER_COUNT, lambda network: lose_disks(network, range(6, 12)), id="disks lost in turn"
@@ -142,6 +144,34 @@ def test_session_that_is_later_than_backups_of_different_ages_is_refused(empty_m
     later_id = network.open_session(topic="later")
     network.close_session(later_id)
     assert network.wait_for_result(later_id) == MEMBERS
+
+
+@pytest.mark.parametrize(
+    "cause_loss", [restore_all_backups, lambda network: lose_disks(network, range(1, 7))]
+)
+def test_member_without_its_disk_learns_that_its_input_is_void(cause_loss):
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    session_id = network.open_session()
+    cause_loss(network)
+    assert network.wait_for_result(session_id) == []
+    registries = (network.get_engine(member).lifecycle.registry for member in MEMBERS)
+    records = [registry.get_record(bytes.fromhex(session_id)) for registry in registries]
+    assert all(record.has_input or record.may_have_lost_input for record in records)
+
+    network.simulation.run_for(5)
+    lose_disks(network, [ORGANIZER])
+    record = network.get_engine(ORGANIZER).lifecycle.registry.get_record(bytes.fromhex(session_id))
+    assert not record.may_have_lost_input
+    assert len(network.get_engine(ORGANIZER).owner.list_sessions()) == 2
+
+
+@pytest.mark.parametrize(("lost_disk_count", "expected_reason"), [(2, None), (4, UNWRITABLE_REASON)])
+def test_open_session_without_a_write_quorum_says_so(lost_disk_count, expected_reason):
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    session_id = network.open_session()
+    lose_disks(network, MEMBERS[-lost_disk_count:])
+    status = network.get_status(ORGANIZER, session_id)
+    assert (status.status, status.reason) == ("open", expected_reason)
 
 
 def test_restarted_members_get_the_abstentions_again():

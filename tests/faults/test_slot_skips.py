@@ -3,9 +3,10 @@
 import pytest
 
 from peermean.decoding import ProtocolViolationError
-from peermean.protocol.chain.slot_skips import SkipCertificate
+from peermean.protocol.chain.slot_skips import SkipCertificate, SlotSkips
 from peermean.protocol.chain.values import Agenda
 from peermean.protocol.engine.status import MISSING_VOTE_MESSAGE
+from peermean.store_keys import RESTORED_KEY
 from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.engine_adapter import describe_frame
 from tests.protocol.engine.support import MEMBER_COUNT, MEMBERS
@@ -61,6 +62,44 @@ def test_no_session_proceeds_before_every_member_has_confirmed_the_gap():
         rules.derive_value(3, Agenda(closed_ids=session_ids))
 
     simulation.restart(ABSENT_MEMBER)
+    assert network.wait_for_result(session_id) == MEMBERS
+
+
+def test_decision_that_only_an_absent_member_has_is_carried_out():
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    simulation, session_id = network.simulation, network.open_session()
+    simulation.run_for(3)
+    backups = [node.disk | {RESTORED_KEY: b"1"} for node in simulation.nodes]
+    chain = network.get_engine(ABSENT_MEMBER).chain
+    stop_dropping = simulation.drop_frames(
+        lambda _, destination, __: destination == ABSENT_MEMBER and chain.next_slot_number == 2
+    )
+    network.close_session(session_id)
+    simulation.run_for(1)
+    assert chain.next_slot_number == 2
+    assert not network.get_status(ABSENT_MEMBER, session_id).is_final
+    for member in MEMBERS:
+        simulation.crash(member)
+    stop_dropping()
+    for member in MEMBERS[:-1]:
+        network.replace_disk(member, backups[member])
+    simulation.run_for(20)
+    assert network.get_engine(0).chain.succession.unconfirmed_gap
+
+    simulation.restart(ABSENT_MEMBER)
+    assert network.wait_for_result(session_id) == MEMBERS
+
+
+def test_stores_that_an_earlier_release_left_stalled_recover(monkeypatch):
+    with monkeypatch.context() as patches:
+        patches.setattr(SlotSkips, "_update_statement", lambda _: None)
+        network = CheckedNetwork(MEMBER_COUNT, seed=1)
+        session_id = network.open_session()
+        lose_disks_in_undecided_slot(network, session_id, NOTICE_THRESHOLD)()
+        network.simulation.run_for(60)
+        assert network.get_status(0, session_id).status == "delayed"
+    for member in MEMBERS:
+        network.simulation.restart(member)
     assert network.wait_for_result(session_id) == MEMBERS
 
 

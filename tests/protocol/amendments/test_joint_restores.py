@@ -18,6 +18,10 @@ def create_backup(network, member):
     return disk | {key.removesuffix(OWN_KEY) + RESTORED_KEY: b"1" for key in disk if key.endswith(OWN_KEY)}
 
 
+def drop_proposals(disk):
+    return {key: value for key, value in disk.items() if "proposal" not in key}
+
+
 def create_backups(network, members):
     network.run_for(3)
     return {member: create_backup(network, member) for member in members}
@@ -134,6 +138,42 @@ def test_chain_decides_an_installed_version_again(is_sealing):
     run_session(network, "first")
     version = network.get_roster().version
     assert network.amend_roster(policy={"minimum_inputs": 4}).version == version + 1
+
+
+def test_amendment_on_which_the_backups_are_locked_precedes_the_renewal():
+    """Only the intact member has installed it, so another second version would split the alliance."""
+    network = Network()
+    chains = [network.get_member(member).engines[0].chain for member in RESTORED_MEMBERS]
+    voters = [chain.head.agreement.consensus.voter for chain in chains]
+    backups = {}
+
+    def back_up_locked_member(member, written_keys):
+        if member in RESTORED_MEMBERS and voters[member].lock and not chains[member].next_slot_number:
+            backups.setdefault(member, create_backup(network, member))
+
+    network.run_for(3)
+    earlier_backups = create_backups(network, RESTORED_MEMBERS)
+    network.commit_listeners.append(back_up_locked_member)
+    amended_roster = network.amend_roster(policy=NEW_POLICY)
+    network.commit_listeners.remove(back_up_locked_member)
+    for member in RESTORED_MEMBERS:
+        del network.roster_directories[member][1:]
+    assert len(backups) >= network.roster.quorum
+    restore_backups(
+        network, {member: drop_proposals(disk) for member, disk in (earlier_backups | backups).items()}
+    )
+    wait_until_recovered(network)
+    assert network.get_member(0).lineage.rosters[2].roster_id == amended_roster.roster_id
+
+
+def test_repeated_restore_of_the_same_backups_gives_new_session_ids():
+    network, session_ids = Network(), set()
+    backups = create_backups(network, MEMBERS)
+    for disks in (backups, backups, dict.fromkeys(MEMBERS, ())):
+        session_ids.add(run_session(network, "repeated"))
+        restore_backups(network, disks)
+        wait_until_recovered(network)
+    assert len({*session_ids, run_session(network, "repeated")}) == 4
 
 
 def test_restored_members_without_a_quorum_report_the_stall_and_take_no_announcement():

@@ -14,6 +14,7 @@ from peermean.node.monitoring.clock_monitor import ClockMonitor
 from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import EngineGroup
 from peermean.protocol.chain.refusals import LOST_SESSION_REASON
+from peermean.protocol.engine.engine import Engine
 from peermean.statistics.names import normalize_session_name
 from peermean.storage.session_table import SessionFilter
 
@@ -94,24 +95,34 @@ class AlertMonitor:
         if not session.has_input and session.input_state != "committed" and self._is_closing(session):
             yield "closing_without_input", "the session closes soon, and this member has no input"
 
+    def _get_engine(self, session: SessionInfo) -> Engine:
+        engines = {version.roster.version: version.engine for version in self._engines.versions}
+        return engines[session.roster_version]
+
+    def _may_have_lost_input(self, session: SessionInfo) -> bool:
+        if session.reason != LOST_SESSION_REASON:
+            return False
+        record = self._get_engine(session).lifecycle.registry.get_record(bytes.fromhex(session.id))
+        return record is not None and record.may_have_lost_input
+
     def _is_closing(self, session: SessionInfo) -> bool:
         """A withdrawal is a decision, so it needs no reminder."""
-        engines = {version.roster.version: version.engine for version in self._engines.versions}
-        engine = engines[session.roster_version]
+        engine = self._get_engine(session)
         record = engine.lifecycle.registry.read_required_record(bytes.fromhex(session.id))
         if not record.is_open or record.closes_at is None or engine.owner.is_withdrawn(session.id):
             return False
         return 0 < record.closes_at - self._clock.get_alliance_time() <= self._closing_alert_seconds
 
     def _list_uncounted_sessions(self) -> list[SessionInfo]:
-        """Return the recent results and lost sessions that omit a stored or failed input of the member."""
+        """Return the recent results and lost sessions that omit a stored, lost or failed input of the member."""
         now_seconds = time.time()
         oldest_seconds = now_seconds - NOT_COUNTED_ALERT_SECONDS
         since_seconds = min(self._scanned_until_seconds, now_seconds) - SCAN_OVERLAP_SECONDS
         for row in self._sessions.find_finished_rows(max(oldest_seconds, since_seconds)):
             session = self._sessions.get_session(row.id.hex())
             is_uncounted = session.is_counted is False or session.reason == LOST_SESSION_REASON
-            if is_uncounted and (session.has_input or session.id in self._failure_reasons):
+            has_request = session.has_input or session.id in self._failure_reasons
+            if is_uncounted and (has_request or self._may_have_lost_input(session)):
                 self._uncounted_sessions[session.id] = session
         self._scanned_until_seconds = now_seconds
         self._uncounted_sessions = {

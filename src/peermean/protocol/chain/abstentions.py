@@ -14,7 +14,7 @@ from collections.abc import Mapping
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
-from peermean.crypto.sharing.parameters import READ_QUORUM
+from peermean.crypto.sharing.parameters import READ_QUORUM, WRITE_QUORUM
 from peermean.crypto.signatures import verify_signature
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.chain.admitted_sessions import AdmittedSessions
@@ -59,6 +59,8 @@ class Abstentions(Component):
         self._abstentions: dict[int, Abstention] = {}
         self._lost_slot_numbers: dict[int, int] = {}
         """Per shard index, the last admission slot whose sessions lack a read quorum."""
+        self.unwritable_slot_number = -1
+        """The last admission slot in whose sessions a shard lacks a write quorum."""
         self._unsent_holders = {neighbor: set[int]() for neighbor in services.neighbors}
         self._muted_peers: set[int] = set()
         """Those that have sent an invalid notice since the last exchange."""
@@ -141,8 +143,9 @@ class Abstentions(Component):
         for holders in self._unsent_holders.values():
             holders.update(abstentions)
         for shard_index, shard in enumerate(self._shards):
-            slot_number = sorted(map(self._get_slot_number, shard.holders))[READ_QUORUM - 1]
-            if slot_number >= 0:
+            slot_numbers = sorted(map(self._get_slot_number, shard.holders))
+            self.unwritable_slot_number = max(self.unwritable_slot_number, slot_numbers[WRITE_QUORUM - 1])
+            if (slot_number := slot_numbers[READ_QUORUM - 1]) >= 0:
                 self._lost_slot_numbers[shard_index] = slot_number
 
     def _get_slot_number(self, holder: int) -> int:

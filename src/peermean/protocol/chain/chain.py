@@ -50,6 +50,7 @@ from peermean.protocol.instance.context import SCRATCH_PREFIX
 from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.lineage.succession import Succession
+from peermean.protocol.register.writer import InputState
 from peermean.protocol.services import Services
 from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
@@ -231,6 +232,21 @@ class Chain:
             record.session_id
         )
 
+    def may_have_lost_input(self, record: SessionRecord) -> bool:
+        """Return whether the lost session, which is ending, may have an input that this disk lacks."""
+        session_id, entry = record.session_id, self.pipeline.entry
+        if session_id not in self.loss_confirmations.signed_ids:
+            return False
+        if entry.reader.is_register_known(session_id):
+            return entry.reader.get_input_state(session_id) is not InputState.NONE
+        state, gap = self.sessions.states.get(session_id), self.succession.gap
+        slot_number = state.admission.slot_number if state else gap.first_skipped_number if gap else 0
+        return (
+            self.inputs.is_input_unknown(record)
+            or self._services.rollback_detector.is_state_lost(slot_number)
+            or entry.registers.may_predate_restore(slot_number)
+        )
+
     def restore_lock_if_counted(self, record: SessionRecord) -> None:
         """Lock the session's period if its decided manifest counts an input that this disk lacks."""
         value = None if record.has_input else self._find_value(record.session_id)
@@ -269,6 +285,7 @@ class Chain:
         self.sessions.schedule_deletion(session_id)
         for listener in self.finish_listeners:
             listener(session_id)
+        self.loss_confirmations.signed_ids.discard(session_id)
         self.queue_update()
 
     def request_admissions(self) -> None:

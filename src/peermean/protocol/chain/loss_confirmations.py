@@ -40,6 +40,8 @@ class LossConfirmations(SignatureFlood):
         self, services: Services, find_sessions: Callable[[], UndecidedSessions], on_confirmed: Callback
     ) -> None:
         super().__init__(services)
+        self.signed_ids: set[bytes] = set()
+        """The unfinished sessions that this process has confirmed. No earlier disk has seen their end."""
         self._find_sessions = find_sessions
         self._on_confirmed = on_confirmed
         self._sessions = UndecidedSessions(NO_GAP, ())
@@ -72,6 +74,7 @@ class LossConfirmations(SignatureFlood):
         self._sessions = self._find_sessions()
         self._set_statement(compute_digest("lost sessions", self.services.roster.roster_id, self._sessions))
         if self._sessions.session_ids:
+            self.signed_ids.update(self._sessions.session_ids)
             self._sign_statement()
 
     def _handle_new_signatures(self) -> None:

@@ -148,9 +148,18 @@ class ChainLink(Component):
             self.services.host.delete_prefix(_RETIRED_KEY)
         if self.services.own_index in self._roster.organizers:
             record = self._registry.read_required_record(session_id)
-            if record.refusal in (OVERTAKEN_REASON, LOST_SESSION_REASON) and record.is_owner_announcement:
+            if record.refusal in (OVERTAKEN_REASON, LOST_SESSION_REASON) and self._may_repeat(record):
                 self._add_overtaken_session(record)
         self._lineage.update_chains()
+
+    def _may_repeat(self, record: SessionRecord) -> bool:
+        """A lost disk has forgotten its announcements. One under a replaced key may be that of a thief."""
+        own_index = self.services.own_index
+        return record.is_owner_announcement or (
+            record.organizer == own_index
+            and record.session_id in self._chain.loss_confirmations.signed_ids
+            and not self._lineage.list_later_keys(self._roster, own_index)
+        )
 
     def _update_summary(self) -> None:
         """A version that the chain has decided always has a seal, so its summary waits for that."""

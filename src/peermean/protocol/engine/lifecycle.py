@@ -6,7 +6,7 @@ from itertools import filterfalse
 
 from peermean.crypto.hashing import compute_digest
 from peermean.protocol.chain.chain import Chain
-from peermean.protocol.chain.refusals import HALF_OPENED_REASON
+from peermean.protocol.chain.refusals import HALF_OPENED_REASON, LOST_SESSION_REASON
 from peermean.protocol.core.frames import (
     MAX_FINISHED_COUNT,
     AnnouncementReply,
@@ -399,6 +399,8 @@ class SessionLifecycle:
         if verified.refusal is None:
             record.exclusion_reason = verified.find_exclusion_reason(services.roster, services.own_index)
             record.is_counted = record.exclusion_reason is None
+        elif verified.refusal == LOST_SESSION_REASON:
+            record.may_have_lost_input = self.chain.may_have_lost_input(record)
         self.registry.finish_session(record, verified.refusal)
         self.outcomes.add_outcome(record, verified)
         self.chain.inputs.finish_session(record)  # Before the outcome settles the locks.

@@ -24,6 +24,10 @@ MISSING_VOTE_MESSAGE = (
     "sessions wait for a quorum in which this node cannot vote, because it may have lost an earlier vote or "
     "has too few witnesses; start the absent nodes"
 )
+UNWRITABLE_REASON = (
+    "too many holders have lost or restored their disks, so submissions to it can fail; its acknowledged "
+    "inputs still count. For further ones, its organizer must cancel it and announce it again"
+)
 _FORK_LIMIT_REASON = (
     "its organizer has signed too many announcements with equal sequence numbers, so none of its sessions "
     "runs under this roster version; amend the roster and announce it again"
@@ -124,6 +128,9 @@ class StatusBuilder:
             status = "delayed" if reason else "running"
         else:
             status, phase = "open", "submission"
+            state = chain.sessions.states.get(record.session_id)
+            if state and state.admission.slot_number <= chain.abstentions.unwritable_slot_number:
+                reason = UNWRITABLE_REASON
         return SessionStatus(
             record.session_id.hex(),
             record.topic,

@@ -71,10 +71,15 @@ class Registers:
         """Whether no witness could bound this disk's loss, and no slot has been observed since."""
         return self._services.host.read(_UNVERIFIED_KEY) == b""
 
+    def may_predate_restore(self, admission_slot_number: int) -> bool:
+        """A member that was not restored can bring an admission that is later than the backups."""
+        stored = self._services.host.read(_UNVERIFIED_KEY)
+        return stored is not None and (not stored or admission_slot_number < int(stored))
+
     def open_session(self, session: AdmittedSession) -> None:
         for holder in self.holders.values():
             writes = holder.open_session(session.session_id, VERSION_COST)
-            if writes and self._may_predate_restore(session):
+            if writes and self.may_predate_restore(session.slot_number):
                 writes |= holder.abstain_from_sessions([session.session_id])
             apply_writes(self._services.host, writes)
             is_open = holder.get_registers(session.session_id).state is TableState.OPEN
@@ -185,11 +190,6 @@ class Registers:
         self._services.host.write(_UNVERIFIED_KEY, b"")
         for holder in self.holders.values():
             apply_writes(self._services.host, holder.abstain_from_sessions(sorted(self._unchecked_ids)))
-
-    def _may_predate_restore(self, session: AdmittedSession) -> bool:
-        """A member that was not restored can bring an admission that is later than the backups."""
-        stored = self._services.host.read(_UNVERIFIED_KEY)
-        return stored is not None and (not stored or session.slot_number < int(stored))
 
     def _mark_witnessed(self, session_id: bytes) -> None:
         if session_id in self._witnessed:

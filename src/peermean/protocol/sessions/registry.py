@@ -68,6 +68,8 @@ class SessionRecord(msgspec.Struct):
     observations: list[Observation] = []
     is_counted: bool | None = None
     exclusion_reason: str | None = None
+    may_have_lost_input: bool = False
+    """Whether it was refused as lost, and may have had an input of this member that the disk lacks."""
 
     @property
     def is_open(self) -> bool:
