@@ -1,11 +1,14 @@
 """After a joint restore a quorum runs new sessions by itself, and no session gets a second answer."""
 
 import random
+from functools import partial
 
 import pytest
 
 from peermean.errors import UnavailableError
 from peermean.protocol.chain.refusals import LOST_SESSION_REASON
+from peermean.protocol.chain.slot_skips import SlotSkips
+from peermean.protocol.core.slots import compute_consensus_id
 from peermean.protocol.engine.status import RECOVERY_MESSAGE
 from peermean.store_keys import OWN_KEY, RESTORED_KEY
 from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
@@ -164,6 +167,24 @@ def test_amendment_on_which_the_backups_are_locked_precedes_the_renewal():
     )
     wait_until_recovered(network)
     assert network.get_member(0).lineage.rosters[2].roster_id == amended_roster.roster_id
+
+
+def test_fetched_decision_does_not_release_the_votes_of_restored_members(monkeypatch):
+    """They have seen a new proposal for a slot that a later backup has decided."""
+    network = Network()
+    backups = create_backups(network, RESTORED_MEMBERS)
+    network.announce_session("first")
+    network.run_for(1)
+    decision = network.get_member(0).engines[0].chain.read_decision(compute_consensus_id(network.roster, 0))
+    monkeypatch.setattr(SlotSkips, "_handle_new_signatures", lambda _: None)
+    restore_backups(network, backups)
+    network.run_for(5)
+    for member in RESTORED_MEMBERS:
+        chain = network.get_member(member).engines[0].chain
+        chain.head.agreement.proposed_views.add(0)
+        network.run_on_member(member, partial(chain.add_fetched_decision, decision))
+    network.run_for(2)
+    assert {describe_stall(network, member) for member in RESTORED_MEMBERS} == {RECOVERY_MESSAGE}
 
 
 def test_repeated_restore_of_the_same_backups_gives_new_session_ids():

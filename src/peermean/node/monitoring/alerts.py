@@ -114,7 +114,7 @@ class AlertMonitor:
         return 0 < record.closes_at - self._clock.get_alliance_time() <= self._closing_alert_seconds
 
     def _list_uncounted_sessions(self) -> list[SessionInfo]:
-        """Return the recent results and lost sessions that omit a stored, lost or failed input of the member."""
+        """Return the recent results and lost sessions that omit a stored, lost or failed own input."""
         now_seconds = time.time()
         oldest_seconds = now_seconds - NOT_COUNTED_ALERT_SECONDS
         since_seconds = min(self._scanned_until_seconds, now_seconds) - SCAN_OVERLAP_SECONDS

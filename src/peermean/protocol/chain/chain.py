@@ -485,16 +485,21 @@ class Chain:
 
     def _adopt_decision(self, number: int, decision: Decision) -> None:
         """Apply the verified `decision` of slot `number`, unless that slot is decided already."""
-        self._apply_decision(number, decision, decode_any_slot_value(decision.value))
+        self._apply_decision(number, decision, decode_any_slot_value(decision.value), is_adopted=True)
 
-    def _apply_decision(self, number: int, decision: Decision, value: SlotValue) -> None:
+    def _apply_decision(
+        self, number: int, decision: Decision, value: SlotValue, is_adopted: bool = False
+    ) -> None:
         slot = self.slots.get(number) or self._add_slot(number)
         if slot.decided is not None:
             return
         self._store_decision(number, decision)
         slot.apply_decision(decision, value)
         if number >= self.next_slot_number:
-            self.pipeline.entry.handle_decision(number, is_observed=bool(slot.agreement.proposed_views))
+            # After a joint restore, a slot can get a new proposal although a later backup has its decision.
+            is_observed = bool(slot.agreement.proposed_views) and not is_adopted
+            self.pipeline.entry.handle_decision(number, is_observed)
+            self.skips.handle_decision(number, is_observed)
             self.next_slot_number, self._latest_value = number + 1, value
             self._move_head()
             for listener in self.decision_listeners:

@@ -37,6 +37,8 @@ SKIP_STRIDE = 2**32
 NOTICE_TIMEOUT_SECONDS = 3 * MAX_LAG_SECONDS
 """For the notices to cross the graph, at one hop per idle round."""
 _CERTIFICATE_KEY = "skip-certificate"
+_UNBOUNDED_KEY = "unbounded-loss"
+"""Present from the check of a replaced disk without a bound, until a decision is known to be later."""
 
 
 class SkipNotices(SignatureFrame, tag=187, frozen=True):
@@ -79,6 +81,10 @@ class SlotSkips(SignatureFlood):
         self._slot_number = -1
         """That of the statement."""
         self._signed_at_seconds = math.inf
+        self._has_unbounded_loss = services.host.read(_UNBOUNDED_KEY) is not None
+        self._record_unbounded_loss()  # Release 0.5.0 did not store it.
+        services.rollback_detector.check_listeners.append(self._record_unbounded_loss)
+        services.rollback_detector.joint_restore_listeners.append(self._record_unbounded_loss)
         services.vote_witnesses.is_vote_withheld = self.is_vote_withheld
 
     @property
@@ -103,9 +109,20 @@ class SlotSkips(SignatureFlood):
         elapsed_seconds = self.services.host.get_monotonic_seconds() - self._signed_at_seconds
         return slot_number != self._slot_number or elapsed_seconds < NOTICE_TIMEOUT_SECONDS
 
+    def handle_decision(self, slot_number: int, is_observed: bool) -> None:
+        """Call it before the head advances. A fetched decision may be from before the loss."""
+        is_resumed = self.is_resuming and slot_number >= self.resumption_slot_number
+        if self._has_unbounded_loss and (is_observed or is_resumed):
+            self._has_unbounded_loss = False
+            self.services.host.delete_prefix(_UNBOUNDED_KEY)
+
+    def _record_unbounded_loss(self) -> None:
+        if self._is_disk_unverified() and self.services.rollback_detector.is_disk_replaced:
+            self._has_unbounded_loss = True
+            self.services.host.write(_UNBOUNDED_KEY, b"")
+
     def _is_loss_unbounded(self) -> bool:
-        is_replaced = self._is_disk_unverified() and self.services.rollback_detector.is_disk_replaced
-        return is_replaced and not self.is_resuming
+        return self._has_unbounded_loss and not self.is_resuming
 
     def _update_statement(self) -> None:
         witnesses, slot_number = self.services.vote_witnesses, self._get_head_number()
