@@ -42,7 +42,7 @@ Every test restored backups of one instant. With different ages, a neighbor's la
 In a session that was admitted after all backups, 9 of 12 holders then started from empty tables, which is the third option above. The session stayed `open` without its six acknowledged inputs, and did not finish after its close.
 Now an old or empty disk whose witnesses were restored too abstains like an unverified one: in every session that precedes the first slot that it sees decided.
 
-## Open: a new session before an intact node returns
+## A new session before an intact node returns
 
 The confirmations delay only the sessions that the backups know. The restored quorum can run a new session at once, which reuses slot numbers and its organizer's sequence number.
 An independent model tried 29 seeded restores with 1 to 3 intact nodes that start late. No session had two final answers. Every run without a new session in between ended as documented.
@@ -52,8 +52,8 @@ An independent model tried 29 seeded restores with 1 to 3 intact nodes that star
 | Is open | The forked chain admits it again, after the first slot that its holders saw, so they do not abstain. It is refused for too few inputs, or stays `delayed` after its manifest, because the intact holder reports entries whose shares are gone |
 | Has a result | If the new session has its sequence number, the inventories show equal counts. The restored nodes never fetch that result, so its period can run again, and the intact node never fetches the new one |
 
-No fix was built. An announcement has no time or slot by which a holder could date it, and a quorum that waited for every node would never continue among 1,000.
-`tests/open_bugs/test_late_intact_node.py` has both cases.
+Release 0.5.0 had no fix. An announcement has no time or slot by which a holder could date it, and a quorum that waited for every node would never continue among 1,000.
+[Skipped slots and a renewal](slot-skips.md) now separate the new sessions from the forgotten ones.
 
 ## Limits
 

@@ -8,7 +8,7 @@
   - To open or refuse that session gives it a second answer in the first run, and the cheaters a second sum.
   - To skip the slot needs a set of sessions that it cannot have opened. But a cheating organizer may have shown any announcement to `L` and `C` alone, and show it to the rest later.
     So only sessions whose IDs depend on a value chosen after the loss are safe. An amendment supplies that value, the new roster ID, and needs the same quorum as a decision.
-- **Not built.** The nodes could adopt such a version without their operators, but an approval is the operator's decision.
+- **Fix, after 0.5.0.** The nodes [skip the slot and adopt such a version](../slot-skips.md) without their operators.
   The argument above needs 5 lost or cheating neighbors at every lost member, so it does not cover every run that stalls.
 - **Failed attempt.** In [a patch](../prototypes/votes-after-lost-disks.patch), the witnesses keep the highest view of a member's votes and of its lock. After 6 direct answers, it votes again in later views.
 
@@ -25,5 +25,5 @@ Without the patch, that member abstains. A marked backup could be recognized, bu
 The agreement on linked prices has the same limit, because a member without its disk may have voted for other prices. A model simulated losses during a solve, two runs each.
 With 4 of 12 and 8 of 24, the session ended as fast as with 2 and 4. With 5 of 12 and 9 of 24 it stayed `delayed`, while later sessions finished.
 
-- **Test.** Open: `test_linked_prices_are_agreed_after_disks_are_lost_during_the_solve` and `test_session_ends_after_disks_are_lost_in_its_undecided_slot` in `tests/open_bugs/test_progress.py`. The reported case, in `tests/faults/test_absence_limits.py`, passes with the sharded engine.
-- **Cost.** None, because the product is unchanged.
+- **Test.** `tests/faults/test_slot_skips.py`. Open: `test_linked_prices_are_agreed_after_disks_are_lost_during_the_solve` in `tests/open_bugs/test_progress.py`. The reported case, in `tests/faults/test_absence_limits.py`, passes with the sharded engine.
+- **Cost.** That of [the skip](../slot-skips.md#costs-and-limits).
