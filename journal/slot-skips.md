@@ -30,7 +30,7 @@ They were compared by argument. Only the last was built.
 ## Checks
 
 `tests/model/engine/skip_model.py` has 3 honest members, a cheater that signs everything, and one restore of any members from backups of any age. It was written after the code, from the rules above.
-It holds for a session (STATES1 states) and for an amendment (STATES2), and each of its 8 rules has a counterexample. It omits the timeout, repeated skips and sessions without an admission.
+It holds for a session (72,304 states) and for an amendment (755), and each of its 8 rules has a counterexample. It omits the timeout, repeated skips and sessions without an admission.
 
 | Run | Result |
 |---|---|

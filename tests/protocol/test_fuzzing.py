@@ -24,9 +24,11 @@ def test_light_inputs_and_amendments_survive_malformed_frames(fuzzer_class):
 
 
 def test_every_frame_class_is_among_the_generated_types():
-    """`LightFuzzer` generates the tunnel's two."""
+    """`LightFuzzer` generates the tunnel's two. A class without a tag is only a base."""
     classes = {
-        kind for kind in list_subclasses(BaseFrame) if kind.__module__.startswith("peermean.protocol.")
+        kind
+        for kind in list_subclasses(BaseFrame)
+        if kind.__module__.startswith("peermean.protocol.") and kind.__struct_config__.tag is not None
     }
     assert {kind.__name__ for kind in classes - {*FrameFuzzer(0)._types}} == {"_Segment", "_Acknowledgement"}
 

@@ -2,13 +2,19 @@
 
 from unittest.mock import patch
 
+import pytest
+
 from peermean.protocol.engine.lifecycle import SessionLifecycle
+from peermean.protocol.lineage.lineage import Lineage
+from peermean.protocol.liveness.vote_witnesses import VoteWitnesses
+from peermean.protocol.liveness.witness import COMPLETE_KEY
 from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network, get_market
+from tests.protocol.amendments.test_joint_restores import create_backups, run_session
 
 
-def replace_disk(network, member):
+def replace_disk(network, member, disk=()):
     network.crash(member)
-    network.nodes[member].disk = {}
+    network.nodes[member].disk = dict(disk)
     network.restart(member)
     network.run_for(20)
 
@@ -28,6 +34,35 @@ def test_new_version_verifies_every_disk_after_successive_replacements():
     network.amend_roster(policy=NEW_POLICY)
     assert [detector.loss_cause for detector in list_detectors(network)] == [None] * len(MEMBERS)
     assert network.now_seconds - started_at_seconds < 2
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_new_versions_verify_every_disk_without_a_session_since_the_replacements(is_moved):
+    network = Network()
+    for member in range(3, 9):
+        replace_disk(network, member, create_backups(network, [member])[member] if is_moved else ())
+    for minimum_inputs in 3, 4:
+        network.amend_roster(policy={"minimum_inputs": minimum_inputs})
+        assert [detector.loss_cause for detector in list_detectors(network)] == [None] * len(MEMBERS)
+    run_session(network, "1")
+    assert network.sum_counter("slot_skips") == 0
+
+
+@pytest.mark.parametrize("has_handover", [False, True])
+def test_disk_that_lacks_a_version_which_its_member_has_run_claims_no_records(has_handover, monkeypatch):
+    if not has_handover:
+        monkeypatch.setattr(VoteWitnesses, "hand_over", lambda *_: None)
+    network, member = Network(), 3
+    network.announce_session("1")
+    network.amend_roster(policy=NEW_POLICY)
+    network.run_for(3)
+    network.crash(member)
+    second_roster = network.roster_directories[member].pop()
+    monkeypatch.setattr(Lineage, "add_roster", lambda *_: None)
+    replace_disk(network, member)
+    assert network.get_member(member).engines[0].services.rollback_detector.is_ready
+    network.install_file(second_roster, [member])
+    assert network.get_member(member).engines[1].services.host.read(COMPLETE_KEY) is None
 
 
 def test_votes_of_the_lost_disk_do_not_show_that_the_new_one_is_current():

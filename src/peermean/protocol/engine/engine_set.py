@@ -102,16 +102,16 @@ class EngineSet(ABC):
 
     def _start_engine(self, roster: Roster, identity: Identity, is_new_member: bool) -> None:
         host, previous = self._create_host(roster), self.engines[-1] if self.engines else None
-        # A replaced disk may hide a use of `roster`, until it has taken part in the previous version.
-        is_current = previous is not None and not previous.services.rollback_detector.is_disk_replaced
+        is_current = previous is not None and not previous.services.rollback_detector.may_hide_successor
         is_writer = roster.members[roster.get_index(identity.name)].signing_key != identity.signing_key
-        is_first_run = (is_new_member or is_current) and not is_writer and host.read(STARTED_KEY) is None
+        has_started = host.read(STARTED_KEY) is not None
+        is_first_run = (is_new_member or is_current) and not (is_writer or has_started)
         host.write(STARTED_KEY, b"1")
         if is_first_run:
             for key, value in GENESIS_RECORDS.items():
                 host.write(key, value)
-            if previous is not None:  # Its check then exposes a disk from before this start.
-                previous.services.rollback_detector.record_action(None)
+        if previous is not None and not has_started:
+            previous.services.rollback_detector.record_successor_start()
         engine = (WriterEngine if is_writer else self._engine_class)(roster, identity, host, self.lineage)
         if previous is not None:
             engine.lifecycle.outcomes.previous_store = previous.lifecycle.outcomes

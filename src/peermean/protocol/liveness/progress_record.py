@@ -30,6 +30,8 @@ class Progress(msgspec.Struct, array_like=True):
     """That of the last complete check. Records are ordered by it, and then by `counter`."""
     may_have_handed_over: bool = False
     """Whether any process of the member may have had the handover to the next roster version."""
+    has_started_successor: bool = False
+    """Whether any process of the member has started the next version's engine."""
 
     def is_later_than(self, other: Self) -> bool:
         return (self.epoch, self.counter) > (other.epoch, other.counter) or (

@@ -12,9 +12,10 @@ inputs to unfinished sessions. One such answer proves the loss, so the member re
 inputs at once, even if the check never ends.
 
 **Assumption.** At most F witnesses of a group are *faulty*: they cheat, or they answer from an old disk
-before a record of their own has exposed it. A disk that is known to be replaced starts no roster version with
-`GENESIS_RECORDS`. Any number may have lost their records and know it. Those answer `LOST`, until the member
-resends its record (`DIRECT`) or they get a `COPY` from the others.
+before a record of their own has exposed it. A disk that is known to be replaced starts a roster version with
+`GENESIS_RECORDS` only once its witnesses or a later vote have shown that no earlier disk ran that version.
+Any number may have lost their records and know it. Those answer `LOST`, until the member resends its record
+(`DIRECT`) or they get a `COPY` from the others.
 
 **Conclusive answers** show every witnessed record r, or a later one. They are one of these:
 
@@ -104,6 +105,8 @@ from peermean.store_keys import OWN_KEY, RESTORED_KEY
 
 _REPLACED_KEY = "witness/replaced"
 """The last slot that the disk had joined when it was replaced."""
+_UNUSED_SUCCESSOR_KEY = "witness/unused-successor"
+"""Present once the witnesses have shown that no disk before this replaced one ran the next roster version."""
 _UNCONFIRMED_KEY = "witness/unconfirmed"
 _EXPOSING_RECORD_KEY = "witness/exposing-record"
 """The latest record that has proven a loss, until the check ends. A restart does not report it again."""
@@ -204,6 +207,11 @@ class RollbackDetector:
         return self._host.read(_REPLACED_KEY) is not None
 
     @property
+    def may_hide_successor(self) -> bool:
+        """Whether an earlier disk may have run the next roster version."""
+        return self.is_disk_replaced and self._host.read(_UNUSED_SUCCESSOR_KEY) is None
+
+    @property
     def is_jointly_restored(self) -> bool:
         """Whether this process has started on a replaced disk, and so have over F of its witnesses."""
         return self.is_disk_replaced and self._are_witnesses_restored()
@@ -244,6 +252,11 @@ class RollbackDetector:
 
     def mark_key_replaced(self) -> None:
         self.is_key_replaced = self.is_ready = True
+
+    def record_successor_start(self) -> None:
+        """The check of this version then exposes a disk from before that start."""
+        self._progress.has_started_successor = True
+        self.record_action(None)
 
     def record_handover(self, on_witnessed: Callback) -> None:
         self._progress.may_have_handed_over = True
@@ -379,10 +392,22 @@ class RollbackDetector:
         return is_conclusive(_list_sources(answers), len(self.witnesses), self._read_count)
 
     def _are_witnesses_restored(self) -> bool:
-        answers = self._answers.values()
-        sources = [RecordSource.LOST if answer.is_restored else answer.source for answer in answers]
-        is_any_restored = any(answer.is_restored for answer in answers)
-        return is_any_restored and is_unverifiable(sources, len(self.witnesses), self._read_count)
+        is_any_restored = any(answer.is_restored for answer in self._answers.values())
+        return is_any_restored and self._is_unverifiable(self._discount_restored_answers())
+
+    def _discount_restored_answers(self) -> dict[int, Answer]:
+        return {
+            peer: answer._replace(source=RecordSource.LOST) if answer.is_restored else answer
+            for peer, answer in self._answers.items()
+        }
+
+    def _check_successor(self, reported: list[Progress]) -> None:
+        """The records of release 0.5.0 show the next version's start only by the handover."""
+        progress = self._progress
+        progress.has_started_successor |= any(answer.has_started_successor for answer in reported)
+        is_unused = not (progress.has_started_successor or progress.may_have_handed_over)
+        if is_unused and self.may_hide_successor and self._is_conclusive(self._discount_restored_answers()):
+            self._host.write(_UNUSED_SUCCESSOR_KEY, b"")
 
     def _has_input_verdict(self) -> bool:
         answers = self._input_answers
@@ -429,6 +454,8 @@ class RollbackDetector:
             self.is_start_confirmed = not is_behind
         if unverified_slot_number is not None or any(answer.may_have_handed_over for answer in reported):
             progress.may_have_handed_over = True
+        if not self._group_index:
+            self._check_successor(reported)
         if is_behind or unverified_slot_number is not None:
             self._mark_slots_lost(-1 if unverified_slot_number is None else unverified_slot_number)
         if is_behind and self.loss_cause is not None and self._are_witnesses_restored():
@@ -475,6 +502,7 @@ class RollbackDetector:
 
     def _mark_disk_replaced(self) -> None:
         self._host.write(_REPLACED_KEY, b"%d" % self._progress.joined_slot_number)
+        self._host.delete_prefix(_UNUSED_SUCCESSOR_KEY)
 
     def _handle_late_verdict(self) -> None:
         for listener in self.check_listeners:
