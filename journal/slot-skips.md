@@ -48,7 +48,8 @@ It holds for a session (72,304 states) and for an amendment (755), and each of i
 
 ## Costs and limits
 
-- After a gap, one absent or cheating member delays every earlier session, also an intact one. Its organizer can cancel it, which contradicts a result that the absent member has. No rule removes both: that member looks the same with and without a result.
+- After a gap, one absent or cheating member delays every earlier session, also an intact one. Only its return or its expulsion ends that. No rule can do better: that member looks the same with and without a result.
+  Release 0.5.0 let the organizer cancel instead, which gave a session with such a result two answers, and released its locks.
 - A slot still waits if abstentions and absences block it only together.
 - The renewal's ID derives from its predecessor. If the roster directories are restored too, it can repeat a forgotten renewal, or fork from a forgotten amendment. Release 0.5.0 took that amendment from a late node, unless it had decided another one.
 - A cheater that replays a slot's whole consensus to restored members, before they have a certificate, can end their notices.

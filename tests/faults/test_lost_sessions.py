@@ -86,8 +86,8 @@ def test_lost_session_is_delayed_until_every_member_has_confirmed_it(absent_memb
 def test_organizer_can_cancel_a_lost_session_without_an_absent_member():
     network = CheckedNetwork(MEMBER_COUNT, seed=1)
     session_id = network.open_session()
-    restore_all_backups(network)
     network.simulation.crash(3)
+    lose_disks(network, range(6, 12))
     network.simulation.run_for(20)
     assert network.get_status(ORGANIZER, session_id).status == "delayed"
     network.client.cancel_session(session_id)

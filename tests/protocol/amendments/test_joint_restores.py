@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from peermean.errors import UnavailableError
-from peermean.protocol.chain.refusals import LOST_SESSION_REASON
+from peermean.protocol.chain.refusals import CANCELLATION_REASON, LOST_SESSION_REASON
 from peermean.protocol.chain.slot_skips import SlotSkips
 from peermean.protocol.core.slots import compute_consensus_id
 from peermean.protocol.engine.status import RECOVERY_MESSAGE
@@ -94,6 +94,29 @@ def test_session_without_an_admission_in_the_backups_does_not_run_again(has_resu
     assert collect_answers(network, session_id) == {expected}
     periods = {status.period for status in list_open_sessions(network)}
     assert periods == ({"January"} if has_result else {"January", "February"})
+
+
+@pytest.mark.parametrize("has_result", [False, True])
+@pytest.mark.parametrize("is_expelled", [False, True])
+def test_cancellation_waits_for_the_absent_member_unless_that_is_expelled(has_result, is_expelled):
+    network = Network()
+    network.submit_inputs(session_id := network.announce_session("first"))
+    backups = create_backups(network, RESTORED_MEMBERS)
+    if has_result:
+        network.finish_session(session_id)
+    restore_backups(network, backups)
+    wait_until_recovered(network)
+    network.run_on_member(0, partial(network.get_member(0).get_owner(session_id).cancel_session, session_id))
+    network.run_for(30)
+    assert collect_answers(network, session_id, RESTORED_MEMBERS) == {("delayed", None)}
+
+    if is_expelled:
+        network.amend_roster(expelled=(network.get_name(INTACT_MEMBER),))
+    else:
+        network.restart(INTACT_MEMBER)
+    network.run_for(30)
+    expected = ("done", None) if has_result and not is_expelled else ("refused", CANCELLATION_REASON)
+    assert collect_answers(network, session_id, network.list_active_members()) == {expected}
 
 
 @pytest.mark.parametrize("new_period", ["forgotten", "other"])
@@ -214,7 +237,10 @@ def test_restored_members_without_a_quorum_report_the_stall_and_take_no_announce
 
 
 def run_random_restore(seed):
-    """Take backups at random instants under load, and start the members in random order."""
+    """Take backups at random instants under load, and start the members in random order.
+
+    A few disks are empty or intact instead, and a few members restart during the recovery.
+    """
     generator = random.Random(seed)
     members = list(range(generator.choice([9, 12, 16])))
     network, backups, session_ids = Network(len(members), seed), {}, []
@@ -234,10 +260,15 @@ def run_random_restore(seed):
         network.run_for(generator.uniform(0, 0.2))
     network.run_for(generator.choice([0, 3]))
     answers = {key: collect_answers(network, key, [intact_member]) for key in session_ids}
+    for member in generator.sample(restored_members, generator.choice([0, 0, 2, 4])):
+        backups[member] = generator.choice([{}, network.nodes[member].disk])
     stop_and_restore(network, backups)
     for member in generator.sample(restored_members, len(restored_members)):
         network.restart(member)
         network.run_for(generator.choice([0, 0, 1, 8]))
+    for member in generator.choices(restored_members, k=generator.choice([0, 6])):
+        network.run_for(generator.uniform(0, 1.5))
+        network.restart(member)
     wait_until_recovered(network)
     run_session(network, "after")
     network.restart(intact_member)

@@ -117,8 +117,9 @@ class Chain:
         self.abstentions = Abstentions(
             services, self.sessions, self.pool, self.pipeline.entry.registers.holders
         )
+        self.others = OtherChains(services, self.queue_update)
         self.loss_confirmations = LossConfirmations(
-            services, self._find_undecided_sessions, self._handle_confirmation
+            services, self._find_undecided_sessions, self.others.find_expelled_mask, self._handle_confirmation
         )
         self.skips = SlotSkips(
             services,
@@ -148,7 +149,6 @@ class Chain:
             self.pipeline.entry.get_input,
             self.queue_update,
         )
-        self.others = OtherChains(services, self.queue_update)
         self.decision_listeners: list[Callable[[int, Decision, SlotValue], None]] = []
         """Called with each decision that moves the head."""
         self.update_listeners: list[Callable[[], None]] = []

@@ -2,8 +2,7 @@
 
 Members that were restored together can have forgotten a result, and the votes that decided its manifest.
 Their quorum would then refuse or open a session whose result an absent member has published. No rule tells a
-late member from a lost one, so none may be missing. Otherwise the session stays delayed, and its organizer
-decides whether to cancel it.
+late member from a lost one, so none may be missing, unless a later roster version has expelled it.
 
 A member signs the digest of all sessions that need a confirmation in its view: every unconsumed one after
 skipped slots, and otherwise the lost ones. A member that has a decision or a result offers it by the ordinary
@@ -15,7 +14,7 @@ from typing import NamedTuple
 
 from peermean.crypto.hashing import compute_digest
 from peermean.protocol.chain.signature_flood import SignatureFlood, SignatureFrame
-from peermean.protocol.core.quorum import format_member_names
+from peermean.protocol.core.quorum import MemberMask, format_member_names
 from peermean.protocol.core.step import Callback
 from peermean.protocol.services import Services
 
@@ -37,46 +36,58 @@ class LossConfirmations(SignatureFlood):
     frame_class = LossSignatures
 
     def __init__(
-        self, services: Services, find_sessions: Callable[[], UndecidedSessions], on_confirmed: Callback
+        self,
+        services: Services,
+        find_sessions: Callable[[], UndecidedSessions],
+        find_expelled_mask: Callable[[], MemberMask],
+        on_confirmed: Callback,
     ) -> None:
         super().__init__(services)
         self.signed_ids: set[bytes] = set()
         """The unfinished sessions that this process has confirmed. No earlier disk has seen their end."""
         self._find_sessions = find_sessions
+        self._find_expelled_mask = find_expelled_mask
         self._on_confirmed = on_confirmed
+        self._is_complete = False
         self._sessions = UndecidedSessions(NO_GAP, ())
 
     def list_confirmed_ids(self, gap_slot_number: int) -> tuple[bytes, ...]:
         """Return the sessions that every member has confirmed for that gap, or as lost for `NO_GAP`."""
-        is_complete = len(self._signatures) == self.services.roster.member_count
-        is_confirmed = is_complete and self._sessions.gap_slot_number == gap_slot_number
+        is_confirmed = self._is_complete and self._sessions.gap_slot_number == gap_slot_number
         return self._sessions.session_ids if is_confirmed else ()
 
     def list_missing_members(self, session_id: bytes) -> list[int]:
         """Return the members whose confirmation the session awaits."""
-        members = range(self.services.roster.member_count) if session_id in self._sessions.session_ids else ()
-        return [member for member in members if member not in self._signatures]
+        return self._list_unsigned_members() if session_id in self._sessions.session_ids else []
 
     def describe_delay(self, missing_members: list[int]) -> str:
-        consequence = (
-            "too many holders have lost or restored their disks, so it cannot finish. It is refused"
-            if self._sessions.gap_slot_number == NO_GAP
-            else "too many members have lost or restored their disks, so it may have run. It proceeds or ends"
-        )
+        names = format_member_names(self.services.roster, missing_members)
+        condition = f"once every node has confirmed that it has no result; that is missing from {names}"
+        if self._sessions.gap_slot_number == NO_GAP:
+            return (
+                "too many holders have lost or restored their disks, so it cannot finish. It is refused "
+                f"{condition}. Start those nodes. Its organizer should cancel it only if no member has ever "
+                "seen its result, because a second result for the period can reveal an input"
+            )
         return (
-            f"{consequence} once every node has confirmed that it has no result; that is missing from "
-            f"{format_member_names(self.services.roster, missing_members)}. Start those nodes. Its organizer "
-            "should cancel it only if no member has ever seen its result, because a second result for the "
-            "period can reveal an input"
+            "too many members have lost or restored their disks, so it may have run. It proceeds or ends "
+            f"{condition}. Start those nodes, or expel the members that will not return"
         )
+
+    def _list_unsigned_members(self) -> list[int]:
+        is_expelled, members = self._find_expelled_mask(), range(self.services.roster.member_count)
+        return [member for member in members if member not in self._signatures and not is_expelled[member]]
 
     def _update_statement(self) -> None:
-        self._sessions = self._find_sessions()
-        self._set_statement(compute_digest("lost sessions", self.services.roster.roster_id, self._sessions))
-        if self._sessions.session_ids:
-            self.signed_ids.update(self._sessions.session_ids)
+        if (sessions := self._find_sessions()) != self._sessions:
+            self._sessions, self._is_complete = sessions, False
+        self._set_statement(compute_digest("lost sessions", self.services.roster.roster_id, sessions))
+        if sessions.session_ids:
+            self.signed_ids.update(sessions.session_ids)
             self._sign_statement()
+            self._handle_new_signatures()  # A missing member may have been expelled.
 
     def _handle_new_signatures(self) -> None:
-        if len(self._signatures) == self.services.roster.member_count:
+        if not (self._is_complete or self._list_unsigned_members()):
+            self._is_complete = True
             self._on_confirmed()

@@ -37,6 +37,7 @@ from peermean.protocol.chain.pool import CertificatePool
 from peermean.protocol.chain.refusals import LOST_SESSION_REASON, describe_cancellation
 from peermean.protocol.chain.transitions import SessionStage
 from peermean.protocol.chain.values import Admission, Agenda, Opening, RepeatConsent, SlotValue
+from peermean.protocol.core.frames import Close
 from peermean.protocol.core.participant import Participant
 from peermean.protocol.core.quorum import MemberMask, encode_bitmap
 from peermean.protocol.core.slots import MAX_SESSION_COUNT
@@ -123,7 +124,8 @@ class SlotRules:
         return [record.session_id for record in records if record.session_id not in due_ids]
 
     def list_cancelled_sessions(self) -> list[bytes]:
-        return [item.session_id for item in self._eligibility.list_cancellations(self.admissions)]
+        cancellations = self._eligibility.list_cancellations(self.admissions)
+        return [item.session_id for item in cancellations if not self._awaits_confirmation(item)]
 
     def build_agenda(self, ready_ids: Sequence[bytes], is_retry: bool = False) -> Agenda:
         if GAP_ID in ready_ids:
@@ -329,6 +331,10 @@ class SlotRules:
         is_closed = self._unconfirmed_gap is None and self.pool.is_complete(record.session_id)
         return is_closed and self._find_counted_mask(record) is not None
 
+    def _awaits_confirmation(self, cancellation: Close) -> bool:
+        """A `denial` has every member's signature already."""
+        return self._unconfirmed_gap is not None and not cancellation.denial
+
     def _is_lost(self, session_id: bytes) -> bool:
         """The members still have their inputs to a migrating session, and share them after its admission."""
         if self._unconfirmed_gap is not None or session_id not in self._registry.unfinished:
@@ -344,8 +350,9 @@ class SlotRules:
             session_ids or agenda.roster_items.next_roster_id
         ):
             raise ProtocolViolationError("the agenda is empty or repeats a session")
-        if self._unconfirmed_gap is not None and (agenda.participants or agenda.closed_ids):
-            raise ProtocolViolationError("the agenda admits or opens a session before the gap is confirmed")
+        is_cancelling = any(map(self._awaits_confirmation, agenda.cancellations))
+        if self._unconfirmed_gap is not None and (agenda.participants or agenda.closed_ids or is_cancelling):
+            raise ProtocolViolationError("the agenda starts or ends a session before the gap is confirmed")
         if any(len(item.summary_digests) != len(item.history_ids) for item in agenda.participants):
             raise ProtocolViolationError("an admission lacks the digest of a history")
         if any(item.session_id in self.admissions for item in agenda.participants):

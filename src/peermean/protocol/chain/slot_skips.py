@@ -7,8 +7,8 @@ are no quorum. Cheaters cannot forge one, and need as many lost disks as it take
 1. A member with a certificate votes in no slot before the next multiple of `SKIP_STRIDE`, the *resumption
    slot*. No lost disk has voted there, and no slot number is used twice.
 2. That slot follows the voters' latest decision, and decides only a `Gap`. The skipped slots may have
-   decisions that only absent members know. So the chain admits, opens and refuses no session until every
-   member has confirmed the unconsumed ones (`loss_confirmations`). Until then it accepts those decisions.
+   decisions that only absent members know. So the chain starts and ends no session until every member has
+   confirmed the unconsumed ones (`loss_confirmations`). Until then it accepts those decisions.
 3. A session without an admission may have had one, with inputs, in a skipped slot. It is lost.
 4. A chain with a gap takes no announcement, and its next slot decides a renewal. So new sessions need only a
    quorum, and share no ID or sequence number with a forgotten one.
