@@ -13,6 +13,7 @@ from peermean.protocol.consensus.decision import compute_value_digest, compute_v
 from peermean.protocol.consensus.messages import Phase
 from peermean.protocol.consensus.replica import Consensus
 from peermean.protocol.core.quorum import send_vote
+from peermean.protocol.entry.stale_sessions import StaleSessions
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.register.session_registers import SessionRegisters
 from peermean.protocol.register.versions import NO_VERSION
@@ -77,6 +78,7 @@ def test_double_vote_is_detected(monkeypatch, has_bug):
 def test_second_report_after_a_rollback_is_detected(monkeypatch, has_bug):
     if has_bug:
         monkeypatch.setattr(RollbackDetector, "is_state_lost", lambda *_: False)
+        monkeypatch.setattr(StaleSessions, "abstain_before_freeze", lambda *_: None)
     network = RecordedNetwork(MEMBER_COUNT, seed=1)
     session_id = network.open_session(submitters=[MEMBER])
     old_disk = dict(network.simulation.nodes[MEMBER].disk)

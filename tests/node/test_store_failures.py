@@ -1,14 +1,16 @@
 """A commit that blocks or raises anything is reported, and a read-only archive is not damaged."""
 
 import asyncio
-import sqlite3
+import os
 import threading
+from contextlib import closing
 
 import pytest
 
 from peermean.storage import database as database_module
 from peermean.storage import store as store_module
-from peermean.storage.archive_file import translate_sqlite_errors
+from peermean.storage.archive_file import ArchivedValue, ArchiveFile
+from peermean.storage.compression import Codec
 from peermean.storage.database import DATABASE_FILE_NAME
 from peermean.storage.store_format import CorruptionError, StorageError
 from tests.node.test_database_damage import read_state
@@ -76,10 +78,12 @@ def test_full_disk_commits_again_once_the_deleted_shares_make_room(
     assert read_state(tmp_path) == (expected if has_room else shares | {"submission/1": bytes(9000)}, [], 0)
 
 
-def test_read_only_archive_is_an_error_but_no_damage(tmp_path):
-    sqlite3.connect(tmp_path / "archive.db").close()
-    connection = sqlite3.connect(f"file:{tmp_path}/archive.db?mode=ro", uri=True)
-    with pytest.raises(StorageError, match="readonly") as raised, translate_sqlite_errors():
-        connection.execute("CREATE TABLE records (key TEXT)")
-    connection.close()
+def test_read_only_archive_is_an_error_but_no_damage(tmp_path, monkeypatch):
+    ArchiveFile.create_file(path := tmp_path / "archive.db", is_mirror=False).close()
+    monkeypatch.setattr(os, "access", lambda *_: False)  # The file's mode would not restrict root.
+    with (
+        closing(ArchiveFile(path, is_mirror=False, options="mode=ro")) as file,
+        pytest.raises(StorageError, match="read-?only") as raised,
+    ):
+        file.commit_changes({"key": ArchivedValue(b"value")}, 1, Codec(1))
     assert not isinstance(raised.value, CorruptionError)

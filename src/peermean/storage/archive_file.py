@@ -34,7 +34,6 @@ _THROTTLE_INSTRUCTION_COUNT = 20_000
 _ENVIRONMENT_ERROR_CODES = (
     *(sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_FULL, sqlite3.SQLITE_INTERRUPT),
     *(sqlite3.SQLITE_IOERR, sqlite3.SQLITE_NOMEM, sqlite3.SQLITE_PERM, sqlite3.SQLITE_PROTOCOL),
-    sqlite3.SQLITE_READONLY,
 )
 _ROSTER_PREFIX, _FINISHED_PREFIX, _EARLIER_SESSION_PREFIX = "roster/", "finished/", "archive/session/"
 """The key of a record with a session row is a roster version's namespace and the second, or the third."""
@@ -82,10 +81,11 @@ def translate_sqlite_errors() -> Iterator[None]:
         IndexError,
         MemoryError,
     ) as error:
-        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+        detail, code = divmod(getattr(error, "sqlite_errorcode", 0), 256)
         is_damage = not (
             isinstance(error, OSError | MemoryError)
             or code in _ENVIRONMENT_ERROR_CODES
+            or (code == sqlite3.SQLITE_READONLY and detail)  # Without one, the header may be damaged.
             or (isinstance(error, zstandard.ZstdError) and "memory" in str(error))
         )
         raise (CorruptionError if is_damage else StorageError)(f"archive: {error!r}") from error
@@ -98,6 +98,7 @@ class ArchiveFile:
     """
 
     def __init__(self, path: Path, is_mirror: bool, options: str = "mode=rw") -> None:
+        self._path = path
         self._is_mirror = is_mirror
         self._read_codec = Codec(_CACHED_BLOB_COUNT)
         with translate_sqlite_errors():
@@ -201,6 +202,8 @@ class ArchiveFile:
 
         That matters because damage to the write-ahead log would silently undo the commits in it.
         """
+        if self._path.exists() and not os.access(self._path, os.W_OK):
+            raise StorageError(f"archive: {self._path.name} is read-only")
         with translate_sqlite_errors():
             with self._connection:
                 self._connection.execute("BEGIN IMMEDIATE")
