@@ -51,7 +51,7 @@ One run each in the simulator, on a busy host.
 
 `tests/privacy/test_erasure.py` searches every byte of real state directories for the small values and for the cipher keys of the large ones.
 Shares and offsets were gone 30 s after the outcome, with the store's next checkpoint, and prekeys after about 60 s. Neither ever enters the SQLite archive or its write-ahead log.
-A backup has no prekey secret, so its restore begins a generation. It keeps the shares, because a restore of all nodes would otherwise lose acknowledged inputs.
+A backup has no prekey secret, so its restore begins a generation, and [the other holders](lost-shares.md) supply what was dealt during its absence. It keeps the shares, because a restore of all nodes would otherwise lose acknowledged inputs.
 
 ## Limits
 

@@ -54,7 +54,7 @@ So the log stays.
 - **Two copies instead of salvage.** Skipping a damaged record leaves its keys unknown. It could have been a lock or a vote, so the only
   safe reaction is to distrust everything. With two copies of the header and the log, one fault never loses a name or a small value.
 - **Irreplaceable large values have two copies too.** Shares and outcomes, which are 95% of the bytes written, have one. The default is
-  two, so a new kind of key is safe without a decision.
+  two, so a new kind of key is safe without a decision. [Shares have two](bugs/damaged-share-resets-store.md) after release 0.5.0.
 - **Values are durable before their record.** With one synchronization, a bad value in the last commit could be torn or damaged. Dropping
   the commit loses an acknowledged write, and keeping it loses the value that an unacknowledged write replaced. The second
   synchronization removes the ambiguity. It and the copies together cost the difference between the last two rows; they were not measured apart.

@@ -125,7 +125,7 @@ A session may be closed before its inputs are migrated, and a frozen holder take
 | Each member floods a signed notice | 1,000 verifications per member, and a holder cannot tell a slow member from an absent one |
 | **Each member tells its neighbors its distance to the nearest member that is migrating** | Chosen. One frame type, no signature, and the neighbors judge who is absent |
 
-An absent member is awaited for 30 s from the admission, or for `grace_seconds` if that is longer. A live one is awaited for 10 minutes, and at least for the absence timeout after the close. So can a cheater be, once per migrated session.
+An absent member is awaited for 30 s from the admission and [from the close](bugs/upgrade-wait-from-admission.md), or for `grace_seconds` if that is longer. A live one is awaited for 10 minutes, and at least for the absence timeout after the close. So can a cheater be, once per migrated session.
 A new session is never delayed, unless three neighbors report it.
 
 The first version ended the barrier as soon as all live members were done, also for an open session. A member that upgraded a minute later then lost its input if the session was closed as soon as its node was ready.
