@@ -83,7 +83,7 @@ def test_read_only_archive_is_an_error_but_no_damage(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "access", lambda *_: False)  # The file's mode would not restrict root.
     with (
         closing(ArchiveFile(path, is_mirror=False, options="mode=ro")) as file,
-        pytest.raises(StorageError, match="read-?only") as raised,
+        pytest.raises(StorageError, match=r"read-?only") as raised,
     ):
         file.commit_changes({"key": ArchivedValue(b"value")}, 1, Codec(1))
     assert not isinstance(raised.value, CorruptionError)
