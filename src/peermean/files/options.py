@@ -28,6 +28,7 @@ REPEATABLE_OPTIONS = (
     "filter_value",
     "sheet",
     "value_meaning",
+    "approve_terms",
 )
 _DEFAULT_LANE_COLUMNS = (
     (("origin city", "origin state"), ("destination city", "destination state")),
@@ -169,6 +170,10 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         Literal["use", "ignore"],
         Meta(description="Whether the options of the topic's last submission apply."),
     ] = _mark_default("use")
+    approve_terms: Annotated[
+        Repeatable,
+        Meta(description="ID of a session whose ranges and markets you have reviewed. May be repeated."),
+    ] = None
 
     def __post_init__(self) -> None:
         if not self.cost_columns:
