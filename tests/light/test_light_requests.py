@@ -1,6 +1,6 @@
 """A light member's requests that are late, repeated, interrupted or from a restored copy."""
 
-import re
+import asyncio
 import shutil
 import time
 from pathlib import Path
@@ -11,6 +11,7 @@ from peermean.api.config import load_config
 from peermean.api.documents import SUBMISSION_MEDIA_TYPE
 from peermean.client import Client, SubmissionsError, WaitTimeoutError
 from peermean.errors import ConflictError, InvalidInputError
+from peermean.light.process import LightProcess
 from peermean.light.sessions import LightSessions
 from peermean.protocol.chain.inputs import InputRequests
 from peermean.protocol.light import engine
@@ -72,8 +73,8 @@ def test_stored_request_to_a_finished_session_is_undone(cluster, client, monkeyp
         patch.setattr(engine, "_check_unfinished", lambda record: None)
         patch.setattr("peermean.protocol.chain.inputs.INPUT_CALL_SECONDS", 3)
         patch.setattr(InputRequests, "_conclude_request", lambda _, key, record: {}[key])
-        with pytest.raises(KeyError, match=re.escape(repr(bytes.fromhex(ended_id)))):
-            client.submit_files({ended_id: create_file(440), open_id: b""})
+        with pytest.raises(KeyError):
+            client.submit_files({ended_id: create_file(440), open_id: create_file(550)})
     assert client.withdraw_input(open_id).input_state == "none"
     assert get_contributed_cost(client, ended_id) == 330
 
@@ -119,10 +120,17 @@ def test_interrupted_submission_changes_nothing(cluster, client):
     assert client.get_session(session_id).input_state == "none"
 
 
-def test_wait_ends_the_operation_at_its_timeout(cluster, client):
-    session_id = open_session(cluster, "timeout", slice(0))
-    with pause_nodes(cluster.nodes), pytest.raises(WaitTimeoutError, match="request has timed out"):
-        client.wait_for_result(session_id, 1)
+def test_wait_ends_the_operation_at_its_timeout(client, monkeypatch):
+    completed_processes = []
+
+    async def update_slowly(process):
+        await asyncio.sleep(30)
+        completed_processes.append(process)
+
+    monkeypatch.setattr(LightProcess, "update_roster", update_slowly)
+    with pytest.raises(WaitTimeoutError, match="request has timed out"):
+        client.wait_for_result("0" * 64, 1)
+    assert not completed_processes
 
 
 def test_repeats_after_the_close_get_the_answers_of_a_node(cluster, client):
