@@ -24,7 +24,8 @@ def create_file(cost):
 def configure_standing_submissions(cluster):
     config_file = Path(cluster.nodes[STANDING_INDEX].config_file)
     rules = [
-        f'[[standing_submissions]]\ntopic = "{topic}"\nfile = "costs.csv"\n' for topic in STANDING_TOPICS
+        f'[[standing_submissions]]\ntopic = "{topic}"\nfile = "costs.csv"\nreuse_file = true\n'
+        for topic in STANDING_TOPICS
     ]
     config_file.write_text("\n".join([config_file.read_text(), *rules]))
     config_file.with_name("costs.csv").write_bytes(create_file(COST) + b"DAL-MEM,900\n")

@@ -20,14 +20,14 @@ def test_intact_members_submit_again_unless_they_have_withdrawn(tmp_path):
         clients = [node.create_client() for node in cluster.nodes]
         loads = {member: month.generate_loads(member) for member in INTACT_MEMBERS}
         lost_id = announce_session(clients, "loads", "2026-11", "ABC", mode="exact")
-        for days in (range(20), range(15, 31)):
+        for days in (range(20), range(31)):
             for member, items in loads.items():
-                window = [load for load in items if load.day in days]
-                month.get_file(cluster, member, "loads").write_text(month.format_loads(window))
+                exported = [load for load in items if load.day in days]
+                month.get_file(cluster, member, "loads").write_text(month.format_loads(exported))
             for member, items in loads.items():
                 expected = month.compute_costs(load for load in items if load.day < days.stop)
                 month.wait_for_costs(clients[member], lost_id, expected)
-        month.get_file(cluster, MANUAL, "loads").unlink()
+        loads[MANUAL] = [load._replace(cost=load.cost + 300) for load in loads[MANUAL]]
         costs = month.compute_costs(loads[MANUAL])
         data = ("lane,cost\n" + "".join(f"{lane},{cost:.2f}\n" for lane, cost in costs.items())).encode()
         clients[MANUAL].submit_file(lost_id, data)
@@ -41,6 +41,7 @@ def test_intact_members_submit_again_unless_they_have_withdrawn(tmp_path):
         )
         wait_until(lambda: list_alert_reasons(clients[MANUAL]) == [LOST_SESSION_REASON])
         clients[MANUAL].wait_for_announcement(session.id, month.TIMEOUT_SECONDS)
+        month.wait_for_warning(clients[MANUAL], session.id, f"your input to session {lost_id}")
         clients[MANUAL].submit_file(session.id, data)
         for member in INTACT_MEMBERS[1:]:
             clients[member].wait_for_announcement(session.id, month.TIMEOUT_SECONDS)

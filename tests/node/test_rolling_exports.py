@@ -1,15 +1,18 @@
-"""The exports of a rolling window are combined, so the input has the loads of the whole period."""
+"""An export counts whole. A rolling window that has left the period's start is never taken for the period."""
 
 import random
+from datetime import date
 from statistics import fmean
-from types import SimpleNamespace
 
+import msgspec
 import pytest
 
-from peermean.files.costs import daily_loads
-from peermean.node.automation import export_decisions
-from peermean.node.automation.standing import LOAD_RETENTION_SECONDS
-from tests.node.test_standing_replacements import OPTIONS, WEEK, FollowingNode
+from peermean.crypto.hashing import compute_digest
+from peermean.files.costs.submissions import parse_file
+from tests.files.support import SPEC
+from tests.node.test_standing_replacements import OPTIONS, WEEK, FollowingNode, encode_loads
+
+REMEDY = "export the whole period"
 
 
 @pytest.fixture
@@ -17,113 +20,103 @@ def node(tmp_path, monkeypatch):
     return FollowingNode(tmp_path / "costs.csv", monkeypatch)
 
 
-@pytest.mark.parametrize("window_days", [1, 2, 5, 9])
+@pytest.mark.parametrize("window_days", [1, 2, 5, 7, 9])
 @pytest.mark.parametrize("seed", range(5))
-def test_daily_windows_give_the_mean_of_one_cumulative_export(node, window_days, seed):
+def test_input_has_all_loads_so_far_or_no_lanes(node, window_days, seed):
     generator = random.Random(seed)
-    loads = [(4, 1500)] + [
-        (day, generator.randrange(1000, 2000)) for day in range(1, 15) for _ in range(generator.randrange(4))
+    loads = [
+        (day, generator.randrange(1000, 2000))
+        for day in range(1, 15)
+        for _ in range(generator.randrange(1, 4))
     ]
     for today in range(4, 15):
-        window = [index for index, (day, _) in enumerate(loads) if today - window_days < day <= today]
-        if window:  # Any load of the window may be corrected.
-            index = generator.choice(window)
-            loads[index] = loads[index][0], generator.randrange(1000, 2000)
         if generator.random() < 0.3:
             node.restart_automation()
-        expected = fmean(cost for day, cost in loads if 4 <= day <= min(today, 10))
-        costs = node.export_loads(sorted(loads[index] for index in window))
-        assert costs[-1] == pytest.approx(expected, abs=0.006)
+        costs = node.export_loads([load for load in loads if today - window_days < load[0] <= today])
+        if min(today, 10) - window_days < 4:
+            expected = fmean(cost for day, cost in loads if 4 <= day <= min(today, 10))
+            assert costs[-1] == pytest.approx(expected, abs=0.006)
+        else:
+            assert (costs[-1], costs.count(None), node.has_alert()) == (None, 1, True)
 
 
-def test_day_that_the_window_starts_within_keeps_all_its_loads(node):
-    node.export_loads([(4, 300), (5, 600), (5, 1300)])
-    assert node.export_loads([(5, 1300), (6, 600)])[-1] == 700
-    node.restart_automation()
-    assert node.export_loads([(5, 1300), (6, 1000)])[-2:] == [700, 800]
-
-
-def test_load_whose_date_is_corrected_counts_once(node):
-    text = "load,date,lane,cost\n71,2027-01-{:02},SEA-PDX,400\n72,2027-01-05,SEA-PDX,{}\n"
-    node.export_data(text.format(4, 800).encode())
-    assert node.export_data(text.format(6, 1000).encode()) == [600, 700]
-    assert not node.get_warning()
-
-
-def test_complete_export_replaces_the_combined_ones(node):
-    for loads in (WEEK[:3], WEEK[3:], [(4, 1100), *WEEK[1:]]):
-        node.export_loads(loads)
-    assert node.submitted_costs == [500, 700, 800]
-
-
-def test_transfer_of_a_moved_window_that_aborts_keeps_the_input(node):
-    loads = [(day, 600) for day in (4, 5, 5, 6, 6, 7, 7)]
-    node.export_loads(loads)
-    assert node.export_loads([(5, 900), (5, 900)]) == [600]
-    assert "incomplete transfer" in node.get_warning()
-
-
-def test_loads_of_a_deferred_export_count(node, monkeypatch):
-    monkeypatch.setattr(export_decisions, "IMMEDIATE_VERSION_COUNT", 1)
-    node.export_loads(WEEK[:2])
-    assert node.export_loads(WEEK[2:5]) == [450]
-    node.now_seconds += 7 * export_decisions.DAY_SECONDS
-    assert node.export_loads(WEEK[5:]) == [450, 700]
-
-
-def test_loads_that_another_rule_has_read_are_not_combined(node):
+def test_complete_export_fills_the_emptied_input(node):
     node.export_loads(WEEK[:3])
-    node.restart_automation(read_options=OPTIONS | {"outliers": "keep"})
-    assert node.export_loads(WEEK[3:]) == [500, 850]
+    assert node.export_loads(WEEK[3:]) == [500, None]
+    assert "the input has no lanes" in node.get_warning()
+    assert REMEDY in node.get_warning()
+    assert node.export_loads(WEEK[:3]) == [500, None, 500]
+    assert node.export_loads(WEEK) == [500, None, 500, 700]
+    assert not node.has_alert()
 
 
-def test_window_with_too_many_loads_to_store_replaces_no_longer_export(node, monkeypatch):
-    monkeypatch.setattr(daily_loads, "MAX_COMBINED_LOAD_COUNT", 3)
-    node.export_loads(WEEK[:4])
-    assert node.export_loads(WEEK[4:]) == [550]
-    assert "lacks the period's first rows" in node.get_warning()
+def test_input_whose_emptying_fails_is_emptied_again(node):
+    node.export_loads(WEEK[:3])
+    committed_submission = node.inputs[node.session_id]
+    node.export_loads(WEEK[3:])
+    node.inputs[node.session_id] = committed_submission
+    assert node.run_passes() == [500, None, None]
+
+
+def test_later_charge_does_not_replace_its_load(node):
+    node.restart_automation(read_options=OPTIONS | {"load_column": "load", "load_amounts": "add"})
+    rows = ["71,2027-01-04,SEA-PDX,2000", "72,2027-01-05,SEA-PDX,2000", "71,2027-01-06,SEA-PDX,500"]
+    for window in (rows[:2], rows[1:], rows):
+        node.export_data("\n".join(["load,date,lane,cost", *window, ""]).encode())
+    assert node.submitted_costs == [2000, None, 2250]
 
 
 @pytest.mark.parametrize("early_day", [1, 4])
-def test_window_with_one_early_row_keeps_the_dropped_days(node, early_day):
+def test_early_row_does_not_make_a_window_complete(node, early_day):
     """An export that selects by another date, such as the invoice's, can repeat an old load."""
-    loads = [(day, 100 * day) for day in range(4, 11) for _ in range(6)]
-    for today in range(5, 11):
-        window = [load for load in loads if today - 2 < load[0] <= today]
-        costs = node.export_loads([(early_day, 400)] * (today > 6 or early_day < 4) + window)
-        assert costs[-1] == fmean(cost for day, cost in loads if day <= today)
+    node.export_loads([(4, 400), (4, 400), (5, 700)])
+    assert node.export_loads([(early_day, 400), (5, 700), (6, 600)]) == [500, None]
 
 
-def end_session(node, status):
-    node.open_sessions.clear()
-    ended = SimpleNamespace(status=status, is_final=True, finished_at=node.now_seconds)
-    node.sessions.get_session = lambda _: ended
-    node.run_passes()
+def test_first_export_that_starts_inside_the_period_and_ends_after_it_does_not_count(node):
+    assert node.export_loads([*WEEK[3:], (11, 900)]) == [None]
+    assert REMEDY in node.get_warning()
 
 
-def test_session_that_replaces_a_refused_one_has_its_loads(node):
-    node.export_loads(WEEK[:3])
-    node.export_loads(WEEK[3:5])
-    end_session(node, "refused")
-    node.open_session("organizer 1")
-    node.open_sessions[0].period = "2027-W01"
-    assert node.run_passes() == [500, 600, 600]
-    assert node.export_loads(WEEK[5:])[-1] == 700
+def test_file_that_names_its_period_may_start_late_and_have_later_rows(tmp_path, monkeypatch):
+    node = FollowingNode(tmp_path / "2027-W01.csv", monkeypatch)
+    node.restart_automation(file=tmp_path / "{period}.csv")
+    assert node.export_loads([*WEEK[3:], (11, 900)]) == [850]
 
 
-@pytest.mark.parametrize(("status", "retention_seconds"), [("done", 0), ("refused", LOAD_RETENTION_SECONDS)])
-def test_loads_are_deleted_after_their_session(node, status, retention_seconds):
+@pytest.mark.parametrize(("loads", "expected"), [(WEEK, 700), (WEEK[3:], None), ([(11, 900)], None)])
+def test_replacing_session_takes_only_a_complete_export(node, loads, expected):
     node.export_loads(WEEK)
-    end_session(node, status)
-    node.now_seconds += retention_seconds
-    node.run_passes()
+    node.end_sessions("refused")
+    node.now_seconds += 30 * 86_400
+    node.export_loads(loads)
+    node.restart_automation()
+    node.open_session("organizer 1", "2027-W01")
+    assert node.run_passes() == [700, expected]
+    assert node.has_alert() == (expected is None)
+
+
+def test_record_of_a_counted_export_is_deleted(node):
+    node.export_loads(WEEK)
+    node.end_sessions("done")
     assert [key.split("/")[1] for key in node.stored_values] == ["latest-export-use"]
 
 
-def test_surplus_sessions_of_one_period_share_the_stored_loads(node):
-    for index in range(1, 20):
-        node.open_session(f"organizer {index}")
-        node.open_sessions[-1].period = "2027-W01"
-    node.export_loads(WEEK[:3])
-    assert node.export_loads(WEEK[3:]) == [500] * 20 + [700] * 20
-    assert sum(key.startswith("node/exported-loads/") for key in node.stored_values) == 1
+def test_input_that_release_0_5_0_combined_stays_until_the_window_has_a_new_day(node):
+    submission = node.inputs[node.session_id] = parse_file(b"lane,cost\nSEA-PDX,600\n", SPEC).submission
+    summary = {
+        "file_digest": compute_digest("export", encode_loads(WEEK[2:5])),
+        "input_digest": compute_digest("standing input", submission.to_bytes()),
+        "row_count": 5,
+        "opening_date": date(2027, 1, 4),
+        "opening_row_count": 1,
+        "first_date": date(2027, 1, 4),
+        "last_date": date(2027, 1, 8),
+    }
+    export = {"summary": summary, "file_version": b"v", "version_count": 2, "first_submitted_at": 1.0}
+    node.stored_values[f"node/submitted-exports/{node.session_id}"] = msgspec.msgpack.encode(export)
+    node.stored_values["node/exported-loads/"] = b"loads"
+    assert node.export_loads(WEEK[2:5]) == []
+    assert REMEDY in node.get_warning()
+    assert "node/exported-loads/" not in node.stored_values
+    assert node.export_loads(WEEK[3:]) == [None]

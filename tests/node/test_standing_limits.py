@@ -1,12 +1,9 @@
-"""The stated limits of standing submissions: two histories with the same files, of which one must prevail.
-
-Each test has both sides of its boundary. journal/standing-files.md says why each lies there.
-"""
+"""Where two histories give the same file, a standing rule submits none of it and raises an alert."""
 
 import pytest
 
-from tests.node.test_standing_next_period import run_exports
-from tests.node.test_standing_replacements import WEEK, FollowingNode
+from tests.node.test_standing_replacements import WEEK, FollowingNode, encode_loads
+from tests.open_bugs.support import parametrize_trigger
 
 
 @pytest.fixture
@@ -14,29 +11,58 @@ def node(tmp_path, monkeypatch):
     return FollowingNode(tmp_path / "costs.csv", monkeypatch)
 
 
-@pytest.mark.parametrize(("earlier_loads", "expected"), [([(3, 500)], 750), ([], 700)])
-def test_deleted_first_day_of_the_file_counts_as_a_moved_window(node, earlier_loads, expected):
-    node.export_loads(earlier_loads + WEEK)
-    assert node.export_loads(earlier_loads + WEEK[1:])[-1] == expected
-    assert ("submit the latest yourself" in node.get_warning()) == (not earlier_loads)
+@pytest.mark.parametrize("earlier_loads", [[(3, 500)], []])
+def test_deleted_first_day_is_not_added_to_a_later_export(node, earlier_loads):
+    node.export_loads(earlier_loads + WEEK[:5])
+    assert node.export_loads(earlier_loads + WEEK[1:]) == [600, None]
+    assert node.has_alert()
 
 
-def test_day_that_two_exports_split_counts_with_its_larger_part(node):
-    node.export_loads([(4, 400), (5, 500), (5, 500)])
-    assert node.export_loads([(5, 3000), (6, 600)])[-1] == 500
+def test_day_that_two_exports_split_does_not_count(node):
+    node.export_loads([(4, 400), (5, 500), (5, 600)])
+    assert node.export_loads([(5, 3000), (6, 600)]) == [500, None]
+    assert node.has_alert()
 
 
-@pytest.mark.parametrize(("missing_row_count", "expected"), [(4, [700]), (3, [700, 550])])
-def test_export_without_up_to_three_final_rows_is_a_correction(node, missing_row_count, expected):
+@pytest.mark.parametrize("missing_row_count", [1, 2, 3, 4])
+def test_export_without_its_final_rows_counts_only_when_it_is_saved_again(node, missing_row_count):
     node.export_loads(WEEK)
-    assert node.export_loads(WEEK[:-missing_row_count]) == expected
+    assert node.export_loads(WEEK[:-missing_row_count]) == [700]
+    assert node.has_alert()
+    assert node.export_loads(WEEK[:-missing_row_count]) == [700, 700 - 50 * missing_row_count]
 
 
-@pytest.mark.parametrize(("next_time", "expected"), [("11-01 02", [1000]), ("10-15 02", [1000, 1001])])
-def test_undated_export_before_the_next_is_due_is_a_correction(node, monkeypatch, next_time, expected):
-    assert run_exports(node, monkeypatch, "2026-10", "10-01 09", ["10-01 02", next_time]) == expected
+def test_export_that_has_grown_and_lacks_the_last_row_does_not_count(node):
+    node.export_loads(WEEK)
+    assert node.export_loads([(4, 900)] * 5 + WEEK[:5]) == [700]
+    assert node.has_alert()
 
 
-def test_first_export_that_ends_at_a_row_boundary_counts_until_a_longer_one_arrives(node):
-    assert node.export_loads(WEEK[:3]) == [500]
-    assert node.export_loads(WEEK) == [500, 700]
+@pytest.mark.parametrize("missing_byte_count", [1, 2, 4, 5, 12])
+@pytest.mark.parametrize("is_first", [False, True])
+def test_export_without_a_final_line_break_does_not_count(node, is_first, missing_byte_count):
+    if not is_first:
+        node.export_loads([(4, 1000)])
+    costs = node.export_data(encode_loads([(4, 1000), (5, 1873.25)])[:-missing_byte_count])
+    assert costs == ([None] if is_first else [1000])
+    assert "does not end with a line break" in node.get_warning()
+    assert node.has_alert()
+
+
+def test_export_without_a_final_line_break_counts_when_it_is_saved_again(node):
+    for _ in range(2):
+        node.export_data(encode_loads(WEEK)[:-1])
+    node.restart_automation()
+    assert node.run_passes() == [None, 700]
+    assert not node.has_alert()
+
+
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-8-sig"])
+@pytest.mark.parametrize("line_break", ["\n", "\r\n", "\r"])
+def test_final_line_break_is_recognized_in_each_encoding(node, encoding, line_break):
+    assert node.export_data(encode_loads(WEEK).decode().replace("\n", line_break).encode(encoding)) == [700]
+
+
+@parametrize_trigger("row_count", 7, 3, "text that is cut at a line break equals a shorter export")
+def test_first_export_that_is_cut_at_a_line_break_does_not_count(node, row_count):
+    assert node.export_loads(WEEK[:row_count])[-1] in (700, None)

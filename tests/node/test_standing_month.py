@@ -10,7 +10,6 @@ from typing import NamedTuple
 
 import pytest
 
-from peermean.node.node import MAINTENANCE_INTERVAL_SECONDS
 from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
 from tests.node.test_consent import has_warning
 from tests.node.test_standing_submissions import announce_session
@@ -157,17 +156,19 @@ def test_month_of_load_exports_gives_the_true_averages(cluster, clients):
         assert (lane.count, lane.mean) == (len(values), pytest.approx(statistics.mean(values), abs=0.006))
 
 
-def test_combined_exports_have_one_warning(cluster, clients):
+def test_short_window_leaves_no_partial_input_in_the_result(cluster, clients):
     """Member 9 has no file in the other tests."""
     client, file = clients[9], get_file(cluster, 9, "loads")
     session_id = announce_session(clients, "loads", "2026-10", "A", mode="exact")
-    for rows, cost in (("1,2026-10-01,A,1400\n", 1400), ("2,2026-10-10,A,1600\n", 1500)):
+    for rows, costs in (("1,2026-10-01,A,1400\n", {"A": 1400}), ("2,2026-10-10,A,1600\n", {})):
         file.write_text(f"load,shipped,lane,cost\n{rows}")
-        wait_for_costs(client, session_id, {"A": cost})
-    client.wait_for_input(session_id, TIMEOUT_SECONDS)
-    time.sleep(2 * MAINTENANCE_INTERVAL_SECONDS)  # The pass after the commit repeats the stored notice.
-    assert sum(session_id in warning for warning in client.get_node().warnings) == 1
-    clients[0].cancel_session(session_id)
+        wait_for_costs(client, session_id, costs)
+    wait_for_warning(client, session_id, "the input has no lanes until this is resolved")
+    wait_until(lambda: [alert.kind for alert in client.list_alerts()] == ["submission_failed"])
+    for index in range(5):
+        clients[index].submit_file(session_id, b"lane,cost\nA,%d\n" % (3000 + 10 * index))
+    (lane,) = finish_session(clients, session_id).lanes
+    assert (lane.count, lane.mean) == (5, 3020)
     file.unlink()
 
 
@@ -184,7 +185,7 @@ def format_charges(loads):
 
 
 def test_month_of_weekly_charge_exports_gives_the_true_weighted_averages(cluster, clients):
-    """Member N exports its last 7 + N days, and lacks every (N + 3)th load.
+    """Member N exports its last 34 + N days, and lacks every (N + 3)th load.
 
     The seeds differ from those above, because an exact session refuses repeated data.
     """
@@ -196,7 +197,7 @@ def test_month_of_weekly_charge_exports_gives_the_true_weighted_averages(cluster
     session_id = announce_session(clients, "charges", "2026-11", "ABC", **fields)
     for day in (6, 13, 20, 27, 34):
         for member in MEMBERS:
-            window = [load for load in loads[member] if day - 7 - member < load.day <= day]
+            window = [load for load in loads[member] if day - 34 - member < load.day <= day]
             get_file(cluster, member, "charges").write_text(format_charges(window))
         for member in MEMBERS:
             expected = compute_costs(load for load in loads[member] if load.day <= day)
@@ -211,38 +212,26 @@ def test_month_of_weekly_charge_exports_gives_the_true_weighted_averages(cluster
     )
 
 
-def test_previous_export_never_counts_for_the_next_period(cluster, clients):
+def test_undated_export_counts_only_for_the_first_period(cluster, clients):
     def export_cost(member, cost):
         get_file(cluster, member, "rates").write_text(f"lane,cost\nX,{cost}\n")
 
-    unchanged, _late, manual, *punctual = MEMBERS
     for member in MEMBERS:
         export_cost(member, 1000)
     november_id = announce_session(clients, "rates", "2026-11", "X")
-    clients[manual].submit_file(november_id, get_file(cluster, manual, "rates"))
     for member in MEMBERS:
         wait_for_costs(clients[member], november_id, {"X": 1000})
     finish_session(clients, november_id)
+    for member in MEMBERS[4:]:  # Each may be a late correction for November.
+        export_cost(member, 1200)
     cluster.stop()
     cluster.start()
     december_id = wait_until(lambda: announce_session(clients, "rates", "2026-12", "X"))
     for member in MEMBERS:
-        wait_for_warning(clients[member], december_id, "it waits for a new export")
-    costs = {unchanged: 1000} | dict.fromkeys(punctual, 1200)
-    for member, cost in costs.items():
-        export_cost(member, cost)
-    for member, cost in costs.items():
-        wait_for_costs(clients[member], december_id, {"X": cost})
-
-    # While two periods are open, an export is for the later one.
-    january_id = announce_session(clients, "rates", "2027-01", "X")
-    export_cost(unchanged, 1400)
-    wait_for_costs(clients[unchanged], january_id, {"X": 1400})
-    wait_for_warning(clients[unchanged], december_id, "an earlier export counts")
-    wait_for_costs(clients[unchanged], december_id, {"X": 1000})
-    assert sorted(finish_session(clients, december_id).counted) == [
-        cluster.nodes[item].name for item in costs
-    ]
+        wait_for_warning(clients[member], december_id, "neither the file's name nor its rows show")
+        alerts = clients[member].list_alerts()
+        assert [alert.kind for alert in alerts if alert.session == december_id] == ["submission_failed"]
+        assert not clients[member].get_session(december_id).has_input
 
 
 def test_reuse_file_submits_one_table_for_every_period_and_a_correction_deletes_lanes(cluster, clients):
@@ -250,5 +239,5 @@ def test_reuse_file_submits_one_table_for_every_period_and_a_correction_deletes_
     for period in ("2026-11", "2026-12"):
         session_id = announce_session(clients, "contract", period, "YZ", closes_at=time.time() + 3600)
         wait_for_costs(clients[1], session_id, {"Y": 900, "Z": 950})
-    file.write_text("lane,cost\nY,900\n")
-    wait_for_costs(clients[1], session_id, {"Y": 900})
+    file.write_text("lane,cost\nZ,950\n")
+    wait_for_costs(clients[1], session_id, {"Z": 950})

@@ -9,13 +9,15 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.api.config import StandingSubmission
-from peermean.errors import ConflictError
+from peermean.errors import ConflictError, NotFoundError
 from peermean.files.costs.submissions import ParsedFile
 from peermean.membership.policy import SessionPolicy
 from peermean.node.automation import export_files, standing
 from peermean.node.automation.export_store import ExportStore
 from peermean.node.automation.runner import Automation
+from peermean.statistics.names import normalize_session_name
 from peermean.statistics.submission import create_empty_submission
+from peermean.storage.session_table import SessionRow
 from tests.files.support import SPEC
 
 
@@ -24,16 +26,16 @@ class Node:
 
     def __init__(self, file, monkeypatch):
         self.now_seconds, self.rejection_seconds = 10_000.0, 0.0
-        self.open_sessions, self.attempted_ids, self.errors_during_attempts = [], [], []
+        self.open_sessions, self.attempted_names, self.errors_during_attempts = [], [], []
+        self.rows, self.inputs, self.alerts = [], {}, Mock()
         clock = SimpleNamespace(time=lambda: self.now_seconds, monotonic=lambda: self.now_seconds)
         monkeypatch.setattr(standing, "time", clock)
         monkeypatch.setattr(export_files, "time", clock)
-        monkeypatch.setattr(standing, "check_export_period", Mock())
         self.file = file
         self.write_file(b"lane,cost\n", modified_at=0)
         self.sessions = Mock(
             list_unfinished_sessions=lambda: self.open_sessions,
-            get_organizer=lambda session_id: session_id.split()[0],
+            get_organizer=lambda session_id: bytes.fromhex(session_id).split()[0],
             get_spec=lambda _: SPEC,
             request_endorsement=lambda _: asyncio.sleep(0),
             select_standing_terms=lambda *_: SPEC,
@@ -41,6 +43,8 @@ class Node:
             has_automatic_call=lambda _: False,
             get_session_policy=SessionPolicy,
             wait_until_durable=AsyncMock(),
+            find_rows=lambda query: list(filter(query.is_match, self.rows)),
+            get_submission=self._get_submission,
         )
         self.sessions.uploads.parse_upload = AsyncMock(return_value=ParsedFile(create_empty_submission(SPEC)))
         self.sessions.standing_notices.list_notices.return_value = {}
@@ -60,25 +64,40 @@ class Node:
         engines.scheduler.guard.store.is_stopped = False
         clock = Mock(describe_wrong_clock=lambda: None)
         self.automation = Automation(
-            config, engines, self.sessions, Mock(list_schedules=list), ExportStore(store), Mock(), clock
+            config, engines, self.sessions, Mock(list_schedules=list), ExportStore(store), self.alerts, clock
         )
 
     def write_file(self, data, modified_at):
         self.file.write_bytes(data)
         os.utime(self.file, (modified_at, modified_at))
 
-    def open_session(self, session_id):
-        fields = {"topic": "van", "period": "2027-01", "status": "open", "has_input": False}
-        self.open_sessions.append(SimpleNamespace(id=session_id, **fields))
+    def open_session(self, name, period="2027-01"):
+        """The first word of `name` is the organizer. Return the session's ID."""
+        session_id, normalized_name = name.encode().hex(), normalize_session_name("van", period)
+        self.open_sessions.append(SimpleNamespace(id=session_id, topic="van", period=period, status="open"))
+        self.rows.append(
+            SessionRow(1, len(self.rows), name.encode(), "van", period, "open", 0, normalized_name)
+        )
+        return session_id
+
+    def end_sessions(self, status):
+        self.open_sessions.clear()
+        self.sessions.get_session = lambda _: SimpleNamespace(is_final=True, is_counted=status == "done")
+        self.run_pass()
 
     def run_pass(self):
-        self.attempted_ids = []
+        self.attempted_names = []
         asyncio.run(self.automation.run_due_actions(can_announce=True))
         self.now_seconds += 2
-        return self.attempted_ids
+        return self.attempted_names
+
+    def _get_submission(self, session_id):
+        if session_id not in self.inputs:
+            raise NotFoundError("no input")
+        return self.inputs[session_id]
 
     async def _reject_input(self, session_id, *_):
-        self.attempted_ids.append(session_id)
+        self.attempted_names.append(bytes.fromhex(session_id).decode())
         self.errors_during_attempts.append(len(self.automation.errors))
         self.now_seconds += self.rejection_seconds
         raise ConflictError("rejected")
@@ -121,7 +140,7 @@ def test_waiting_announcement_delays_no_submission_and_starts_once(node):
         node.automation.stop()
 
     asyncio.run(run_passes())
-    assert (len(node.attempted_ids), node.automation._announce_period.await_count) == (3, 1)
+    assert (len(node.attempted_names), node.automation._announce_period.await_count) == (3, 1)
     assert len(node.automation.errors) == 1
 
 

@@ -1,6 +1,5 @@
 """Which export replaces a session's automatic input, with real files and a stub for the sessions."""
 
-import math
 from datetime import date
 
 import msgspec
@@ -10,13 +9,11 @@ from msgspec.structs import replace
 from peermean.crypto.hashing import compute_digest
 from peermean.files.costs.submissions import describe_submission, parse_file
 from peermean.files.options import ReadOptions
-from peermean.node.automation.export_decisions import EarlierSession, find_export_period
-from peermean.node.automation.export_files import TRANSFER_BLOCK_BYTES
 from peermean.node.automation.standing import MAX_SILENT_PENDING_SECONDS
 from peermean.statistics.spec import encode_spec
 from tests.files.support import SPEC, create_workbook
 from tests.node.test_standing_passes import Node
-from tests.node.test_standing_periods import DAY_SECONDS, MONDAY
+from tests.node.test_standing_periods import MONDAY
 
 OPTIONS = {"date_column": "date", "duplicates": "mean"}
 WEEK = [(day, 100 * day) for day in range(4, 11)]
@@ -30,16 +27,15 @@ def encode_loads(loads):
 
 
 class FollowingNode(Node):
-    """Has one open session for 2027-W01. `submitted_costs` lists every version of its input."""
+    """Has one open session. `submitted_costs` lists every version of an input, as None if it has no lanes."""
 
-    def __init__(self, file, monkeypatch):
+    def __init__(self, file, monkeypatch, period="2027-W01", read_options=OPTIONS):
         super().__init__(file, monkeypatch)
         self.submitted_costs = []
         self.sessions.submit_automatic_input = self._accept_input
         self.sessions.uploads.parse_upload.side_effect = lambda *args: parse_file(*args[:3], ranges=args[3])
-        self.restart_automation(read_options=OPTIONS)
-        self.open_session("organizer 0")
-        self.open_sessions[0].period, self.now_seconds = "2027-W01", MONDAY
+        self.restart_automation(read_options=read_options)
+        self.session_id, self.now_seconds = self.open_session("organizer 0", period), MONDAY
 
     def export_loads(self, loads):
         return self.export_data(encode_loads(loads))
@@ -57,9 +53,13 @@ class FollowingNode(Node):
     def get_warning(self):
         return "".join(self.automation.errors.values())
 
-    async def _accept_input(self, _session_id, automatic):
-        self.submitted_costs += [lane.cost for lane in describe_submission(SPEC, automatic.parsed.submission)]
-        self.sessions.get_submission.return_value = automatic.parsed.submission
+    def has_alert(self):
+        return self.alerts.method_calls[-1][0] == "record_failure"
+
+    async def _accept_input(self, session_id, automatic):
+        lanes = describe_submission(SPEC, automatic.parsed.submission)
+        self.submitted_costs.append(lanes[0].cost if lanes else None)
+        self.inputs[session_id] = automatic.parsed.submission
         automatic.on_stored(automatic.parsed.submission)
 
 
@@ -71,19 +71,19 @@ def node(tmp_path, monkeypatch):
 REPLACEMENTS = {
     "growth": (WEEK[:3], WEEK, 700),
     "edited cost": (WEEK, [(4, 1100), *WEEK[1:]], 800),
-    "deleted last loads": (WEEK, WEEK[:5], 600),
-    "deleted inner loads": (WEEK, [WEEK[0], WEEK[2], WEEK[4], (12, 900)], 600),
-    "deleted load of the first day": ([(4, 1800), (4, 3000)], [(4, 3000)], 3000),
-    "deleted first day after earlier rows": ([(2, 500), *WEEK], [(3, 500), *WEEK[1:]], 750),
-    "window with more rows": (WEEK[:2], WEEK[1:], 700),
-    "first day replaced by an inner load": (WEEK, [*WEEK[1:], (7, 1100)], 800),
+    "edited last cost": (WEEK, [*WEEK[:-1], (10, 1700)], 800),
+    "deleted inner loads": (WEEK, [WEEK[0], WEEK[1], WEEK[2], WEEK[6]], 625),
+    "window that still has the first day": ([(2, 500), *WEEK[:3]], [*WEEK, (11, 900)], 700),
 }
 PARTIAL_EXPORTS = {
+    "deleted last loads": (WEEK, WEEK[:5], "incomplete transfer"),
+    "deleted first day after earlier rows": ([(2, 500), *WEEK], [(3, 500), *WEEK[1:]], "first rows"),
+    "first day replaced by an inner load": (WEEK, [*WEEK[1:], (7, 1100)], "first rows"),
     "window": (WEEK, [*WEEK[1:], (11, 900)], "first rows"),
     "window without new loads": (WEEK, WEEK[1:], "first rows"),
     "window from noon": ([(4, 700), *WEEK], [*WEEK, (11, 900)], "first rows"),
     "window after the period": (WEEK, [(11, 900)], "is rejected"),
-    "one late load": ([(4, 600), (4, 800)], [(4, 900)], "incomplete transfer"),
+    "one late load": ([(4, 600), (4, 800)], [(4, 900)], "first rows"),
     "row boundary": (WEEK, WEEK[:3], "incomplete transfer"),
     "row boundary, newest first": (WEEK[::-1], WEEK[:1:-1], "first rows"),
     "row boundary of a correction": (WEEK, [(4, 450), (5, 550)], "incomplete transfer"),
@@ -110,14 +110,15 @@ def test_partial_export_keeps_the_input_until_a_complete_one_arrives(node, name,
     assert node.export_loads(second) == [700]
     assert "an earlier export counts" in node.get_warning()
     assert cause in node.get_warning()
-    assert node.export_loads([*WEEK, (10, 1500)]) == [700, 800]
+    assert node.has_alert()
+    assert node.export_loads([(4, 800), *WEEK, (10, 1500)]) == [700, 800]
     assert not node.get_warning()
 
 
 @pytest.mark.parametrize("restarts", [False, True])
 def test_export_whose_call_fails_is_submitted_again(node, restarts):
     node.export_loads(WEEK[:3])
-    committed_submission = node.sessions.get_submission.return_value
+    committed_submission = node.inputs[node.session_id]
     node.sessions.has_automatic_call = lambda _: len(node.submitted_costs) == 2
     assert node.export_loads(WEEK) == [500, 700]
     assert not node.get_warning()
@@ -125,7 +126,7 @@ def test_export_whose_call_fails_is_submitted_again(node, restarts):
     node.run_passes()
     assert "it is pending" in node.get_warning()
     node.sessions.has_automatic_call = lambda _: False
-    node.sessions.get_submission.return_value = committed_submission
+    node.inputs[node.session_id] = committed_submission
     if restarts:
         node.restart_automation()
     assert node.run_passes() == [500, 700, 700]
@@ -139,11 +140,18 @@ def test_saving_again_confirms_a_deleted_end_but_no_remainder(node, loads, expec
     assert node.submitted_costs == expected
 
 
-@pytest.mark.parametrize(("missing_byte_count", "has_warning"), [(1, False), (2, True)])
-def test_transfer_that_stops_inside_the_last_cost_keeps_the_input(node, missing_byte_count, has_warning):
-    node.export_loads([(4, 1873)])
-    assert node.export_data(encode_loads([(4, 1873)])[:-missing_byte_count]) == [1873]
-    assert bool(node.get_warning()) == has_warning
+@pytest.mark.parametrize("has_outage", [False, True])
+def test_export_that_is_moved_back_replaces_the_one_that_followed_it(node, has_outage):
+    node.export_loads([(4, 1000)])
+    node.file.rename(backup_file := node.file.with_suffix(".bak"))
+    node.sessions.has_automatic_call = lambda _: len(node.submitted_costs) == 2
+    assert node.export_loads([(4, 5500)]) == [1000, 5500]
+    backup_file.replace(node.file)
+    if has_outage:
+        node.now_seconds += MAX_SILENT_PENDING_SECONDS
+        node.run_passes()
+    node.sessions.has_automatic_call = lambda _: False
+    assert node.run_passes() == [1000, 5500, 1000]
 
 
 def test_first_export_is_not_read_while_its_writer_stalls_at_a_row_boundary(node):
@@ -155,21 +163,6 @@ def test_first_export_is_not_read_while_its_writer_stalls_at_a_row_boundary(node
     assert node.run_passes() == [700]
 
 
-def test_first_export_is_not_read_if_it_ends_inside_a_row_on_a_block_boundary(node):
-    data = encode_loads([(4, 1873.25)] * 500)
-    padding = b" " * (TRANSFER_BLOCK_BYTES - data.rindex(b".25", 0, TRANSFER_BLOCK_BYTES))
-    assert node.export_data((padding + data)[:TRANSFER_BLOCK_BYTES]) == []
-    assert "block boundary" in node.get_warning()
-    assert node.export_data(data) == [1873.25]
-
-
-def test_first_export_is_not_read_if_it_ends_inside_a_cost(node):
-    data = encode_loads([(4, 1873.25)] * 150)
-    assert node.export_data(data[:-5]) == []
-    assert "unusually short value" in node.get_warning()
-    assert node.export_data(data[:-1]) == [1873.25]
-
-
 @pytest.mark.parametrize(
     ("keys", "is_truncated"), [(range(15), True), (range(18), False), (range(20, 35), False)]
 )
@@ -178,10 +171,10 @@ def test_first_export_of_a_session_is_compared_with_that_of_the_previous_one(nod
         rows = "".join(f"{key},SEA-PDX,{cost}\n" for key in keys)
         return node.export_data(f"id,lane,cost\n{rows}".encode())
 
-    node.restart_automation(read_options={"duplicates": "mean"})
+    node.restart_automation(read_options={"duplicates": "mean"}, reuse_file=True)
     export_table(range(20), 700)
-    node.open_sessions.clear()
-    node.open_session("organizer 1")
+    node.end_sessions("done")
+    node.open_session("organizer 1", "2027-W02")
     node.restart_automation()
     assert export_table(keys, 800) == ([700] if is_truncated else [700, 800])
     assert ("incomplete transfer" in node.get_warning()) == is_truncated
@@ -219,12 +212,11 @@ def test_equal_values_are_submitted_once(node):
     assert node.run_passes() == [700]
 
 
-def test_hourly_exports_use_under_50_versions_and_the_last_counts(node):
-    for hour in range(7 * 24 + 1):
-        node.now_seconds = MONDAY + 3600 * hour
-        assert node.export_loads([(4, 1000 + hour)])[-1] > 1000 + hour - 24
-    assert len(node.submitted_costs) < 50
-    assert node.submitted_costs[-1] == 1168
+@pytest.mark.parametrize("first_hour", [0, 30 * 24])
+def test_every_hourly_export_counts_at_once_during_and_after_the_period(node, first_hour):
+    for hour in range(7 * 24):
+        node.now_seconds = MONDAY + 3600 * (first_hour + hour)
+        assert node.export_loads([(4, 1000 + hour)])[-1] == 1000 + hour
 
 
 @pytest.mark.parametrize(
@@ -233,14 +225,14 @@ def test_hourly_exports_use_under_50_versions_and_the_last_counts(node):
         ([(11, 900)], OPTIONS, [700]),
         (WEEK[3:], OPTIONS, [700]),
         ([*WEEK, (10, 1500)], OPTIONS, [700, 800]),
-        ([(11, 900)], OPTIONS | {"duplicates": "min"}, []),
+        ([(11, 900)], OPTIONS | {"duplicates": "min"}, [None]),
     ],
 )
 def test_rows_that_release_0_4_0_held_back_count_if_the_rule_is_unchanged(node, loads, options, expected):
     terms = replace(SPEC, period="2027-W01")
     selection = msgspec.json.encode([str(node.file), OPTIONS], order="sorted")
     submission = parse_file(encode_loads(WEEK), terms, ReadOptions(**OPTIONS)).submission
-    node.stored_values["node/pending-exports/organizer 0"] = msgspec.msgpack.encode(
+    node.stored_values[f"node/pending-exports/{node.session_id}"] = msgspec.msgpack.encode(
         (
             compute_digest("standing rule", selection, encode_spec(terms)),
             submission.to_bytes(),
@@ -252,25 +244,3 @@ def test_rows_that_release_0_4_0_held_back_count_if_the_rule_is_unchanged(node, 
         file=working_directory / ".." / node.file.name, read_options=options, max_repeats=53
     )
     assert node.export_loads(loads) == expected
-
-
-@pytest.mark.parametrize(
-    ("export_day", "is_used", "manual_day", "expected"),
-    [
-        (-1, True, -math.inf, "November"),
-        (-1, False, 2, "November"),
-        (-1, False, -math.inf, "November"),  # Its session was refused.
-        (6, False, -math.inf, "November"),  # It came after the close.
-        (25, False, 2, None),
-        (31, False, -math.inf, None),
-        (-200, True, -math.inf, None),
-    ],
-)
-def test_export_belongs_to_the_session_that_used_it_or_to_the_nearer_one(
-    export_day, is_used, manual_day, expected
-):
-    november = EarlierSession("November", 0, 5 * DAY_SECONDS, is_used, manual_day * DAY_SECONDS)
-    assert (
-        find_export_period(export_day * DAY_SECONDS, 30 * DAY_SECONDS, [november], 100 * DAY_SECONDS)
-        == expected
-    )

@@ -38,7 +38,7 @@ def configure_rules(cluster):
         for topic, name, options in rules:
             table = ", ".join(f'{key} = "{value}"' for key, value in options.items())
             file.write(f'\n[[standing_submissions]]\ntopic = "{topic}"\nfile = "{name}"\n')
-            file.write(f"read_options = {{ {table} }}\n")
+            file.write(f"read_options = {{ {table} }}\nreuse_file = true\n")
 
 
 @pytest.fixture(scope="module")

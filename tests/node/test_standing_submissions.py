@@ -24,7 +24,10 @@ def write_cost_file(cluster, index, topic, costs):
 
 
 def configure_standing_submissions(cluster):
-    rules = "".join(f'\n[[standing_submissions]]\ntopic = "{name}"\nfile = "{name}.csv"\n' for name in TOPICS)
+    rules = "".join(
+        f'\n[[standing_submissions]]\ntopic = "{name}"\nfile = "{name}.csv"\nreuse_file = true\n'
+        for name in TOPICS
+    )
     for node in cluster.nodes:
         Path(node.config_file).write_text(Path(node.config_file).read_text() + rules)
 

@@ -90,10 +90,12 @@ def test_light_members_standing_rules_and_tokens_continue(release, sessions, clu
                 wait_until(partial(client.submit_file, repeat_id, b"lane,cost\nCHI-ATL,1234"))
         light_client.submit_file(session["id"], b"lane,cost\nCHI-ATL,3000")
 
-    # Only the store knows the load of December 1. The rule's path has changed, so it is not combined.
-    export_file.write_text("lane,cost,shipped\nCHI-ATL,1600,2026-12-10\nCHI-ATL,2400,2026-12-20\n")
+    # Only the store knows that the submitted export began on December 1.
+    export_file.write_text("lane,cost,shipped\nCHI-ATL,1600,2026-12-10\n")
+    wait_until(lambda: has_warning(clients[STANDING_MEMBER], "may lack the period's first rows"))
+    export_file.write_text("lane,cost,shipped\nCHI-ATL,1600,2026-12-01\nCHI-ATL,2400,2026-12-10\n")
     os.utime(export_file, (time.time() - 10,) * 2)
-    wait_until(lambda: has_warning(clients[STANDING_MEMBER], "without the first rows of an earlier one"))
+    wait_until(lambda: clients[STANDING_MEMBER].get_input(session["id"])[0].cost == 2000)
     clients[STANDING_MEMBER].wait_for_input(session["id"], TIMEOUT_SECONDS)
     expected = compute_first_mean(session, {STANDING_MEMBER: 2000, len(clients): 3000})
     assert finish_session(clients, session).lanes[0].mean == expected

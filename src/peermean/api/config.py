@@ -65,8 +65,8 @@ class StandingSubmission(
     """The part of the exposure budget that standing submissions may use. By default half, so that an
     organizer cannot drain it. Raise it for a weekly topic (journal/exposure-budget.md)."""
     reuse_file: bool = False
-    """Submit one version of `file` for several periods. Off, because a late export would then certify the
-    previous period's costs. Set it for a table that changes only with them (journal/standing-files.md)."""
+    """An undated `file` holds for every period. Off, because a late export would then certify the previous
+    period's costs. Set it for a table that changes only with them (journal/standing-provenance.md)."""
 
     def __post_init__(self) -> None:
         if unknown_names := sorted(self.read_options.keys() - ReadOptions.__struct_fields__):

@@ -1,7 +1,7 @@
 """Reads the files of standing rules while other programs write them, and recognizes incomplete ones.
 
-A text file has no end marker, so completeness is inferred. A truncated workbook is an invalid ZIP archive,
-which the reader rejects, so no workbook needs these checks. Nothing here depends on a session.
+A truncated workbook is an invalid ZIP archive, which the reader rejects. Text has no end marker, so it needs
+a final line break, and the end of the previous export. Nothing here depends on a session.
 """
 
 import fcntl
@@ -11,24 +11,21 @@ import signal
 import time
 from collections.abc import Container
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import NamedTuple
 
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import UnavailableError
 from peermean.files.readers.workbooks import is_workbook
+from peermean.node.automation.file_access import FileAccess
 
 MIN_FILE_AGE_SECONDS = 2.0
 """A file that changed more recently may be incomplete."""
 MAX_CLOCK_LAG_SECONDS = 3600.0
 """A file server has its own clock, so only this node's observations show the age of a younger file."""
-TRANSFER_BLOCK_BYTES = 4096
-"""The buffer sizes of transfer programs and file systems are multiples of this."""
 TAIL_LINE_COUNT = 4
-"""An export that deletes fewer final lines is a correction. Few transfers stop so near their end."""
-MIN_COMPARED_LINE_COUNT = 100
-"""Among this many lines, the last one rarely has the only shortest final field."""
+"""The number of first and of final lines by which an export is recognized."""
 _FIRST_FIELD = re.compile(rb"[^,;\t|]*[,;\t|]?")
 _NETWORK_FILE_SYSTEMS = rb"nfs|cifs|smb"
 
@@ -89,39 +86,18 @@ class ExportFile:
         lines = [] if is_workbook(self.data) else self.data.rstrip().rsplit(b"\n", TAIL_LINE_COUNT)[1:]
         return [TailLine(line.rstrip(), self._count_key(line)) for line in lines if line.strip(b"\r\0")]
 
-    def lacks_lines(self, lines: list[TailLine]) -> bool:
-        """Return whether all `lines` of an earlier version are deleted, and not just edited."""
-        if not lines or is_workbook(self.data):
+    def lacks_line(self, line: TailLine) -> bool:
+        """Return whether `line` of an earlier version is deleted, and not just edited."""
+        if is_workbook(self.data):
             return False
-        return all(
-            b"\n" + line.text not in self.data and self._count_key(line.text) < line.key_count
-            for line in lines
-        )
+        return b"\n" + line.text not in self.data and self._count_key(line.text) < line.key_count
 
-    def ends_inside_line(self, lines: list[TailLine]) -> bool:
-        """Return whether the file ends with a proper prefix of one of an earlier version's `lines`."""
-        last_line, texts = self._get_unterminated_line(), [line.text for line in lines]
-        return last_line not in (b"", *texts) and any(text.startswith(last_line) for text in texts)
-
-    def is_truncated_at_block(self) -> bool:
+    @property
+    def may_end_inside_line(self) -> bool:
+        """In UTF-16, a zero byte follows a line break. The reader rejects an empty file."""
         if self.is_confirmed or is_workbook(self.data):
             return False
-        return len(self.data) % TRANSFER_BLOCK_BYTES == 0 and bool(self._get_unterminated_line())
-
-    @cached_property
-    def has_truncated_field(self) -> bool:
-        """Whether the file's unterminated last line ends in a number shorter than all fields above it."""
-        if self.is_confirmed or is_workbook(self.data) or not self._get_unterminated_line():
-            return False
-        delimiter, lines = max(b";\t|,", key=self.data.count), self.data.splitlines()[1:]
-        if len(lines) < MIN_COMPARED_LINE_COUNT or not lines[-1].rstrip(b".")[-1:].isdigit():
-            return False
-        *lengths, last_length = (len(line) - line.rfind(delimiter) for line in lines)
-        return last_length < min(lengths) and lines[-1].count(delimiter) == lines[-2].count(delimiter)
-
-    def _get_unterminated_line(self) -> bytes:
-        """In UTF-16, a zero byte follows a line break."""
-        return self.data[max(self.data.rfind(b"\n"), self.data.rfind(b"\r")) + 1 :].rstrip(b"\0")
+        return self.data.rstrip(b"\0")[-1:] not in (b"", b"\n", b"\r")
 
     def _count_key(self, line: bytes) -> int:
         return self.data.count(b"\n" + _FIRST_FIELD.findall(line)[0])
@@ -141,39 +117,44 @@ class ExportWatcher:
 
     def __init__(self) -> None:
         self._observations: dict[Path, _Observation] = {}
+        self._access = FileAccess()
 
-    def read_export(self, file: Path) -> ExportFile | None:
+    async def read_export(self, file: Path) -> ExportFile | None:
         """Return None if `file` may have changed in the last MIN_FILE_AGE_SECONDS.
 
-        Raise OSError if it is unreadable, and UnavailableError if its transfer has stalled.
+        Raise OSError if it is unreadable, and UnavailableError if its transfer or its read has stalled.
         """
-        status = file.stat()
         observation = self._observations.setdefault(file, _Observation())
-        if observation.signature != _get_signature(status):
-            observation.signature, observation.is_read = _get_signature(status), False
-            observation.first_seen_seconds = time.monotonic()
-        if observation.is_read:
-            return observation.export
-        is_recent = time.time() - status.st_mtime < MAX_CLOCK_LAG_SECONDS
-        if is_recent and time.monotonic() - observation.first_seen_seconds < MIN_FILE_AGE_SECONDS:
-            return None
-        has_writer, data = _has_local_writer(file), file.read_bytes()
-        if _get_signature(file.stat()) != observation.signature:
-            return None
-        if has_writer and not is_workbook(data):
-            raise UnavailableError("a program still has the file open for writing, so it may be incomplete")
-        digest, previous = compute_digest("export", data), observation.export
-        is_confirmed = (
-            previous is not None
-            and previous.digest == digest
-            and (previous.is_confirmed or previous.modified_at != status.st_mtime)
-        )
-        observation.export = ExportFile(data, digest, status.st_mtime, is_confirmed)
-        observation.is_read = True
-        return observation.export
+        return await self._access.run_read(file, partial(_observe_file, file, observation))
 
     def forget_other_files(self, files: Container[Path]) -> None:
         self._observations = {file: item for file, item in self._observations.items() if file in files}
+
+
+def _observe_file(file: Path, observation: _Observation) -> ExportFile | None:
+    status = file.stat()
+    if observation.signature != _get_signature(status):
+        observation.signature, observation.is_read = _get_signature(status), False
+        observation.first_seen_seconds = time.monotonic()
+    if observation.is_read:
+        return observation.export
+    is_recent = time.time() - status.st_mtime < MAX_CLOCK_LAG_SECONDS
+    if is_recent and time.monotonic() - observation.first_seen_seconds < MIN_FILE_AGE_SECONDS:
+        return None
+    has_writer, data = _has_local_writer(file), file.read_bytes()
+    if _get_signature(file.stat()) != observation.signature:
+        return None
+    if has_writer and not is_workbook(data):
+        raise UnavailableError("a program still has the file open for writing, so it may be incomplete")
+    digest, previous = compute_digest("export", data), observation.export
+    is_confirmed = (
+        previous is not None
+        and previous.digest == digest
+        and (previous.is_confirmed or previous.modified_at != status.st_mtime)
+    )
+    observation.export = ExportFile(data, digest, status.st_mtime, is_confirmed)
+    observation.is_read = True
+    return observation.export
 
 
 def _get_signature(status: os.stat_result) -> tuple[int, ...]:

@@ -19,12 +19,14 @@ from peermean.storage.store import Store
 _SUBMITTED_PREFIX = "node/submitted-exports/"
 _LATEST_USE_PREFIX = "node/latest-export-use/"
 _PENDING_PREFIX = "node/pending-exports/"
-_LOADS_PREFIX = "node/exported-loads/"
-_LOAD_USE_PREFIX = "node/exported-load-uses/"
+_OBSOLETE_PREFIXES = "node/exported-loads/", "node/exported-load-uses/"
+"""Release 0.5.0 stored the single loads of rolling exports."""
 
 
 class ExportUse(NamedTuple):
-    file_version: bytes
+    """A topic's latest submitted export. Release 0.5.0 stored another digest, which matches no file."""
+
+    file_digest: bytes
     session_id: str
     outline: ExportOutline
 
@@ -39,9 +41,11 @@ class ExportStore:
     def __init__(self, store: Store) -> None:
         self._store = store
 
-    def save_export(self, topic: str, session_id: str, export: SubmittedExport) -> None:
+    def save_export(
+        self, topic: str, session_id: str, export: SubmittedExport, outline: ExportOutline
+    ) -> None:
         self._store.write(_SUBMITTED_PREFIX + session_id, msgspec.msgpack.encode(export))
-        use = ExportUse(export.file_version, session_id, export.summary.outline)
+        use = ExportUse(export.summary.file_digest, session_id, outline)
         self._store.write(_get_use_key(topic), msgspec.msgpack.encode(use))
         self._store.delete_prefix(_PENDING_PREFIX + session_id)
 
@@ -51,33 +55,6 @@ class ExportStore:
     def read_export(self, session_id: str) -> SubmittedExport | None:
         stored = self._store.read(_SUBMITTED_PREFIX + session_id)
         return msgspec.msgpack.decode(stored, type=SubmittedExport) if stored else None
-
-    def save_loads(self, session_id: str, loads_id: str, loads: bytes) -> None:
-        """Store `loads` for as long as `session_id` needs them. `compute_loads_id` gives `loads_id`."""
-        if not loads:
-            self._store.delete_prefix(_LOADS_PREFIX + loads_id)
-            return
-        for key, value in (
-            (f"{_LOAD_USE_PREFIX}{session_id}/{loads_id}", b""),
-            (_LOADS_PREFIX + loads_id, loads),
-        ):
-            if self._store.read(key) != value:
-                self._store.write(key, value)
-
-    def read_loads(self, loads_id: str) -> bytes:
-        return self._store.read(_LOADS_PREFIX + loads_id) or b""
-
-    def delete_loads(self, has_released_loads: Callable[[str], bool]) -> None:
-        """Delete the loads that every session that has saved them has released."""
-        needed_keys = set()
-        for key in self._store.list_keys(_LOAD_USE_PREFIX):
-            session_id, _, loads_id = key.removeprefix(_LOAD_USE_PREFIX).partition("/")
-            if has_released_loads(session_id):
-                self._store.delete_prefix(key)
-            else:
-                needed_keys.add(_LOADS_PREFIX + loads_id)
-        for key in set(self._store.list_keys(_LOADS_PREFIX)) - needed_keys:
-            self._store.delete_prefix(key)
 
     def read_latest_use(self, topic: str) -> ExportUse | None:
         stored = self._store.read(_get_use_key(topic))
@@ -97,16 +74,14 @@ class ExportStore:
             return None
         return ParsedFile(Submission.from_bytes(export.encoded_submission), export.report)
 
-    def delete_exports(self, is_session_finished: Callable[[str], bool]) -> None:
+    def delete_exports(self, is_counted: Callable[[str], bool]) -> None:
+        """Delete the records of each session whose ID satisfies `is_counted`."""
         for prefix in (_SUBMITTED_PREFIX, _PENDING_PREFIX):
             for key in self._store.list_keys(prefix):
-                if is_session_finished(key.removeprefix(prefix)):
+                if is_counted(key.removeprefix(prefix)):
                     self._store.delete_prefix(key)
-
-
-def compute_loads_id(rule: StandingSubmission, terms: SessionSpec, period: str) -> str:
-    """The sessions of one period share their loads, so one that replaces a refused session has them too."""
-    return compute_digest("exported loads", _compute_rule_digest(rule, terms), period).hex()
+        for prefix in filter(self._store.list_keys, _OBSOLETE_PREFIXES):
+            self._store.delete_prefix(prefix)
 
 
 def _compute_rule_digest(rule: StandingSubmission, terms: SessionSpec) -> bytes:

@@ -10,7 +10,6 @@ import time
 from collections.abc import Callable, Coroutine, Iterable
 from datetime import UTC, datetime
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -19,6 +18,7 @@ from peermean.api.config import NodeConfig, RecurringSession
 from peermean.api.documents import Schedule, SessionInfo
 from peermean.errors import ConflictError, PeermeanError
 from peermean.node.automation.export_store import ExportStore
+from peermean.node.automation.file_access import FileAccess
 from peermean.node.automation.schedules import ScheduleStore, check_period
 from peermean.node.automation.standing import MissingExportError, StandingSubmitter, get_action_name
 from peermean.node.monitoring.alerts import STANDING_FAILURE_REASON, AlertMonitor
@@ -27,7 +27,7 @@ from peermean.node.owner.sessions import SessionService
 from peermean.node.runtime.engines import EngineGroup
 from peermean.node.runtime.guarded_tasks import run_guarded
 from peermean.statistics.data_age import compute_earliest_time
-from peermean.statistics.spec import LEGACY_ENCODING_VERSION, SessionSpec, decode_spec
+from peermean.statistics.spec import LEGACY_ENCODING_VERSION, decode_spec
 
 _FAST_CLOCK_MESSAGE = (
     "it is skipped, because closes_at has passed on this node's clock, which is fast; synchronize the clock"
@@ -61,6 +61,7 @@ class Automation:
         self._clock = clock
         self._previous_errors: dict[str, str] = {}
         self._standing = StandingSubmitter(config.standing_submissions, sessions, exports)
+        self._file_access = FileAccess()
         self._announcement_task: asyncio.Task[None] | None = None
 
     async def run_due_actions(self, can_announce: bool) -> None:
@@ -71,14 +72,10 @@ class Automation:
         self._previous_errors = dict(self.errors)
         actions: dict[str, Callable[[], Coroutine[Any, Any, None]]] = {}
         for rule in self._config.recurring_sessions if can_announce else ():
-            read_spec = partial(_read_spec_file, rule.spec_file)
             name = f"recurring session {rule.spec_file} (every {rule.every}, {rule.open_hours:g} hours)"
-            actions[name] = partial(self._announce_period, rule, read_spec)
+            actions[name] = partial(self._announce_period, rule)
         for schedule in self._schedules.list_schedules() if can_announce else ():
-            read_spec = partial(self._sessions.get_spec, schedule.session)
-            actions[f"schedule of topic {schedule.topic!r}"] = partial(
-                self._announce_period, schedule, read_spec
-            )
+            actions[f"schedule of topic {schedule.topic!r}"] = partial(self._announce_period, schedule)
         ready_versions = {
             item.roster.version for item in self._engines.versions if item.engine.owner.accepts_submissions
         }
@@ -155,12 +152,14 @@ class Automation:
             return error
         return None
 
-    async def _announce_period(
-        self, rule: RecurringSession | Schedule, read_spec: Callable[[], SessionSpec]
-    ) -> None:
+    async def _announce_period(self, rule: RecurringSession | Schedule) -> None:
         """A period gets one session, also if that one is refused or cancelled."""
         check_period(rule.every, self._sessions.get_session_policy().min_period_hours)
-        spec = read_spec()
+        if isinstance(rule, Schedule):
+            spec = self._sessions.get_spec(rule.session)
+        else:
+            data = await self._file_access.run_read(rule.spec_file, rule.spec_file.read_bytes)
+            spec = decode_spec(data, {"period": "", "closes_at": None})
         now = datetime.now(UTC)
         run = self._schedules.find_next_run(rule, spec.topic, now)
         if now.timestamp() < run.opens_at or self._sessions.lacks_own_sessions():
@@ -174,7 +173,3 @@ class Automation:
     def _check_rule_current(self, rule: RecurringSession | Schedule) -> None:
         if isinstance(rule, Schedule) and rule not in self._schedules.list_schedules():
             raise ConflictError("the schedule was changed or deleted before its session was announced")
-
-
-def _read_spec_file(path: Path) -> SessionSpec:
-    return decode_spec(path.read_bytes(), {"period": "", "closes_at": None})

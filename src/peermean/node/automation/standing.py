@@ -1,7 +1,8 @@
 """Standing submissions: each open session of a rule's topic follows the rule's file until it closes.
 
-`export_files` reads the file, and `export_decisions` decides whether it replaces the session's input. An
-automatic input never replaces a manual one, undoes a withdrawal or overrides a differencing lock.
+`export_files` reads the file, and `export_decisions` decides whether it is known to be the period's. If
+not, the rule submits none of it and raises an error, which becomes an alert. An automatic input never follows
+a manual one of its period, undoes a withdrawal or overrides a differencing lock.
 
 Whether an input is made or replaced must not depend on both the member's data and the organizer's choices
 (see `consent`). If the period selects the rows, a session whose rows are missing or rejected therefore gets a
@@ -9,9 +10,7 @@ placeholder, an input without lanes. Only a period above a week waits for a file
 because its session would otherwise have a result before the members' exports arrive.
 """
 
-import asyncio
 import contextlib
-import math
 import re
 import time
 from collections import defaultdict
@@ -21,7 +20,7 @@ from dataclasses import dataclass
 from datetime import UTC, date, datetime
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 from msgspec.structs import replace
 
@@ -35,49 +34,39 @@ from peermean.errors import (
     RepeatedDataError,
     UnavailableError,
 )
-from peermean.files.costs.rolling_exports import combine_exports
 from peermean.files.costs.submissions import ParsedFile
 from peermean.files.options import ReadOptions, parse_read_options
 from peermean.node.automation.export_decisions import (
-    DAY_SECONDS,
-    Decision,
     ExportSummary,
     SubmittedExport,
-    compute_next_version_time,
-    decide_export,
-    has_dropped_first_rows,
+    check_first_undated_export,
+    check_undated_correction,
+    may_be_truncated,
+    may_be_window,
     summarize_export,
 )
-from peermean.node.automation.export_files import ExportFile, ExportWatcher
-from peermean.node.automation.export_periods import check_export_period
-from peermean.node.automation.export_store import ExportStore, compute_loads_id
+from peermean.node.automation.export_files import ExportFile, ExportOutline, ExportWatcher
+from peermean.node.automation.export_store import ExportStore
 from peermean.node.owner.inputs import AutomaticInput
 from peermean.node.owner.private_text import mark_private
 from peermean.node.owner.sessions import SessionService
+from peermean.statistics.names import normalize_session_name
 from peermean.statistics.periods import parse_period
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.submission import Submission, create_empty_submission
+from peermean.storage.session_table import SessionFilter
 
 MAX_QUEUE_SECONDS = 1.0
 """In one pass, no further session of an organizer and topic starts after its others have taken this long."""
-CLOSING_MARGIN_SECONDS = 600.0
-"""From this long before `closes_at`, no export is deferred."""
 MAX_SILENT_PENDING_SECONDS = 20.0
 """An input that is pending for longer gets a warning."""
-LOAD_RETENTION_SECONDS = 7 * DAY_SECONDS
-"""The loads of a refused session stay this long, for a session that replaces it."""
 _DEFAULT_OPTIONS = {"unknown_lanes": "skip", "rounding": "nearest"}
 _SAFE_PERIOD = re.compile(r"\w[\w. -]*")
-_EARLIER_EXPORT_COUNTS = "an earlier export counts"
 _CONFIRMATION_HINT = "as after an incomplete transfer; if it is complete, save it again or submit it yourself"
-_COMBINED_NOTICE = (
-    f"{_EARLIER_EXPORT_COUNTS} for the period's first rows, which the latest lacks; submit the latest "
-    "yourself if it deletes them as a correction"
+_WINDOW_MESSAGE = (
+    "the file may lack the period's first rows, as a rolling export does; export the whole period, "
+    "or submit the file yourself if it is complete"
 )
-_REJECTIONS = {
-    Decision.REMAINDER: "the latest lacks the period's first rows; submit it yourself if it is a correction",
-    Decision.TRUNCATED: f"the end of that export is missing from the latest, {_CONFIRMATION_HINT}",
-}
 
 
 class MissingExportError(FileNotFoundError):
@@ -97,6 +86,14 @@ def get_action_name(session_id: str) -> str:
 
 def _compute_input_digest(submission: Submission) -> bytes:
     return compute_digest("stored input", submission.to_bytes())
+
+
+class _WindowError(InvalidInputError):
+    """`is_input_partial` says that the file also has days of the period that the submitted export lacks."""
+
+    def __init__(self, is_input_partial: bool) -> None:
+        super().__init__(_WINDOW_MESSAGE)
+        self.is_input_partial = is_input_partial
 
 
 class _Reading(NamedTuple):
@@ -134,9 +131,13 @@ class _Follower:
         return "{period}" in self.rule.file.name
 
     @property
-    def first_selected_date(self) -> date:
-        dates = parse_period(self.period)
-        return dates[0] if dates and not self.options.date_from else self.options.date_range[0]
+    def selected_dates(self) -> tuple[date, date]:
+        options = self.options
+        first_date, last_date = parse_period(self.period) or options.date_range
+        return (
+            options.date_range[0] if options.date_from else first_date,
+            options.date_range[1] if options.date_to else last_date,
+        )
 
     def get_reading_terms(self, approved: SessionSpec) -> SessionSpec:
         return replace(approved, period=self.period if self.selects_rows else "", closes_at=None)
@@ -158,6 +159,7 @@ class StandingSubmitter:
         self._exports = exports
         self._watcher = ExportWatcher()
         self._followers: dict[str, _Follower] = {}
+        self._uncounted_ids: set[str] = set()
 
     def list_due_sessions(self) -> list[SessionInfo]:
         """Return the sessions that follow a file, and forget the state of all others."""
@@ -172,8 +174,7 @@ class StandingSubmitter:
             with contextlib.suppress(InvalidInputError):
                 files.add(get_source_file(follower.rule, follower.period))
         self._watcher.forget_other_files(files)
-        self._exports.delete_exports(self._is_finished)
-        self._exports.delete_loads(self._has_released_loads)
+        self._exports.delete_exports(self._is_counted)
         return sessions
 
     def schedule_actions(
@@ -199,19 +200,19 @@ class StandingSubmitter:
             return False
         return self._sessions.accepts_automatic_input(session.id)
 
-    def _is_finished(self, session_id: str) -> bool:
-        """An unknown session may belong to a roster version that is not loaded yet."""
-        with contextlib.suppress(NotFoundError, UnavailableError):
-            return session_id not in self._followers and self._sessions.get_session(session_id).is_final
-        return False
+    def _is_counted(self, session_id: str) -> bool:
+        """The record of any other finished session stays, because its period may get another session.
 
-    def _has_released_loads(self, session_id: str) -> bool:
-        if not self._is_finished(session_id):
+        An unknown session may belong to a roster version that is not loaded yet.
+        """
+        if session_id in self._followers or session_id in self._uncounted_ids:
             return False
-        session = self._sessions.get_session(session_id)
-        return (
-            session.status != "refused" or time.time() > (session.finished_at or 0) + LOAD_RETENTION_SECONDS
-        )
+        with contextlib.suppress(NotFoundError, UnavailableError):
+            session = self._sessions.get_session(session_id)
+            if session.is_final and not session.is_counted:
+                self._uncounted_ids.add(session_id)
+            return session.is_final and bool(session.is_counted)
+        return False
 
     async def _follow_file(self, follower: _Follower) -> None:
         session_id = follower.session_id
@@ -222,42 +223,23 @@ class StandingSubmitter:
             return
         follower.settled_seconds = time.monotonic()
         await self._submit_pending_rows(follower)
-        # An OSError after a write in the same step would count as an incomplete job, so the read comes first.
-        file = self._read_export(follower)
+        file = await self._read_export(follower)
         if file is None or file.version == follower.applied_version:
             return
-        if file.is_truncated_at_block():
-            raise ConflictError(f"the file ends inside a row and on a block boundary, {_CONFIRMATION_HINT}")
-        if file.has_truncated_field:
-            raise ConflictError(f"the file ends with an unusually short value, {_CONFIRMATION_HINT}")
+        follower.applied_version = None  # The input may change, so the applied version may come back as new.
         approved = await self._select_terms(follower)
-        has_rows = self._exports.read_export(session_id) is not None
-        if not has_rows and self._exports.is_export_lost(session_id):
-            raise ConflictError("the record of the submitted export is damaged; submit later ones yourself")
-        if not (follower.selects_rows or follower.selects_file):
-            check_export_period(self._sessions, self._exports, follower.rule, session_id, file)
-        latest_use = None if has_rows else self._exports.read_latest_use(follower.rule.topic)
-        if latest_use and file.is_start_of(latest_use.outline):
-            raise ConflictError(f"the file lacks the last rows of the previous export, {_CONFIRMATION_HINT}")
+        earlier = self._find_earlier_export(follower)
         try:
-            await self._apply_export(follower, approved, file)
+            self._check_export(follower, earlier, file)
+            await self._apply_export(follower, approved, earlier, file)
         except (InvalidInputError, RepeatedDataError) as error:
-            if has_rows:
-                raise type(error)(f"{_EARLIER_EXPORT_COUNTS}; the latest is rejected: {error}") from error
-            if not follower.needs_placeholder(file):
-                raise
-            if not self._sessions.get_session(session_id).has_input:
-                placeholder = ParsedFile(create_empty_submission(approved))
-                await self._sessions.submit_automatic_input(
-                    session_id, AutomaticInput(approved, placeholder, follower.rule.max_repeats)
-                )
-            raise type(error)(f"the input has no lanes until this is resolved: {error}") from error
+            await self._reject_export(follower, approved, file, error)
         if not self._sessions.has_automatic_call(session_id):  # Otherwise a later pass checks the result.
             follower.applied_version = file.version
 
-    def _read_export(self, follower: _Follower) -> ExportFile | None:
+    async def _read_export(self, follower: _Follower) -> ExportFile | None:
         try:
-            return self._watcher.read_export(get_source_file(follower.rule, follower.period))
+            return await self._watcher.read_export(get_source_file(follower.rule, follower.period))
         except FileNotFoundError as error:
             if follower.selects_file:
                 raise MissingExportError(error.errno, error.strerror, error.filename) from error
@@ -269,81 +251,129 @@ class StandingSubmitter:
         checks_period_format = follower.selects_rows or may_select_other_file
         return self._sessions.select_standing_terms(follower.session_id, checks_period_format)
 
-    async def _apply_export(self, follower: _Follower, approved: SessionSpec, file: ExportFile) -> None:
-        """Give the input the values of `file`, or raise why it keeps its own."""
-        terms = follower.get_reading_terms(approved)
-        parsed = await self._parse_file(follower, file, terms)
-        loads_id = compute_loads_id(follower.rule, terms, follower.period)
-        combined = await self._combine_exports(follower, self._exports.read_loads(loads_id), parsed, terms)
-        parsed, notice = combined or parsed, _COMBINED_NOTICE if combined else ""
-        summary = summarize_export(file, parsed, follower.first_selected_date)
-        submitted = self._exports.read_export(follower.session_id)
-        final_at = self._compute_final_time(follower)
-        decision = decide_export(submitted, summary, file, time.time(), final_at)
-        if submitted and decision is Decision.UNCHANGED and self._is_undone(follower.session_id, submitted):
-            decision = Decision.SUBMIT
-        if decision not in _REJECTIONS:  # The next export may already lack the rows of a deferred one.
-            self._exports.save_loads(follower.session_id, loads_id, parsed.encoded_loads)
-        if submitted is None or decision is Decision.SUBMIT:
-            await self._submit_rows(follower, approved, parsed, summary, file.version, notice)
-        elif decision is Decision.UNCHANGED:
-            export = replace(submitted, summary=summary, file_version=file.version)
-            if export != submitted:
-                self._exports.save_export(follower.rule.topic, follower.session_id, export)
-            await self._sessions.wait_until_durable()
-            if notice:
-                raise ConflictError(notice)
-        elif decision is Decision.DEFERRED:
-            await self._sessions.wait_until_durable()
-            next_time = datetime.fromtimestamp(compute_next_version_time(submitted, final_at), UTC)
-            raise ConflictError(
-                f"{_EARLIER_EXPORT_COUNTS} until {next_time:%Y-%m-%d %H:%M} UTC, because the input has had "
-                f"{submitted.version_count} versions; submit the latest yourself if the session closes before"
+    def _find_earlier_export(self, follower: _Follower) -> SubmittedExport | None:
+        """Return the period's latest submitted export, which may be that of a refused session.
+
+        Raise ConflictError if another session of the period has an input that no export accounts for.
+        """
+        if export := self._exports.read_export(follower.session_id):
+            return export
+        if self._exports.is_export_lost(follower.session_id):
+            raise ConflictError("the record of the submitted export is damaged; submit later ones yourself")
+        name = normalize_session_name(follower.rule.topic, follower.period)
+        for row in sorted(self._sessions.find_rows(SessionFilter(normalized_name=name))):
+            other_export = self._exports.read_export(other_id := row.id.hex())
+            submission = self._read_input(other_id)
+            if (
+                submission is not None
+                and submission.present.any()
+                and not self._has_export(other_id, other_export)
+            ):
+                raise ConflictError(
+                    f"your input to session {other_id}, which has the same topic and period, is not known to "
+                    "come from the file; submit to this session yourself to be counted"
+                )
+            export = other_export or export
+        return export
+
+    def _check_export(self, follower: _Follower, earlier: SubmittedExport | None, file: ExportFile) -> None:
+        """Raise InvalidInputError if the period or the end of `file` is in doubt. It reads no row."""
+        if earlier and earlier.summary.file_digest == file.digest:
+            return
+        if not (follower.selects_rows or follower.selects_file):
+            rows = self._sessions.find_rows(SessionFilter(topic=follower.rule.topic))
+            own_row = next(row for row in rows if row.id.hex() == follower.session_id)
+            if earlier:
+                check_undated_correction(earlier, own_row, rows, time.time())
+            elif not follower.rule.reuse_file:
+                check_first_undated_export(own_row, rows)
+        latest_use = self._exports.read_latest_use(follower.rule.topic)
+        if file.may_end_inside_line and not (latest_use and latest_use.file_digest == file.digest):
+            raise InvalidInputError(f"the file does not end with a line break, {_CONFIRMATION_HINT}")
+        if latest_use and not earlier and file.is_start_of(latest_use.outline):
+            raise InvalidInputError(
+                f"the file lacks the last rows of the previous export, {_CONFIRMATION_HINT}"
             )
-        else:
-            raise ConflictError(f"{_EARLIER_EXPORT_COUNTS}, because {_REJECTIONS[decision]}")
 
-    async def _combine_exports(
-        self, follower: _Follower, earlier_loads: bytes, parsed: ParsedFile, terms: SessionSpec
-    ) -> ParsedFile | None:
-        if not (earlier_loads and parsed.encoded_loads) or earlier_loads == parsed.encoded_loads:
-            return None
-        try:
-            return await asyncio.to_thread(combine_exports, earlier_loads, parsed, terms, follower.options)
-        except InvalidInputError as error:
-            raise InvalidInputError(mark_private(str(error))) from None
+    async def _apply_export(
+        self, follower: _Follower, approved: SessionSpec, earlier: SubmittedExport | None, file: ExportFile
+    ) -> None:
+        """Give the input the values of `file`, or raise why they do not count."""
+        parsed = await self._parse_file(follower, file, follower.get_reading_terms(approved))
+        dates, previous = follower.selected_dates, earlier.summary if earlier else None
+        if may_be_window(previous, parsed.date_counts, None if follower.selects_file else dates):
+            last_date = previous.last_date if previous else date.max
+            raise _WindowError(any(last_date < day <= dates[1] for day in parsed.date_counts))
+        summary = summarize_export(file, parsed, dates[0])
+        if previous and may_be_truncated(previous, summary, file):
+            raise InvalidInputError(
+                f"the file lacks the last row of the submitted export, {_CONFIRMATION_HINT}"
+            )
+        submitted = self._exports.read_export(follower.session_id)
+        export = SubmittedExport(summary, earlier.first_submitted_at if earlier else time.time())
+        if (
+            submitted is None
+            or submitted.is_emptied
+            or submitted.summary.input_digest != summary.input_digest
+            or not self._has_export(follower.session_id, submitted)
+        ):
+            await self._submit_rows(follower, approved, parsed, export, file.outline)
+        elif summary != submitted.summary:
+            export = replace(submitted, summary=summary)
+            self._exports.save_export(follower.rule.topic, follower.session_id, export, file.outline)
+            await self._sessions.wait_until_durable()
 
-    def _is_undone(self, session_id: str, submitted: SubmittedExport) -> bool:
-        """Return whether the session lacks the input of `submitted`, because its call has failed."""
+    async def _reject_export(
+        self,
+        follower: _Follower,
+        approved: SessionSpec,
+        file: ExportFile,
+        error: InvalidInputError | RepeatedDataError,
+    ) -> NoReturn:
+        """Raise `error` with what counts instead. An input that is known to lack days is emptied."""
+        session_id, placeholder = follower.session_id, ParsedFile(create_empty_submission(approved))
+        submission, submitted = self._read_input(session_id), self._exports.read_export(session_id)
+        if submission is None:
+            if not follower.needs_placeholder(file):
+                raise error
+            await self._sessions.submit_automatic_input(
+                session_id, AutomaticInput(approved, placeholder, follower.rule.max_repeats)
+            )
+        elif submitted and isinstance(error, _WindowError) and error.is_input_partial:
+            # Whether the input has lanes must not decide this, because that depends on the catalog.
+            if not (submitted.is_emptied and self._has_export(session_id, submitted)):
+                export = replace(submitted, is_emptied=True)
+                await self._submit_rows(follower, approved, placeholder, export, ExportOutline())
+        elif submission.present.any():
+            raise InvalidInputError(f"an earlier export counts; the latest is rejected: {error}") from error
+        raise InvalidInputError(f"the input has no lanes until this is resolved: {error}") from error
+
+    def _read_input(self, session_id: str) -> Submission | None:
         try:
-            stored_digest = _compute_input_digest(self._sessions.get_submission(session_id))
+            return self._sessions.get_submission(session_id)
         except NotFoundError:
-            return bool(submitted.stored_digest)
-        return submitted.stored_digest not in (b"", stored_digest)
+            return None
+
+    def _has_export(self, session_id: str, export: SubmittedExport | None) -> bool:
+        """Return whether the session's input is that of `export`. A failed call has undone it."""
+        submission = self._read_input(session_id)
+        if export is None or submission is None:
+            return False
+        return export.stored_digest in (b"", _compute_input_digest(submission))
 
     async def _submit_rows(
         self,
         follower: _Follower,
         approved: SessionSpec,
         parsed: ParsedFile,
-        summary: ExportSummary,
-        file_version: bytes,
-        notice: str = "",
+        export: SubmittedExport,
+        outline: ExportOutline,
     ) -> None:
-        export = SubmittedExport(summary, file_version, 1, time.time(), summary.modified_at)
-        if earlier := self._exports.read_export(follower.session_id):
-            export = replace(
-                earlier, summary=summary, file_version=file_version, version_count=earlier.version_count + 1
-            )
-            are_dates_known = bool(earlier.file_version)  # See `_submit_pending_rows`.
-            if are_dates_known and has_dropped_first_rows(earlier.summary, summary):
-                notice = "only the latest export counts, without the first rows of an earlier one"
-
         def save_export(submission: Submission) -> None:
             stored = replace(export, stored_digest=_compute_input_digest(submission))
-            self._exports.save_export(follower.rule.topic, follower.session_id, stored)
+            self._exports.save_export(follower.rule.topic, follower.session_id, stored, outline)
 
-        automatic = AutomaticInput(approved, parsed, follower.rule.max_repeats, notice, save_export)
+        automatic = AutomaticInput(approved, parsed, follower.rule.max_repeats, on_stored=save_export)
         await self._sessions.submit_automatic_input(follower.session_id, automatic)
 
     async def _submit_pending_rows(self, follower: _Follower) -> None:
@@ -354,20 +384,12 @@ class StandingSubmitter:
         approved = await self._select_terms(follower)
         terms = follower.get_reading_terms(approved)
         if parsed := self._exports.read_pending_rows(session_id, follower.rule, terms):
-            row_count, day = parsed.report.row_count, follower.first_selected_date
-            summary = ExportSummary(b"", b"", row_count, opening_date=day, opening_row_count=row_count)
+            first_date, last_date = follower.selected_dates
+            summary = ExportSummary(b"", b"", parsed.report.row_count, [], first_date, 1, last_date)
+            export = SubmittedExport(summary, time.time())
             with contextlib.suppress(RepeatedDataError):  # The file or a placeholder counts instead.
-                await self._submit_rows(follower, approved, parsed, summary, file_version=b"")
+                await self._submit_rows(follower, approved, parsed, export, ExportOutline())
         await self._sessions.wait_until_durable()
-
-    def _compute_final_time(self, follower: _Follower) -> float:
-        """Return the Unix time from which an export may be the session's last, or infinity if unknown."""
-        closes_at = self._sessions.get_spec(follower.session_id).closes_at
-        final_at = math.inf if closes_at is None else closes_at - CLOSING_MARGIN_SECONDS
-        if dates := parse_period(follower.period):
-            last_day = datetime.combine(dates[1], datetime.min.time(), UTC)
-            final_at = min(final_at, last_day.timestamp() + DAY_SECONDS)
-        return final_at
 
     async def _parse_file(self, follower: _Follower, file: ExportFile, terms: SessionSpec) -> ParsedFile:
         """Sessions with equal terms share one reading."""

@@ -109,6 +109,7 @@ class WebhookSender:
         finally:
             for request in self._requests.values():
                 request.cancel()
+            self._requests.clear()  # The task runs again after an exception.
 
     def _handle_status_change(self, _session_id: str) -> None:
         self._needs_update = True
