@@ -1,5 +1,7 @@
 # A standing submission follows its file
 
+[standing-provenance.md](standing-provenance.md) has since replaced the rolling windows, the assignment of undated files, the tests for a cut and the pacing.
+
 ## Problem
 
 Up to 0.4.0 a rule submitted once. That certified a half-transferred file (1,560 of 2,000 lanes), ignored a corrected export, and took

@@ -40,7 +40,7 @@ def test_standing_rule_skips_a_period_of_a_version_that_the_node_does_not_run(tm
         alliance.clients[0].cancel_session(first_id)
         node, request = create_node(alliance, tmp_path, previous.name)
         config_file = Path(node.config_file)
-        rule = '\n[[standing_submissions]]\ntopic = "van"\nfile = "costs.csv"\n'
+        rule = '\n[[standing_submissions]]\ntopic = "van"\nfile = "costs.csv"\nreuse_file = true\n'
         config_file.write_text(config_file.read_text().replace("standing_submissions = []", "") + rule)
         config_file.with_name("costs.csv").write_bytes(create_file(2000))
         os.utime(config_file.with_name("costs.csv"), (0, 0))

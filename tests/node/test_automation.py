@@ -3,9 +3,9 @@ from pathlib import Path
 
 import pytest
 
-from peermean.api.config import StandingSubmission
+from peermean.api.config import RecurringSession, StandingSubmission
 from peermean.errors import InvalidInputError
-from peermean.node.automation.schedule_runs import get_period
+from peermean.node.automation.schedule_runs import get_period, list_runs
 from peermean.node.automation.standing import get_source_file
 
 
@@ -23,6 +23,15 @@ def test_period_name_and_start(every, now, expected_name, expected_start):
         expected_name,
         datetime(*expected_start, tzinfo=UTC),
     )
+
+
+@pytest.mark.parametrize(
+    ("delay_hours", "expected"), [(0, "2027-01-10"), (24, "2027-01-09"), (60, "2027-01-07")]
+)
+def test_run_is_due_although_its_delay_exceeds_its_period(delay_hours, expected):
+    rule = RecurringSession(spec_file=Path("van.json"), every="day", open_hours=96, delay_hours=delay_hours)
+    run = next(list_runs(rule, now := datetime(2027, 1, 10, 7, tzinfo=UTC)))
+    assert (run.period, run.opens_at <= now.timestamp()) == (expected, True)
 
 
 def test_period_cannot_select_a_file_in_another_directory():

@@ -24,10 +24,11 @@ def get_period(every: str, now: datetime, offset: int = 0) -> tuple[str, datetim
 
 
 def list_runs(rule: RecurringSession | Schedule, now: datetime) -> Iterator[ScheduledRun]:
-    """Yield the current period's run unless it has closed, and then those of all later periods."""
+    """Yield the run that was last due unless it has closed, and then all later ones."""
+    due_time = now - timedelta(hours=rule.delay_hours)
     for offset in itertools.count():
-        start = get_period(rule.every, now, offset)[1].timestamp()
-        period, _ = get_period(rule.every, now, offset + rule.period_offset)
+        start = get_period(rule.every, due_time, offset)[1].timestamp()
+        period, _ = get_period(rule.every, due_time, offset + rule.period_offset)
         run = ScheduledRun(period, start + 3600 * rule.delay_hours, start + 3600 * rule.open_hours)
         if now.timestamp() < run.closes_at:
             yield run
