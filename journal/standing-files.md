@@ -1,6 +1,6 @@
 # A standing submission follows its file
 
-[standing-provenance.md](standing-provenance.md) has since replaced the rolling windows, the assignment of undated files, the tests for a cut and the pacing.
+[standing-provenance.md](standing-provenance.md) has since replaced the rolling windows, the assignment of undated files, the threshold of 4 lines and the pacing.
 
 ## Problem
 

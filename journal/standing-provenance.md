@@ -40,10 +40,13 @@ cancelled load often is a day's only one. So a window that selects by another da
 
 Text that is cut at a line break equals a shorter export, in bytes and metadata. A marker file or a rename would prove the end, but as a default they would stop every released
 rule that writes text in place, and as an option they add nothing to the rename that is possible today. That case stays open for rows that the node has never seen.
-Everything else waits: text without a final line break, in place of three tests for a cut inside a row, and a file without the submitted export's last row, in place of the last four.
+A file without the submitted export's last row now waits, in place of the last four.
+
+Requiring a final line break would replace all tests for a cut inside a row, and was built first. The project's own fleet generator failed it: RFC 4180 makes that line break optional, and
+`"\n".join` omits it. So those tests stay. They can only hold a file back, and the one for a short last value now needs one row above it, not 100.
 
 ## Cost
 
 - A rule without `{period}`, `date_column` or `reuse_file` stops at the topic's second period. So does one with a window shorter than its period. Both have an alert.
-- A job that omits the final line break, or a correction that deletes the last row, needs a second save. Deleting a load of the first day needs a manual submission.
+- A file whose unterminated last value is its shortest, or a correction that deletes the last row, needs a second save. Deleting a load of the first day needs a manual submission.
 - The store and backups no longer hold single loads. The record of an export that no result counts, with its last 4 lines, is kept for a replacing session.

@@ -297,7 +297,9 @@ def test_standing_file_answers_only_on_the_approved_lanes(tmp_path):
 
     def add_standing_file(cluster):
         path = Path(cluster.nodes[1].config_file)
-        rule = StandingSubmission(topic="profit", file=file, read_options={"unknown_lanes": "skip"})
+        rule = StandingSubmission(
+            topic="profit", file=file, read_options={"unknown_lanes": "skip"}, reuse_file=True
+        )
         save_config(replace(load_config(path), standing_submissions=(rule,)), path)
 
     lanes = [LaneSpec(name, 1000, 5000) for name in names]

@@ -2,6 +2,7 @@
 
 import pytest
 
+from peermean.node.automation.export_files import TRANSFER_BLOCK_BYTES
 from tests.node.test_standing_replacements import WEEK, FollowingNode, encode_loads
 from tests.open_bugs.support import parametrize_trigger
 
@@ -38,20 +39,33 @@ def test_export_that_has_grown_and_lacks_the_last_row_does_not_count(node):
     assert node.has_alert()
 
 
-@pytest.mark.parametrize("missing_byte_count", [1, 2, 4, 5, 12])
+@pytest.mark.parametrize("missing_byte_count", [2, 4, 5, 12])
 @pytest.mark.parametrize("is_first", [False, True])
-def test_export_without_a_final_line_break_does_not_count(node, is_first, missing_byte_count):
+def test_export_that_is_cut_inside_a_row_does_not_count(node, is_first, missing_byte_count):
     if not is_first:
-        node.export_loads([(4, 1000)])
-    costs = node.export_data(encode_loads([(4, 1000), (5, 1873.25)])[:-missing_byte_count])
-    assert costs == ([None] if is_first else [1000])
-    assert "does not end with a line break" in node.get_warning()
+        node.export_loads([(4, 1000.25)])
+    costs = node.export_data(encode_loads([(4, 1000.25), (5, 1873.25)])[:-missing_byte_count])
+    assert costs == ([None] if is_first else [1000.25])
+    assert "may end inside a row" in node.get_warning()
     assert node.has_alert()
 
 
-def test_export_without_a_final_line_break_counts_when_it_is_saved_again(node):
+@pytest.mark.parametrize(("missing_byte_count", "has_alert"), [(1, False), (2, True)])
+def test_transfer_that_stops_inside_the_only_cost_keeps_the_input(node, missing_byte_count, has_alert):
+    node.export_loads([(4, 1873)])
+    assert node.export_data(encode_loads([(4, 1873)])[:-missing_byte_count]) == [1873]
+    assert node.has_alert() == has_alert
+
+
+def test_export_that_ends_on_a_block_boundary_without_a_line_break_does_not_count(node):
+    data = encode_loads(WEEK)[:-1]
+    assert node.export_data(data.rjust(TRANSFER_BLOCK_BYTES)) == [None]
+    assert node.export_data(data) == [None, 700]
+
+
+def test_export_with_a_short_last_value_counts_when_it_is_saved_again(node):
     for _ in range(2):
-        node.export_data(encode_loads(WEEK)[:-1])
+        node.export_data(encode_loads([(4, 1000), (5, 400)])[:-1])
     node.restart_automation()
     assert node.run_passes() == [None, 700]
     assert not node.has_alert()

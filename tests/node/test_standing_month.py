@@ -131,9 +131,11 @@ def test_month_of_load_exports_gives_the_true_averages(cluster, clients):
     cluster.stop()
     cluster.start()
     for member in (CORRECTED, MANUAL, WITHDRAWN):
-        kept = (load for load in loads[member] if load.lane != "C" and load.day != 12)
+        kept = (load for load in loads[member] if load.day <= 0 or (load.lane != "C" and load.day != 12))
         loads[member] = [load._replace(cost=load.cost + 40) for load in kept]
         export_loads(member, 30)
+    wait_for_warning(clients[CORRECTED], session_id, "an earlier export counts")
+    export_loads(CORRECTED, 30)  # It deletes the last row, so it needs a second save.
     for member, day in ((GROWING, 44), (ROLLING, 44), (LATE, 35), (ABORTED, 15)):
         export_loads(member, day)
     with files[STALLED].open("w") as stream:
@@ -164,7 +166,11 @@ def test_short_window_leaves_no_partial_input_in_the_result(cluster, clients):
         file.write_text(f"load,shipped,lane,cost\n{rows}")
         wait_for_costs(client, session_id, costs)
     wait_for_warning(client, session_id, "the input has no lanes until this is resolved")
-    wait_until(lambda: [alert.kind for alert in client.list_alerts()] == ["submission_failed"])
+    wait_until(
+        lambda: (
+            (session_id, "submission_failed") in {(item.session, item.kind) for item in client.list_alerts()}
+        )
+    )
     for index in range(5):
         clients[index].submit_file(session_id, b"lane,cost\nA,%d\n" % (3000 + 10 * index))
     (lane,) = finish_session(clients, session_id).lanes

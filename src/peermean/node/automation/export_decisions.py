@@ -106,6 +106,8 @@ def may_be_truncated(earlier: ExportSummary, summary: ExportSummary, file: Expor
     """Return whether `file` lacks the end of `earlier`, as after an aborted transfer or a deletion."""
     if file.is_confirmed or summary.file_digest == earlier.file_digest or not earlier.tail:
         return False
+    if file.ends_inside_line(earlier.tail):
+        return True
     last_line = earlier.tail[-1]
     has_other_end = any(line.text != last_line.text for line in summary.tail[-1:])
     return file.lacks_line(last_line) or (has_other_end and summary.row_count < earlier.row_count)

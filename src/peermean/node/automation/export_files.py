@@ -1,7 +1,7 @@
 """Reads the files of standing rules while other programs write them, and recognizes incomplete ones.
 
-A truncated workbook is an invalid ZIP archive, which the reader rejects. Text has no end marker, so it needs
-a final line break, and the end of the previous export. Nothing here depends on a session.
+A truncated workbook is an invalid ZIP archive, which the reader rejects. Text has no end marker, so any sign
+of a cut makes it wait. Nothing here depends on a session.
 """
 
 import fcntl
@@ -24,6 +24,8 @@ MIN_FILE_AGE_SECONDS = 2.0
 """A file that changed more recently may be incomplete."""
 MAX_CLOCK_LAG_SECONDS = 3600.0
 """A file server has its own clock, so only this node's observations show the age of a younger file."""
+TRANSFER_BLOCK_BYTES = 4096
+"""The buffer sizes of transfer programs and file systems are multiples of this."""
 TAIL_LINE_COUNT = 4
 """The number of first and of final lines by which an export is recognized."""
 _FIRST_FIELD = re.compile(rb"[^,;\t|]*[,;\t|]?")
@@ -92,12 +94,34 @@ class ExportFile:
             return False
         return b"\n" + line.text not in self.data and self._count_key(line.text) < line.key_count
 
-    @property
-    def may_end_inside_line(self) -> bool:
-        """In UTF-16, a zero byte follows a line break. The reader rejects an empty file."""
-        if self.is_confirmed or is_workbook(self.data):
+    def ends_inside_line(self, lines: list[TailLine]) -> bool:
+        """Return whether the file ends with a proper prefix of one of an earlier version's `lines`."""
+        last_line, texts = self._get_unterminated_line(), [line.text for line in lines]
+        return last_line not in (b"", *texts) and any(text.startswith(last_line) for text in texts)
+
+    @cached_property
+    def may_end_inside_row(self) -> bool:
+        """Whether a last line without a line break ends at a block, or is shorter than every row above it.
+
+        Shorter means fewer fields, or a number with fewer characters in the last one.
+        """
+        if self.is_confirmed or not (last_line := self._get_unterminated_line()):
             return False
-        return self.data.rstrip(b"\0")[-1:] not in (b"", b"\n", b"\r")
+        if len(self.data) % TRANSFER_BLOCK_BYTES == 0:
+            return True
+        delimiter, rows = max(b";\t|,", key=self.data.count), self.data.splitlines()[1:-1]
+        rows = [row for row in rows if delimiter in row]
+        if last_line.count(delimiter) < min((row.count(delimiter) for row in rows), default=0):
+            return True
+        min_length = min((len(row) - row.rfind(delimiter) for row in rows), default=0)
+        is_number = last_line.rstrip(b".")[-1:].isdigit()
+        return is_number and len(last_line) - last_line.rfind(delimiter) < min_length
+
+    def _get_unterminated_line(self) -> bytes:
+        """In UTF-16, a zero byte follows a line break."""
+        if is_workbook(self.data):
+            return b""
+        return self.data[max(self.data.rfind(b"\n"), self.data.rfind(b"\r")) + 1 :].rstrip(b"\0")
 
     def _count_key(self, line: bytes) -> int:
         return self.data.count(b"\n" + _FIRST_FIELD.findall(line)[0])

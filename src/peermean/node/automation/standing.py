@@ -288,8 +288,8 @@ class StandingSubmitter:
             elif not follower.rule.reuse_file:
                 check_first_undated_export(own_row, rows)
         latest_use = self._exports.read_latest_use(follower.rule.topic)
-        if file.may_end_inside_line and not (latest_use and latest_use.file_digest == file.digest):
-            raise InvalidInputError(f"the file does not end with a line break, {_CONFIRMATION_HINT}")
+        if file.may_end_inside_row and not (latest_use and latest_use.file_digest == file.digest):
+            raise InvalidInputError(f"the file may end inside a row, {_CONFIRMATION_HINT}")
         if latest_use and not earlier and file.is_start_of(latest_use.outline):
             raise InvalidInputError(
                 f"the file lacks the last rows of the previous export, {_CONFIRMATION_HINT}"

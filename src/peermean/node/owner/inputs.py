@@ -71,7 +71,6 @@ class AutomaticInput(NamedTuple):
     approved: SessionSpec
     parsed: ParsedFile
     max_repeats: int | None
-    notice: str = ""
     on_stored: Callable[[Submission], None] = lambda _: None
     """It gets the input on the session's lanes. Its writes commit atomically with that."""
 
@@ -168,9 +167,8 @@ class InputService(SessionQueries):
         request = InputRequest(0, partial(self._check_not_withdrawn, spec))
         receipt = self._store_input(session_id, parsed, False, request, standing)
         automatic.on_stored(parsed.submission)
-        changes = automatic.notice, describe_changes(receipt, int((indexes < 0).sum()))
+        notice = describe_changes(receipt, int((indexes < 0).sum()))
         unfinished_ids = {session.id for session in self.list_unfinished_sessions()}
-        notice = "; ".join(filter(None, changes))
         self.standing_notices.save_notice(spec.topic, session_id, notice, unfinished_ids)
         await self.wait_until_durable()
 
@@ -180,6 +178,9 @@ class InputService(SessionQueries):
         """Like `submit_automatic_input`, for a later pass of a profit session."""
         if not self._find_version(session_id).engine.owner.accepts_standing_submissions:
             raise UnavailableError("too few neighbors have confirmed that this node's store is current")
+        later_pass = self.get_spec(session_id).later_pass
+        if later_pass and self._may_precede_loss(later_pass.first_session):
+            raise ConflictError("this node lost state, and you may have withdrawn from an earlier pass")
         await self._prepare_locks(session_id, answer, False, standing)
         self._store_input(session_id, ParsedFile(answer), False, InputRequest(0, lambda: None), standing)
         await self.wait_until_durable()
@@ -196,9 +197,6 @@ class InputService(SessionQueries):
 
     def has_automatic_call(self, session_id: str) -> bool:
         return self._find_version(session_id).engine.owner.has_automatic_call(session_id)
-
-    def get_manual_submission_time(self, session_id: str) -> float | None:
-        return self._find_version(session_id).engine.owner.get_manual_submission_time(session_id)
 
     def list_pending_inputs(self) -> list[str]:
         """Return the unfinished sessions whose `input_state` is `pending`."""
@@ -339,13 +337,18 @@ class InputService(SessionQueries):
                 version = self._find_version(row.id.hex())
                 submissions = version.engine.lifecycle.submissions
                 record = version.engine.lifecycle.registry.read_required_record(row.id)
-                if self._state_loss.may_precede_loss(
-                    version.roster.version, record.organizer, record.sequence
-                ) and (submissions.is_discarded(record) or not submissions.has_owner_request(record)):
+                if self._may_precede_loss(row.id.hex()) and (
+                    submissions.is_discarded(record) or not submissions.has_owner_request(record)
+                ):
                     raise ConflictError(
                         f"it is paused because this node lost state, and the input to session {row.id.hex()} "
                         "of this topic and period may have been withdrawn; submit yourself to be counted"
                     )
+
+    def _may_precede_loss(self, session_id: str) -> bool:
+        version = self._find_version(session_id)
+        record = version.engine.lifecycle.registry.read_required_record(bytes.fromhex(session_id))
+        return self._state_loss.may_precede_loss(version.roster.version, record.organizer, record.sequence)
 
     def _handle_loss(self, cause: LossCause) -> None:
         self._state_loss.handle_loss(cause, (roster.version for roster in self._engines.installed_rosters))

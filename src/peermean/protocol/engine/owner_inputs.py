@@ -140,9 +140,6 @@ class OwnerInputs(OwnerQueries):
             self._chain.inputs.find_automatic_savepoint(self._find_record(session_id).session_id) is not None
         )
 
-    def get_manual_submission_time(self, session_id: str) -> float | None:
-        return self._submissions.get_manual_submission_time(self._find_record(session_id))
-
     def is_withdrawn(self, session_id: str) -> bool:
         return self._submissions.is_withdrawn(self._find_record(session_id))
 

@@ -193,10 +193,6 @@ class PeriodLocks:
         """Return the session's lock, or one with `revision` 0 if it has none."""
         return read_lock(self._host, get_lock_key(record)) or PeriodLock()
 
-    def find_submission_time(self, record: SessionRecord) -> float | None:
-        stored = self._host.read(_get_recent_key(record))
-        return msgspec.msgpack.decode(stored, type=RecentSubmission).submitted_at if stored else None
-
     def has_repeat_consent(self, record: SessionRecord) -> bool:
         """Return whether any submission to the topic and period of `record` was made with `allow_repeat`."""
         locks = (read_lock(self._host, key) for key in self._host.list_keys(_get_period_prefix(record)))

@@ -127,13 +127,6 @@ class SubmissionStore:
         lock = self.locks.get_lock(record)
         return lock.is_automatic or stored.startswith(_EMPTY)  # No manual input is without lanes.
 
-    def get_manual_submission_time(self, record: SessionRecord) -> float | None:
-        """Return the Unix time of the session's input, unless it has none or an automatic one."""
-        if not record.has_input or self.accepts_automatic_input(record):
-            return None
-        submitted_at = self.locks.find_submission_time(record)
-        return record.announced_at if submitted_at is None else submitted_at
-
     def read_submission(self, record: SessionRecord, includes_discarded: bool = False) -> Submission | None:
         return _decode_submission(self._host.read(_get_submission_key(record)), includes_discarded)
 
