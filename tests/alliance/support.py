@@ -44,7 +44,8 @@ class StaggeredAlliance:
             save_config(replace(load_config(config_file), roster_directory=late_directory), config_file)
         for index in standing_indexes:
             config_file = Path(self.nodes[index].config_file)
-            rule = f'\n[[standing_submissions]]\ntopic = "{STANDING_TOPIC}"\nfile = "costs.csv"\nreuse_file = true\n'
+            rule = f'\n[[standing_submissions]]\ntopic = "{STANDING_TOPIC}"\nfile = "costs.csv"\n'
+            rule += "reuse_file = true\n"
             config_file.write_text(config_file.read_text().replace("standing_submissions = []", "") + rule)
             config_file.with_name("costs.csv").write_bytes(create_file(2000 + index))
             os.utime(config_file.with_name("costs.csv"), (0, 0))
