@@ -43,6 +43,8 @@ It holds for a session (72,304 states) and for an amendment (755), and each of i
 
 - 3 of the first 6 random runs stalled. Members that ended their check late took the resumption slot as their bound, and abstained in it. Others had two `LOST` answers and waited for the absent neighbor.
   A guess now never covers a resumption slot, and a jointly restored member waits for no further answer.
+- With empty disks and restarts added, 3 of 60 runs stalled in the new chain. Members that started just after the renewal had no genesis records, and two of them and the absent member blocked a neighbor's check.
+  Such a member now counts as complete once a write quorum has seen no earlier epoch of it, and corrects its answers.
 - Seeing a slot's proposal and then its decision was taken as proof that the chain had moved after the restore. But a later backup can supply that decision. Only one that arrives through the slot's consensus counts now.
 - Taking the decisions from the installed rosters' proofs looked simpler than deciding those versions again. Their checkpoints name announcements that nobody has, for which every later manifest would wait.
 

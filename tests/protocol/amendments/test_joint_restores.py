@@ -10,6 +10,7 @@ from peermean.protocol.chain.refusals import CANCELLATION_REASON, LOST_SESSION_R
 from peermean.protocol.chain.slot_skips import SlotSkips
 from peermean.protocol.core.slots import compute_consensus_id
 from peermean.protocol.engine.status import RECOVERY_MESSAGE
+from peermean.protocol.liveness.witness import COMPLETE_KEY
 from peermean.store_keys import OWN_KEY, RESTORED_KEY
 from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
 
@@ -49,8 +50,15 @@ def describe_stall(network, member):
     return network.get_member(member).current_engine.describe_stall()
 
 
+def restart_if_superseded(network, member):
+    """A node does so when a late witness shows a record that its check has missed."""
+    if any(engine.services.vote_witnesses.is_superseded for engine in network.get_member(member).engines):
+        network.restart(member)
+
+
 def wait_until_recovered(network):
     def is_ready(member):
+        restart_if_superseded(network, member)
         owner = network.get_member(member).current_engine.owner
         return owner.accepts_submissions and not describe_stall(network, member)
 
@@ -210,6 +218,24 @@ def test_fetched_decision_does_not_release_the_votes_of_restored_members(monkeyp
     assert {describe_stall(network, member) for member in RESTORED_MEMBERS} == {RECOVERY_MESSAGE}
 
 
+def test_members_that_start_after_the_renewal_are_witnesses_in_it():
+    network = Network(16)
+    members = list(range(15))
+    backups = create_backups(network, members)
+    stop_and_restore(network, backups)
+    late_members = [member for member in network.roster.neighbors[0] if member != 15][:2]
+    for member in set(members).difference(late_members):
+        network.restart(member)
+    network.run_until(lambda: network.get_roster().version == 2, step_seconds=0.002)
+    for member in late_members:
+        network.restart(member)
+    network.run_for(10)
+    engines = [network.get_member(member).engines[1] for member in members]
+    assert all(engine.services.host.read(COMPLETE_KEY) for engine in engines)
+    assert all(engine.services.vote_witnesses.can_vote for engine in engines)
+    run_session(network, "first")
+
+
 def test_repeated_restore_of_the_same_backups_gives_new_session_ids():
     network, session_ids = Network(), set()
     backups = create_backups(network, MEMBERS)
@@ -272,7 +298,9 @@ def run_random_restore(seed):
     wait_until_recovered(network)
     run_session(network, "after")
     network.restart(intact_member)
-    network.run_for(60)
+    for _ in range(6):
+        network.run_for(10)
+        wait_until_recovered(network)
     for session_id, earlier_answers in answers.items():
         (answer,) = collect_answers(network, session_id, members)
         assert answer is None or answer[0] in ("done", "refused"), network.find_status(0, session_id)

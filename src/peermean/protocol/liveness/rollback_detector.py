@@ -262,6 +262,10 @@ class RollbackDetector:
         self._progress.may_have_handed_over = True
         self.record_action(on_witnessed)
 
+    def confirm_first_run(self) -> None:
+        """No earlier disk has run this version, so this one lacks no record of another member."""
+        self._witness.mark_complete()
+
     def confirm_first_process(self) -> None:
         if self.loss_cause is None and not self.is_first_process:
             self.is_first_process = True

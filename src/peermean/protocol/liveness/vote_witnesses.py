@@ -14,6 +14,10 @@ needs a read quorum of each group before it votes, so a witness that is not faul
 
 - It refuses a lower epoch, whose query must have come second. So no such process has acted, or ever will.
 - A higher epoch checks every group as usual, and so finds or prevents each action of the first process.
+
+Without a handover, the same answers show that no earlier process has passed a check in this version. The
+member's disk then counts as having had genesis records. If an earlier process has acknowledged a record
+without reaching those witnesses, the member is a faulty witness of that record, like an unexposed old disk.
 """
 
 from collections.abc import Callable
@@ -107,7 +111,8 @@ class VoteWitnesses:
             detector.handle_acknowledgement(peer, frame)
         elif isinstance(frame, WitnessAnswer):
             detector.handle_answer(peer, frame)
-            if peer in detector.witnesses and frame.is_first_epoch and frame.epoch == self._epoch.value:
+            is_first_epoch = frame.is_first_epoch and not frame.is_restored
+            if peer in detector.witnesses and is_first_epoch and frame.epoch == self._epoch.value:
                 self._first_epoch_witnesses[frame.group_index].add(peer)
                 self._check_first_process()
         else:
@@ -165,10 +170,12 @@ class VoteWitnesses:
 
     def _check_first_process(self) -> None:
         """After a change of the epoch, this process may itself have acted in a lower one."""
-        is_eligible = self._has_handover and self._epoch.value == self._initial_epoch
+        is_eligible = self._epoch.value == self._initial_epoch
         for detector, witnesses in zip(self.detectors, self._first_epoch_witnesses, strict=True):
             if is_eligible and len(witnesses) >= detector.write_count:
-                detector.confirm_first_process()
+                detector.confirm_first_run()
+                if self._has_handover:
+                    detector.confirm_first_process()
 
     def _count_live_neighbors(self) -> int:
         peers = self._failure_detector.peers

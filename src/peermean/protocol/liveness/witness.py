@@ -102,6 +102,8 @@ class Witness:
         """Those whose record this process has received, so that it is current even on an old disk."""
         self._first_epochs: dict[str, bytes] = {}
         """By key, the epoch of a query to this process that found no stored epoch."""
+        self._lost_queries: dict[tuple[int, int], WitnessQuery] = {}
+        """By member and group index, the latest query if its answer had no record."""
         self._has_discarded_records = False
 
     @property
@@ -119,6 +121,13 @@ class Witness:
             self._write_record(
                 key, stored if is_current else msgspec.structs.replace(stored, counter=0, record=b"")
             )
+
+    def mark_complete(self) -> None:
+        """Call it once this is known to be the member's first run of the version. It corrects its answers."""
+        if not (self.is_complete or self._has_discarded_records):
+            self._host.write(COMPLETE_KEY, b"1")
+            for (peer, _), query in list(self._lost_queries.items()):
+                self.handle_query(peer, query)
 
     def mark_records_restored(self) -> None:
         for neighbor in self._roster.neighbors[self._own_index]:
@@ -146,6 +155,7 @@ class Witness:
             if key not in self._received_keys and self._is_record_restored(peer, frame.group_index):
                 self._host.delete_prefix(_get_restored_key(peer))
             self._received_keys.add(key)
+            self._lost_queries.pop((peer, frame.group_index), None)
             if frame != stored:
                 self._write_record(key, frame)
             if frame.needs_acknowledgement:
@@ -160,6 +170,9 @@ class Witness:
                 promise = WitnessStore(0, stored.record, False, frame.group_index, frame.epoch)
                 self._write_record(key, promise)
             record, is_copy = self.read_record(peer, frame.group_index)
+            self._lost_queries.pop((peer, frame.group_index), None)
+            if record is None:
+                self._lost_queries[peer, frame.group_index] = frame
             is_restored = self._is_record_restored(peer, frame.group_index)
             is_first = self.is_complete and self._first_epochs.get(key) == frame.epoch
             answer = WitnessAnswer(frame.epoch, record, frame.group_index, is_copy, is_restored, is_first)
