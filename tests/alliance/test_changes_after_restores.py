@@ -10,6 +10,8 @@ import msgspec
 import pytest
 
 from peermean.alliance.drafts import RosterChanges
+from peermean.api.config import load_config
+from peermean.membership.roster import get_roster_path
 from peermean.protocol.core.frames import WitnessStore
 from peermean.protocol.liveness.witness import COMPLETE_KEY, _get_key
 from peermean.storage.backup import back_up_database, back_up_store
@@ -77,11 +79,17 @@ def test_restore_of_marked_backups_revives_no_withdrawal_and_keeps_a_current_inp
         assert len(finish_session(clients, *open_session(clients, seed=2)).counted) == 9
 
 
-def test_empty_disk_is_no_complete_witness_of_a_version_that_it_installs_later(tmp_path):
+def test_empty_disk_is_no_complete_witness_of_a_used_version_that_it_installs_later(tmp_path):
     with run_cluster(tmp_path, node_count=9) as cluster:
         node = cluster.nodes[5]
-        restore_store(cluster, node, None)
         install_roster(cluster.nodes, adopt_changes(cluster.nodes, AMENDMENT))
+        wait_for_version(cluster.nodes, 2)
+        clients = [item.create_client() for item in cluster.nodes]
+        finish_session(clients, *open_session(clients, seed=1))
+        stop_node(node, signal.SIGKILL)
+        get_roster_path(Path(load_config(Path(node.config_file)).roster_directory), 2).unlink()
+        shutil.rmtree(node.state_directory)
+        cluster.start()
         wait_for_version(cluster.nodes, 2)
     with closing(Database(Path(node.state_directory))) as database:
         assert not [key for key in database.list_keys() if key.endswith(COMPLETE_KEY)]

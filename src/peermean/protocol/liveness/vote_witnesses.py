@@ -15,7 +15,7 @@ needs a read quorum of each group before it votes, so a witness that is not faul
 - It refuses a lower epoch, whose query must have come second. So no such process has acted, or ever will.
 - A higher epoch checks every group as usual, and so finds or prevents each action of the first process.
 
-Without a handover, the same answers show that no earlier process has passed a check in this version. The
+Without a handover, such answers of the neighbors show that no earlier process has passed a check. The
 member's disk then counts as having had genesis records. If an earlier process has acknowledged a record
 without reaching those witnesses, the member is a faulty witness of that record, like an unexposed old disk.
 """
@@ -173,7 +173,8 @@ class VoteWitnesses:
         is_eligible = self._epoch.value == self._initial_epoch
         for detector, witnesses in zip(self.detectors, self._first_epoch_witnesses, strict=True):
             if is_eligible and len(witnesses) >= detector.write_count:
-                detector.confirm_first_run()
+                if detector is self.detectors[0]:  # An upgrade can add another group to a used version.
+                    detector.confirm_first_run()
                 if self._has_handover:
                     detector.confirm_first_process()
 

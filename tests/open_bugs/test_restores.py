@@ -1,0 +1,42 @@
+"""A quorum recovers from lost disks by itself, and every member follows it."""
+
+from peermean.testing.checked_network import CheckedNetwork
+from tests.faults.test_slot_skips import ABSENT_MEMBER, lose_disks_in_undecided_slot
+from tests.open_bugs.support import MEMBER_COUNT, parametrize_trigger
+from tests.protocol.amendments.support import NEW_POLICY, Network
+from tests.protocol.amendments.test_joint_restores import (
+    INTACT_MEMBER,
+    RESTORED_MEMBERS,
+    create_backups,
+    restore_backups,
+    wait_until_recovered,
+)
+
+
+@parametrize_trigger("lost_disk_count", 3, 4, "too few vote for a decision, and too few abstain for a skip")
+def test_slot_ends_although_disks_are_lost_in_it_and_a_member_is_absent(lost_disk_count):
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    session_id = network.open_session()
+    head_number = network.get_engine(0).chain.head.number
+    stop_dropping = lose_disks_in_undecided_slot(network, session_id, lost_disk_count)
+    network.simulation.crash(ABSENT_MEMBER)
+    stop_dropping()
+    network.simulation.run_for(150)
+    assert network.get_engine(0).chain.next_slot_number > head_number
+
+
+@parametrize_trigger("roster_count", 2, 1, "the renewal takes the number of the forgotten version")
+def test_intact_member_follows_members_whose_roster_directories_were_restored(roster_count):
+    network = Network()
+    backups = create_backups(network, RESTORED_MEMBERS)
+    network.amend_roster(policy=NEW_POLICY)
+    network.run_for(3)
+    for member in RESTORED_MEMBERS:
+        network.crash(member)
+        del network.roster_directories[member][roster_count:]
+    network.crash(INTACT_MEMBER)
+    restore_backups(network, backups)
+    wait_until_recovered(network)
+    network.restart(INTACT_MEMBER)
+    network.run_for(30)
+    assert network.get_roster(INTACT_MEMBER).roster_id == network.get_roster(0).roster_id
