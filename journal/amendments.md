@@ -51,8 +51,7 @@ From then on it admits no session there whose period a later chain has. This is 
 
 - A deferral, and the deferred session's manifest, need a quorum of members that are in both versions. Otherwise the newer session waits until the older one has closed or is cancelled.
 - A member with 4 absent neighbors makes no standing submission in a new chain until one returns. A new or restarted member needs 6 neighbors, as at any start.
-- A stolen key stays valid for older sessions until the new key writes there. Links refuse it, but a tunnel between two outbound-only members does not. It can also close its sessions, or incriminate itself and so block the member's inputs in that version.
-- An outbound-only member with a replaced key reaches no outbound-only holder of an older version.
+- A stolen key stays valid for older sessions until the new key writes there. Links and [tunnels](bugs/replaced-key-connects.md) refuse it. It can also close its sessions, or incriminate itself and so block the member's inputs in that version.
 - A cheating coordinator can omit an unadmitted session under 5 s old from its seal. Its organizer announces it again, with a new ID.
 - A summary shows every later member who was counted for which period digest, also without `share_earlier_results`.
 - A replaced key cannot request the admission of an older session that awaits its predecessor's result.

@@ -61,7 +61,7 @@ Quorums count share indexes. † marks a rule that rests on an argument alone. T
 
 11. A verifier checks the member's home shard in the session's own roster version. It durably stores the offset of each index without a receipt before it signs. A certificate has 6 signatures.
 12. It checks each such offset against the commitment, and that its exchange key is the holder's for this session. Holders keep those secrets until the outcome. † That key is a signed [prekey](prekeys.md) or the roster's.
-13. A fraud proof makes the holders disclose that sharing. † They keep what they need for that, and the byte budget, which is per key generation, never blocks the repair of an entry in a snapshot.
+13. A fraud proof makes the holders disclose that sharing. † They keep what they need for that, and the byte budget, which is per key generation, never blocks the repair of an entry in a snapshot.. A holder without a share [decodes 36 blinded ones](lost-shares.md) with equal commitments
 
 ### Holder (`register_model`, `storage_model`, `batch_model`, `close_model`)
 
