@@ -7,6 +7,7 @@ from unittest import mock
 
 import msgspec
 
+from peermean.api.documents import Schedule
 from peermean.node.automation.runner import Automation
 from peermean.node.automation.schedules import ScheduleStore
 from peermean.protocol.core.frames import encode
@@ -28,9 +29,9 @@ def test_scheduled_session_has_the_current_encoding_and_the_same_lanes():
     sessions.get_session_policy.return_value.min_period_hours = 0
     sessions.find_rows.return_value, sessions.lacks_own_sessions.return_value = [], False
     sessions.periods.has_unfetched_session = mock.AsyncMock(return_value=False)
-    rule = SimpleNamespace(every="day", open_hours=48, period_offset=0, delay_hours=0)
+    sessions.get_spec.return_value, rule = source, Schedule("van", "source", "day", 48)
     automation = SimpleNamespace(_sessions=sessions, _schedules=ScheduleStore(mock.Mock(), sessions, "own"))
-    asyncio.run(Automation._announce_period(automation, rule, lambda: source))
+    asyncio.run(Automation._announce_period(automation, rule))
     announced = decode_encoded_spec(encode_spec(sessions.announce_session.call_args.args[0]))
     assert announced.encoding_version == BASIC_ENCODING_VERSION
     assert (announced.mode, list(announced.lanes)) == ("exact", list(source.lanes))
