@@ -5,10 +5,13 @@ import itertools
 import os
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from peermean.errors import ConflictError, InvalidInputError, NotFoundError
+from peermean.files.options import ReadOptions
 from peermean.statistics.contribution import Limit
+from peermean.statistics.submission import Submission
 from peermean.testing.organizer_attacks import search_cost
 from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
 
@@ -51,31 +54,49 @@ def has_warning(client, text):
     return any(text in warning for warning in client.get_node(own_costs=True).warnings)
 
 
-@pytest.mark.parametrize("is_file_new", [False, True])
-def test_range_search_against_a_script_that_uploads_one_file(clients, is_file_new):
-    """The positive control changes the file's bytes for each session, so each range is the first it meets."""
-    victim, numbers = clients[1], itertools.count(1)
+@pytest.mark.parametrize(
+    ("index", "kind", "expected"), [(1, "file", 2048), (4, "encoded", 2048), (5, "approved", COST)]
+)
+def test_range_search_over_new_topics_and_files_finds_only_a_power_of_two(clients, index, kind, expected):
+    """The positive control approves the terms of every session."""
+    victim, numbers = clients[index], itertools.count(1)
 
     def is_counted(maximum):
-        session_id = announce_session(clients[:2], f"search-{is_file_new}", maximum)
+        number = next(numbers)
+        session_id = announce_session([clients[0], victim], f"search {kind} {number}", maximum)
+        options = ReadOptions(approve_terms=session_id if kind == "approved" else None)
         with contextlib.suppress(InvalidInputError):
-            victim.submit_file(session_id, create_file(COST) + b"\n" * (is_file_new * next(numbers)))
+            if kind == "encoded":
+                victim.submit_input(session_id, Submission(np.array([True]), np.array([124000 + number])))
+            else:
+                victim.submit_file(session_id, create_file(COST) + b"\n" * number, options)
         has_input = victim.get_session(session_id).has_input
         victim.withdraw_input(session_id)
         return has_input
 
-    assert search_cost(is_counted, 400, 6000) == (COST if is_file_new else 400)
+    assert search_cost(is_counted, 400, 6000) == expected
 
 
-def test_typo_is_an_error_each_time_and_is_limited_only_under_other_ranges(clients):
+def test_typo_is_an_error_each_time_and_under_other_ranges(clients):
     client, data = clients[2], create_file(18730)
-    session_id = announce_session(clients, "typo")
-    for send_file in (client.preview_file, client.submit_file, client.submit_file):
-        with pytest.raises(InvalidInputError, match="lane 'CHI-ATL': cost 18730 is outside"):
-            send_file(session_id, data)
-    session_id = announce_session(clients, "typo", 7000)
-    for send_file in (client.preview_file, client.submit_file):
-        assert send_file(session_id, data).limits == [Limit("CHI-ATL", "cost", 18730, 7000)]
+    for maximum in (6000, 7000):
+        session_id = announce_session(clients, "typo", maximum)
+        for send_file in (client.preview_file, client.submit_file, client.submit_file):
+            with pytest.raises(InvalidInputError, match="lane 'CHI-ATL': cost 18730 is outside"):
+                send_file(session_id, data)
+
+
+def test_encoded_submission_can_approve_a_changed_range(clients):
+    client, submission = clients[2], Submission(np.array([True]), np.array([150000]))
+    first_id, second_id = (
+        announce_session(clients, "encoded", lanes=[{"lane": "encoded", "min": 400, "max": maximum}])
+        for maximum in (6000, 1800)
+    )
+    client.submit_input(first_id, submission)
+    client.withdraw_input(first_id)
+    with pytest.raises(InvalidInputError, match="max of lane 'encoded'"):
+        client.submit_input(second_id, submission)
+    assert client.submit_input(second_id, submission, approve_terms=True).lane_count == 1
 
 
 @pytest.mark.parametrize(("lane", "cost", "maximum"), [("typo", 18730, 7000), ("unnoticed-typo", 5730, 3000)])

@@ -29,6 +29,7 @@ RULES = {name: options for name, (_, options, _) in FILES.items()}
 RULES |= dict.fromkeys(("daily", "weekly", "monthly", "pending", "locked"), DATED)
 RULES |= dict.fromkeys(("2026-12", "2026-Q4", "2026"), DATED)
 RULES |= {name: {} for name in ("saved", "withdrawn", "freed", "revoked", "zero", "late", "notices")}
+RULES["markets"] = {}
 
 
 def configure_rules(cluster):
@@ -96,28 +97,33 @@ def test_file_means_the_same_on_every_path(cluster, member, name):
         assert re.search(expected, wait_for_rejection(member, standing_id))
     else:
         assert wait_for_input(member, standing_id) == expected
-    # Read under the later ranges, each of these files would have another meaning or verdict.
-    for index, ranges in enumerate([(400, 6000), (-500, 6000), (0, 10**7), (1, 200)]):
-        session_id = announce_session(cluster, f"manual {name}", str(index), *ranges, **WEIGHTED)
-        arguments = session_id, text.encode(), ReadOptions(**options)
-        if name == "rate" and ranges[1] != 6000:  # These may have another unit.
-            expected = "set distance_column"
-        if isinstance(expected, str):
-            with pytest.raises(InvalidInputError, match=expected):
-                member.preview_file(*arguments)
-        else:
-            assert [(lane.cost, lane.volume) for lane in member.preview_file(*arguments).lanes] == expected
+    session_id = announce_session(cluster, f"manual {name}", **WEIGHTED)
+    arguments = session_id, text.encode(), ReadOptions(**options)
+    if isinstance(expected, str):
+        with pytest.raises(InvalidInputError, match=expected):
+            member.preview_file(*arguments)
+    else:
+        assert [(lane.cost, lane.volume) for lane in member.preview_file(*arguments).lanes] == expected
 
 
-def test_lane_keeps_the_first_range_that_the_file_met_for_it(cluster, member):
-    data, options = (
-        b"lane,cost\nA,1850\nB,1900\nB,300\n",
-        ReadOptions(duplicates="mean", unknown_lanes="skip"),
-    )
+def test_first_range_of_a_new_lane_is_the_only_approved_one(cluster, member):
+    data = b"lane,cost\nA,1850\nC,1900\nC,300\n"
+    options = ReadOptions(duplicates="mean", unknown_lanes="skip")
     member.preview_file(announce_session(cluster, "lanes", "0", names="A"), data, options)
-    for minimum in (200, 400):
-        session_id = announce_session(cluster, "lanes", str(minimum), minimum, names="Ab")
-        assert member.preview_file(session_id, data, options).lanes[1].cost == 1100
+    session_id = announce_session(cluster, "lanes", "200", 200, names="Ac")
+    assert member.preview_file(session_id, data, options).lanes[1].cost == 1100
+    for minimum in (290, 400):
+        with pytest.raises(InvalidInputError, match="min of lane 'C'"):
+            member.preview_file(announce_session(cluster, "lanes", "1", minimum, names="AC"), data, options)
+
+
+def test_markets_of_a_first_session_need_an_approval(cluster, member):
+    write_file(cluster, "markets", text := "lane,cost\nL-M,2750\n")
+    markets = [{"market": "A", "locations": ["L"]}, {"market": "B", "locations": ["M"]}]
+    session_id = announce_session(cluster, "markets", names=["A-B"], markets=markets)
+    assert f"approve_terms set to {session_id[:16]}" in wait_for_rejection(member, session_id)
+    member.preview_file(session_id, text.encode(), ReadOptions(approve_terms=session_id[:16]))
+    assert wait_for_input(member, session_id) == [(2750, None)]
 
 
 def test_standing_submission_saves_no_options(cluster, member):
@@ -226,30 +232,23 @@ def test_month_without_rows_gets_no_input(cluster, member, period):
 
 
 @pytest.mark.parametrize("is_reversed", [False, True])
-def test_first_range_in_another_unit_decides_no_rate(cluster, member, is_reversed):
-    data, ranges = b"lane,rpm,miles\nA,2.50,71%d\n" % is_reversed, [(1, 5), (400, 6000)]
-    first_id, second_id = (
-        announce_session(cluster, f"unit-{is_reversed}-{low}", "2027-01", low, high)
-        for low, high in (ranges[::-1] if is_reversed else ranges)
-    )
-    member.preview_file(first_id, data, ReadOptions(cost_column="rpm"))
-    with pytest.raises(InvalidInputError, match="set distance_column"):
-        member.preview_file(second_id, data, ReadOptions(cost_column="rpm"))
-    options = ReadOptions(
-        cost_column="rpm", **({"unit_rates": "keep"} if is_reversed else {"distance_column": "miles"})
-    )
-    assert member.preview_file(second_id, data, options).lanes[0].cost == (2.5 if is_reversed else 1775)
+def test_rate_has_the_unit_of_each_sessions_own_range(cluster, member, is_reversed):
+    data, cases = b"lane,rpm,miles\nA,2.50,710\n%b" % (b"\n" * is_reversed), [(1, 5, 2.5), (400, 6000, 1775)]
+    for minimum, maximum, expected in cases[::-1] if is_reversed else cases:
+        session_id = announce_session(cluster, f"unit-{is_reversed}-{minimum}", "2027-01", minimum, maximum)
+        options = ReadOptions(cost_column="rpm", approve_terms=session_id)
+        assert member.preview_file(session_id, data, options).lanes[0].cost == expected
 
 
-def test_each_cost_column_is_interpreted_under_its_own_first_ranges(cluster, member):
+def test_each_cost_column_is_interpreted_under_its_own_ranges(cluster, member):
     data = b"lane,Tolls,Linehaul\nA,25.0,2400\nA,90.0,2300\n"
     for column, minimum, maximum, expected in (("Linehaul", 400, 6000, 2350), ("Tolls", 0, 500, 57.5)):
         session_id = announce_session(cluster, column, "2027-01", minimum, maximum)
         member.submit_file(session_id, data, ReadOptions(cost_column=column, duplicates="mean"))
         assert wait_for_input(member, session_id) == [(expected, None)]
-    # The saved options select the same column, so a changed minimum cannot query its rows.
-    session_id = announce_session(cluster, "Tolls", "2027-02", 50, 500)
-    assert member.preview_file(session_id, data).lanes[0].cost == 57.5
+    for minimum in (20, 30):  # A changed minimum cannot query the rows.
+        with pytest.raises(InvalidInputError, match="min of lane 'A'"):
+            member.preview_file(announce_session(cluster, "Tolls", "2027-02", minimum, 500), data)
 
 
 @pytest.mark.parametrize("first_column", ["Margin", "Linehaul"])
@@ -257,7 +256,8 @@ def test_each_cost_column_is_interpreted_under_its_own_first_ranges(cluster, mem
 def test_lower_first_range_does_not_make_a_part_of_a_cost_a_load(cluster, member, first_column, lowest_cost):
     data = f"lane,Linehaul,Margin,note\nA,2400,300,{first_column}\nA,{lowest_cost},200,\n".encode()
     first_id = announce_session(cluster, f"margin {first_column} {lowest_cost}", "2027-01", -1000, 2000)
-    member.preview_file(first_id, data, ReadOptions(cost_column=first_column, duplicates="mean"))
+    options = ReadOptions(cost_column=first_column, duplicates="mean", approve_terms=first_id)
+    member.preview_file(first_id, data, options)
     second_id = announce_session(cluster, f"linehaul {first_column} {lowest_cost}")
     with pytest.raises(InvalidInputError, match="set outliers to keep"):
         member.submit_file(second_id, data, ReadOptions(cost_column="Linehaul", duplicates="mean"))
@@ -266,8 +266,8 @@ def test_lower_first_range_does_not_make_a_part_of_a_cost_a_load(cluster, member
 def test_raised_minimum_cannot_bisect_the_lowest_row(cluster, member):
     data, options = b"lane,cost\nA,2400\nA,700\n", ReadOptions(duplicates="mean")
     member.preview_file(announce_session(cluster, "lowest row"), data, options)
-    for minimum in (401, 800):
-        with pytest.raises(InvalidInputError, match="may be a part of a cost"):
+    for minimum in (600, 800):
+        with pytest.raises(InvalidInputError, match="you have not approved limits"):
             member.preview_file(
                 announce_session(cluster, f"minimum {minimum}", minimum=minimum), data, options
             )

@@ -17,13 +17,13 @@ def cluster(tmp_path_factory):
         yield running_cluster
 
 
-def search_cost(cluster, cost_step):
-    """Return whether the member has an input under a maximum above its cost, and under one below it."""
+def search_cost(cluster, name, cost):
+    """Return whether the member has an input under each maximum. Each session gets a new file."""
     member, answers = cluster.nodes[1].create_client(), []
-    for index, maximum in enumerate((6000, 1000)):
-        session_id = rules.announce_session(cluster, f"search-{cost_step}", str(index), maximum=maximum)
+    for index, maximum in enumerate((6000, 1800, 1500, 1300, 1100)):
+        session_id = rules.announce_session(cluster, f"search {name} {index}", maximum=maximum, names=name)
         with contextlib.suppress(InvalidInputError):
-            member.submit_file(session_id, b"lane,cost\nA,%d\n" % (1240 + cost_step * (index + 1)))
+            member.submit_file(session_id, f"lane,cost\n{name},{cost + index}\n".encode())
         answers.append(member.get_session(session_id).has_input)
     return answers
 
@@ -37,9 +37,8 @@ def has_input_without_rows(cluster, period):
     return member.get_session(session_id).has_input
 
 
-@parametrize_trigger("cost_step", 0, 1, "each new file is rejected if a cost is outside the first range")
-def test_input_does_not_show_whether_a_cost_is_below_a_chosen_maximum(cluster, cost_step):
-    assert search_cost(cluster, cost_step) == [True, True]
+def test_input_does_not_show_whether_a_cost_is_below_a_chosen_maximum(cluster):
+    assert search_cost(cluster, "X", 1240) == search_cost(cluster, "Y", 1740) == [True] + [False] * 4
 
 
 @parametrize_trigger("period", "2026-11", "2027-01", "a rule waits for the rows of a current month")

@@ -154,21 +154,31 @@ class Client(Connection):
         return receipts
 
     def submit_input(
-        self, session_id: str, submission: "Submission", allow_repeat: bool = False
+        self,
+        session_id: str,
+        submission: "Submission",
+        allow_repeat: bool = False,
+        approve_terms: bool = False,
     ) -> SubmissionReceipt:
         """Submit or correct this member's input as arrays in catalog order."""
-        path, query = f"/v1/sessions/{session_id}/input", {"allow_repeat": allow_repeat}
+        path = f"/v1/sessions/{session_id}/input"
+        query = {"allow_repeat": allow_repeat} | ({"approve_terms": session_id} if approve_terms else {})
         return self._request_document(
             SubmissionReceipt, "PUT", path, submission.to_bytes(), SUBMISSION_MEDIA_TYPE, query
         )
 
     def submit_curves(
-        self, session_id: str, curves: Mapping[str, "Curve"], allow_repeat: bool = False
+        self,
+        session_id: str,
+        curves: Mapping[str, "Curve"],
+        allow_repeat: bool = False,
+        approve_terms: bool = False,
     ) -> SubmissionReceipt:
         """Submit a convex curve for each served lane: a function of the price, or (price, cost) points."""
         from peermean.statistics.curves import tabulate_curves
 
-        return self.submit_input(session_id, tabulate_curves(self.get_spec(session_id), curves), allow_repeat)
+        submission = tabulate_curves(self.get_spec(session_id), curves)
+        return self.submit_input(session_id, submission, allow_repeat, approve_terms)
 
     def submit_fleet(
         self,
@@ -176,10 +186,11 @@ class Client(Connection):
         fleet: "Fleet",
         linked_cost: "LinkedCost | None" = None,
         allow_repeat: bool = False,
+        approve_terms: bool = False,
     ) -> SubmissionReceipt:
         """Submit to a profit session. With `linked_cost`, pass that to `wait_for_prices` afterward."""
         submission = fleet.create_submission(self.get_spec(session_id), linked_cost)
-        return self.submit_input(session_id, submission, allow_repeat)
+        return self.submit_input(session_id, submission, allow_repeat, approve_terms)
 
     def preview_file(
         self,

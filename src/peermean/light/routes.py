@@ -23,6 +23,7 @@ from peermean.api.interruption import run_on_thread
 from peermean.api.proposals import ProposalRequest
 from peermean.api.request_age import REQUEST_AGE_HEADER, parse_request_age
 from peermean.errors import ForbiddenError, InvalidInputError, PeermeanError, UnavailableError
+from peermean.files.costs.approved_terms import Upload
 from peermean.files.options import ReadOptions, parse_option_pairs
 from peermean.files.reports.results import export_result
 from peermean.files.reports.templates import export_template
@@ -62,8 +63,9 @@ class LightTransport(httpx.BaseTransport):
     ) -> dict[str, SubmissionReceipt | PeermeanError]:
         """Separate requests would lock the store in turn, and so share no entry."""
         self._last_poll, start_time = None, _compute_start_time(headers)
+        uploads = [Upload(session_id, data, options) for session_id, data in files.items()]
         return self._run_operation(
-            lambda process: LightSessions(process).submit_inputs(files, options, allow_repeat, start_time)
+            lambda process: LightSessions(process).submit_inputs(uploads, allow_repeat, start_time)
         )
 
     def _run_request(self, request: httpx.Request) -> object:
@@ -125,12 +127,11 @@ async def _route_request(request: httpx.Request, start_time: int, process: Light
             return export_template(await sessions.get_spec(session_id), file_format)
         case "PUT", "/input":
             is_encoded = request.headers["Content-Type"] == SUBMISSION_MEDIA_TYPE
-            options = None if is_encoded else parse_option_pairs(pairs)
-            return await sessions.submit_input(session_id, request.read(), options, allow_repeat, start_time)
+            upload = Upload(session_id, request.read(), parse_option_pairs(pairs), is_encoded)
+            return await sessions.submit_input(upload, allow_repeat, start_time)
         case "POST", "/preview":
-            return await sessions.preview_file(
-                session_id, request.read(), parse_option_pairs(pairs), allow_repeat
-            )
+            upload = Upload(session_id, request.read(), parse_option_pairs(pairs))
+            return await sessions.preview_file(upload, allow_repeat)
         case "DELETE", "/input":
             return await sessions.withdraw_input(session_id, start_time)
         case "GET", "/outcome":

@@ -3,7 +3,7 @@
 import asyncio
 import dataclasses
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import filterfalse
 from typing import NamedTuple, TypeVar
@@ -15,7 +15,8 @@ from peermean.api import light
 from peermean.api.documents import SessionInfo, SessionList, SessionListQuery, SubmissionReceipt
 from peermean.decoding import ProtocolViolationError
 from peermean.errors import ConflictError, NotFoundError, PeermeanError, UnavailableError
-from peermean.files.costs.file_records import FirstRangeStore, SavedOptionStore
+from peermean.files.costs.approved_terms import TermsStore, Upload
+from peermean.files.costs.file_records import SavedOptionStore
 from peermean.files.costs.submissions import ParsedFile, build_preview, parse_file
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
@@ -141,27 +142,23 @@ class LightSessions:
         submission = engine.submissions.read_submission(record)
         return build_contribution_report(roster, engine.services.identity, outcome, submission)
 
-    async def submit_input(
-        self, session_id: str, data: bytes, options: ReadOptions | None, allow_repeat: bool, start_time: int
-    ) -> SubmissionReceipt:
-        """`data` is a file, or without `options` the encoding of `Submission.to_bytes`.
-
-        `start_time` is when the owner began the request, in Unix nanoseconds.
-        """
-        result = (await self.submit_inputs({session_id: data}, options, allow_repeat, start_time))[session_id]
+    async def submit_input(self, upload: Upload, allow_repeat: bool, start_time: int) -> SubmissionReceipt:
+        """`start_time` is when the owner began the request, in Unix nanoseconds."""
+        result = (await self.submit_inputs([upload], allow_repeat, start_time))[upload.session_id]
         if isinstance(result, PeermeanError):
             raise result
         return result
 
     async def submit_inputs(
-        self, files: Mapping[str, bytes], options: ReadOptions | None, allow_repeat: bool, start_time: int
+        self, uploads: Sequence[Upload], allow_repeat: bool, start_time: int
     ) -> dict[str, SubmissionReceipt | PeermeanError]:
         """Return a receipt or an error by session ID. The valid inputs share their entries."""
         results: dict[str, SubmissionReceipt | PeermeanError] = {}
         prepared: dict[str, tuple[_Session, ParsedFile]] = {}
-        for session_id, data in files.items():
+        for upload in uploads:
+            session_id = upload.session_id
             try:
-                session, parsed = await self._prepare_input(session_id, data, options)
+                session, parsed = await self._prepare_input(upload)
                 if not session.is_open:
                     await self._check_repeat(session, parsed.submission)
                     results[session_id] = _create_receipt(session, parsed, None)
@@ -183,13 +180,12 @@ class LightSessions:
         if prepared:
             await record_request(self._store, self._gateways, self._rosters.list_gateways())
         await asyncio.gather(*(write_input(key, *item) for key, item in prepared.items()))
-        return {session_id: results[session_id] for session_id in files}
+        return {upload.session_id: results[upload.session_id] for upload in uploads}
 
-    async def preview_file(
-        self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool
-    ) -> SubmissionPreview:
+    async def preview_file(self, upload: Upload, allow_repeat: bool) -> SubmissionPreview:
         """A preview requests no admission, so it reports the limits only of an admitted session."""
-        session, parsed = await self._prepare_input(session_id, data, options)
+        session_id = upload.session_id
+        session, parsed = await self._prepare_input(upload)
         if not session.is_open:
             await self._check_repeat(session, parsed.submission)
             return build_preview(self._read_spec(session_id), parsed)
@@ -219,9 +215,8 @@ class LightSessions:
         record = await _read_resolved_record(session.engine, session.record.session_id)
         session.engine.check_repeat(record, submission)
 
-    async def _prepare_input(
-        self, session_id: str, data: bytes, options: ReadOptions | None
-    ) -> tuple[_Session, ParsedFile]:
+    async def _prepare_input(self, upload: Upload) -> tuple[_Session, ParsedFile]:
+        session_id = upload.session_id
         session, spec = await self._find_writable_session(session_id), self._read_spec(session_id)
         roster, latest_roster = session.engine.roster, self._rosters.latest
         if (
@@ -231,14 +226,17 @@ class LightSessions:
         ):
             raise create_restriction_error(session_id, roster, latest_roster, reason)
         await self._settle_locks(session.info)
-        saved = SavedOptionStore(self._store)
-        selection = saved.compute_selection_digest(spec.topic, options or ReadOptions(saved_options="ignore"))
-        first = FirstRangeStore(self._store).select_ranges(data, selection, session_id, self._read_spec)
-        if options is not None:
-            return session, parse_file(data, spec, options, saved.read_saved_options(spec.topic), *first)
-        submission = decode_submission(data)
-        validate_encoded_submission(spec, submission, first.ranges is not None)
-        return session, ParsedFile(submission)
+        saved = SavedOptionStore(self._store).read_saved_options(spec.topic)
+
+        async def read_upload(terms: SessionSpec, options: ReadOptions, checks_limits: bool) -> ParsedFile:
+            if not upload.is_encoded:
+                ranges = None if checks_limits else terms.catalog.bounds
+                return parse_file(upload.data, terms, options, saved, ranges)
+            submission = decode_submission(upload.data)
+            validate_encoded_submission(terms, submission, checks_limits)
+            return ParsedFile(submission)
+
+        return session, await TermsStore(self._store).read_input(spec, upload, read_upload)
 
     async def _settle_locks(self, info: SessionInfo) -> None:
         """Fetch the outcomes that may release a lock, or may count an input that the store lacks.

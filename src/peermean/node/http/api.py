@@ -197,9 +197,11 @@ class _Handlers:
         session_id = request.match_info["id"]
         async with self._receive_upload(request) as data:
             if request.content_type == SUBMISSION_MEDIA_TYPE:
-                if options.explicit_values:
-                    raise InvalidInputError(f"{min(options.explicit_values)} applies only to a spreadsheet")
-                receipt = await self._sessions.submit_encoded(session_id, data, allow_repeat, input_request)
+                if names := options.explicit_values.keys() - {"approve_terms"}:
+                    raise InvalidInputError(f"{min(names)} applies only to a spreadsheet")
+                receipt = await self._sessions.submit_encoded(
+                    session_id, data, options, allow_repeat, input_request
+                )
             else:
                 receipt = await self._sessions.submit_file(
                     session_id, data, options, allow_repeat, input_request

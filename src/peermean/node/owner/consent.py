@@ -1,9 +1,7 @@
 """What the owner has agreed to, so that an organizer cannot query a member by changing a session's terms.
 
 Other members see whether this one has an input. That must not depend on how its costs compare with limits
-that the organizer chooses. So a file is rejected only under the first limits that it meets, which catches
-typos, and is limited under any others. Ranges also tell a load from a credit note or a rate per mile, so a
-file's rows are always interpreted under the first range that it met for their lane and cost column.
+that the organizer chooses. `files.costs.approved_terms` has the rule for the owner's own submissions.
 
 A standing submission is always limited, and is read under terms that
 the owner has approved. If lanes have changed since, it is projected onto the unchanged ones, and remains an
@@ -19,8 +17,7 @@ import msgspec
 
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError, NotFoundError
-from peermean.files.costs.file_records import FirstRanges as FirstRanges
-from peermean.files.costs.file_records import FirstRangeStore
+from peermean.files.costs.approved_terms import MIN_APPROVED_ID_LENGTH, TermsStore
 from peermean.files.periods import get_period_format
 from peermean.statistics.names import normalize_name, normalize_session_name
 from peermean.statistics.projection import are_parameters_approved, find_unchanged_lanes
@@ -38,7 +35,7 @@ MIN_UNCHANGED_SHARE = 0.5
 """Of the approved lanes. A much smaller catalog could be opened at a finer resolution."""
 
 
-class ConsentStore(FirstRangeStore):
+class ConsentStore(TermsStore):
     """`find_withdrawn_session` searches the sessions with a result of `normalize_session_name`."""
 
     def __init__(
@@ -121,9 +118,15 @@ class ConsentStore(FirstRangeStore):
     def select_approved_terms(self, session_id: str, get_spec: Callable[[str], SessionSpec]) -> SessionSpec:
         """Return the specification to read a standing file with, or raise ConflictError.
 
-        The terms of the topic's first session count as approved. The choice depends only on public data.
+        The terms of the topic's first session count as approved, except for its markets. The choice depends
+        only on public data.
         """
         spec = get_spec(session_id)
+        if not self.are_markets_approved(spec):
+            raise ConflictError(
+                "the session's markets, which assign your rows to lanes, are not approved; review them, and "
+                f"preview your file with approve_terms set to {session_id[:MIN_APPROVED_ID_LENGTH]}"
+            )
         prefix = _get_topic_prefix(spec)
         latest_id = self._store.read(prefix + _LATEST_SESSION_NAME)
         is_first = not self._store.list_keys(prefix) and not self._store.list_lost_keys(prefix)

@@ -5,7 +5,7 @@ import contextlib
 import dataclasses
 import math
 import time
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import NamedTuple
 
@@ -22,12 +22,13 @@ from peermean.errors import (
     PeermeanError,
     UnavailableError,
 )
+from peermean.files.costs.approved_terms import InputReader, Upload
 from peermean.files.costs.submissions import ParsedFile, build_preview
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.node.lookups.endorsements import Endorsements
 from peermean.node.lookups.period_lookup import PeriodLookup
-from peermean.node.owner.consent import ConsentStore, FirstRanges
+from peermean.node.owner.consent import ConsentStore
 from peermean.node.owner.session_queries import SessionQueries
 from peermean.node.owner.standing_notices import NoticeStore, describe_changes
 from peermean.node.runtime.engines import EngineGroup
@@ -91,36 +92,37 @@ class InputService(SessionQueries):
         self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool, request: InputRequest
     ) -> SubmissionReceipt:
         """Make `data` this member's input."""
-        async with self._record_check(session_id, data, options) as first:
-            parsed = await self.uploads.parse_upload(data, self.get_spec(session_id), options, *first)
-            return await self._submit_manual_input(session_id, parsed, allow_repeat, request)
+        parsed = await self._read_input(Upload(session_id, data, options), partial(self._parse_file, data))
+        return await self._submit_manual_input(session_id, parsed, allow_repeat, request)
 
     async def submit_encoded(
-        self, session_id: str, data: bytes, allow_repeat: bool, request: InputRequest
+        self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool, request: InputRequest
     ) -> SubmissionReceipt:
         """Like `submit_file`, for the encoding of `Submission.to_bytes`."""
         submission = decode_submission(data)
-        async with self._record_check(session_id, data, ReadOptions(saved_options="ignore")) as first:
-            spec = self.get_spec(session_id)
-            validate = partial(validate_encoded_submission, spec, submission, first.ranges is not None)
+
+        async def validate_input(spec: SessionSpec, _: ReadOptions, checks_limits: bool) -> ParsedFile:
+            validate = partial(validate_encoded_submission, spec, submission, checks_limits)
             if submission.fleet is None:
                 validate()
             else:
                 await asyncio.to_thread(validate)
-            return await self._submit_manual_input(session_id, ParsedFile(submission), allow_repeat, request)
+            return ParsedFile(submission)
+
+        parsed = await self._read_input(Upload(session_id, data, options, is_encoded=True), validate_input)
+        return await self._submit_manual_input(session_id, parsed, allow_repeat, request)
 
     async def preview_file(
         self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool
     ) -> SubmissionPreview:
         """Raise what `submit_file` would, and submit nothing."""
         spec = self.get_spec(session_id)
-        async with self._record_check(session_id, data, options) as first:
-            parsed = await self.uploads.parse_upload(data, spec, options, *first)
-            await self._prepare_locks(session_id, parsed.submission, allow_repeat, None)
-            self._check_storage()
-            self._find_version(session_id).check_input_allowed(session_id, submission=parsed.submission)
-            owner = self._find_version(session_id).engine.owner
-            exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, is_dry_run=True)
+        parsed = await self._read_input(Upload(session_id, data, options), partial(self._parse_file, data))
+        await self._prepare_locks(session_id, parsed.submission, allow_repeat, None)
+        self._check_storage()
+        self._find_version(session_id).check_input_allowed(session_id, submission=parsed.submission)
+        owner = self._find_version(session_id).engine.owner
+        exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, is_dry_run=True)
         preview = build_preview(spec, self._report_limits(session_id, parsed))
         await self.wait_until_durable()
         return msgspec.structs.replace(preview, exposure=exposure)
@@ -216,19 +218,20 @@ class InputService(SessionQueries):
         discarded_sessions = [session_id for owner in owners for session_id in owner.list_discarded_inputs()]
         return self._state_loss.describe_loss(discarded_sessions, standing_topics)
 
-    @contextlib.asynccontextmanager
-    async def _record_check(
-        self, session_id: str, data: bytes, options: ReadOptions
-    ) -> AsyncIterator[FirstRanges]:
-        """Yield the result of `select_ranges`. Its record of `data` is durable before a rejection leaves."""
-        self._check_fetched(session_id)
-        selection_digest = self.uploads.compute_selection_digest(self.get_spec(session_id).topic, options)
-        ranges = self._consent.select_ranges(data, selection_digest, session_id, self.get_spec)
+    async def _read_input(self, upload: Upload, read: InputReader) -> ParsedFile:
+        """The record of the limits that `upload` has met is durable before a rejection leaves."""
+        self._check_fetched(upload.session_id)
         try:
-            yield ranges
-        except (InvalidInputError, ConflictError):
+            return await self._consent.read_input(self.get_spec(upload.session_id), upload, read)
+        except InvalidInputError:
             await self.wait_until_durable()
             raise
+
+    async def _parse_file(
+        self, data: bytes, spec: SessionSpec, options: ReadOptions, checks_limits: bool
+    ) -> ParsedFile:
+        ranges = None if checks_limits else spec.catalog.bounds
+        return await self.uploads.parse_upload(data, spec, options, ranges)
 
     async def _submit_manual_input(
         self, session_id: str, parsed: ParsedFile, allow_repeat: bool, request: InputRequest

@@ -55,12 +55,7 @@ class UploadParser(SavedOptionStore):
         self._worker_lock = asyncio.Lock()
 
     async def parse_upload(
-        self,
-        data: bytes,
-        spec: SessionSpec,
-        options: ReadOptions,
-        ranges: FloatArray | None,
-        has_raised_minimum: bool = False,
+        self, data: bytes, spec: SessionSpec, options: ReadOptions, ranges: FloatArray | None
     ) -> ParsedFile:
         """See `parse_file`."""
         arguments = options, self.read_saved_options(spec.topic), ranges
@@ -69,10 +64,10 @@ class UploadParser(SavedOptionStore):
         if len(data) < MAX_PLAIN_THREAD_BYTES and not is_workbook(data):
             async with self._thread_lock:
                 if len(data) < MAX_THREAD_BYTES:
-                    return await asyncio.to_thread(parse_file, data, spec, *arguments, has_raised_minimum)
+                    return await asyncio.to_thread(parse_file, data, spec, *arguments)
                 if parsed := await asyncio.to_thread(parse_plain_file, data, spec, *arguments):
                     return parsed
-        call = partial(parse_file_for_encoded_spec, data, encode_spec(spec), *arguments, has_raised_minimum)
+        call = partial(parse_file_for_encoded_spec, data, encode_spec(spec), *arguments)
         return await self.run_in_worker(call, ["peermean.statistics.curves"] if spec.needs_curves else [])
 
     async def run_in_worker(self, call: Callable[[], T], module_names: Sequence[str] = ()) -> T:

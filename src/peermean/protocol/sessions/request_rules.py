@@ -15,11 +15,11 @@ def decode_submission(data: bytes) -> Submission:
         raise InvalidInputError(f"the data is no encoded submission: {error}") from error
 
 
-def validate_encoded_submission(spec: SessionSpec, submission: Submission, has_met_ranges: bool) -> None:
-    """Only the first ranges that a submission meets may reject it. A `fleet` makes this slow."""
+def validate_encoded_submission(spec: SessionSpec, submission: Submission, checks_limits: bool) -> None:
+    """Raise InvalidInputError like `validate_submission`. A `fleet` makes this slow."""
     if submission.fleet is not None:
         Fleet.from_bytes(submission.fleet)
-    validate_submission(remove_limits(spec) if has_met_ranges else spec, submission)
+    validate_submission(spec if checks_limits else remove_limits(spec), submission)
 
 
 def check_input_structure(spec: SessionSpec, submission: Submission, is_automatic: bool = False) -> None:

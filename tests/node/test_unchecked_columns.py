@@ -1,14 +1,15 @@
-"""A cost outside its range is an error the first time that its column is read."""
+"""A cost outside its range is an error, whichever column of its file was read first."""
+
+import pytest
 
 from peermean.errors import InvalidInputError
 from peermean.files.options import parse_read_options
 from tests.node.support import run_cluster
-from tests.open_bugs.support import parametrize_trigger
 
 MAXIMUMS = {"Van": 6000, "Reefer": 7000}
 
 
-@parametrize_trigger("topics", ["Reefer", "Van"], ["Van", "Reefer"], "a file has only one range check")
+@pytest.mark.parametrize("topics", [["Reefer", "Van"], ["Van", "Reefer"]])
 def test_typo_in_a_second_cost_column_is_rejected(tmp_path, topics):
     data, rejected_topics = b"lane,Van,Reefer\nA,1800,21000\n", []
     with run_cluster(tmp_path) as cluster:
