@@ -91,7 +91,7 @@ def test_scheduled_session_keeps_its_markets_and_cost_definition(tmp_path):
         [schedule] = json.loads(run_session_command(0, "schedules", "--json"))
         assert schedule["next_run"]["opens_at"] == closes_at.timestamp()
         assert "Currency:  USD\nIncludes:  fuel" in run_session_command(1, "status", session.id)
-        run_session_command(1, "submit", session.id, tmp_path / "costs.csv")
+        run_session_command(1, "submit", session.id, tmp_path / "costs.csv", "--approve-terms", session.id)
         assert [(lane.lane, lane.cost) for lane in client.get_input(session.id)] == [("ATL-CHI", 1900)]
         (tmp_path / "markets.csv").write_text("zip,market\n301,ATL\n")
         options = (

@@ -271,10 +271,12 @@ def test_unknown_query_parameter_is_an_error(cluster, method, path):
 
 def test_rejected_file_is_remembered_across_a_kill(cluster, client):
     first_id = create_session(client, "killed")
-    second_id = create_session(client, "killed", "2027-04", names=("SEA-PDX",))
+    lanes = [{"lane": "SEA-PDX", "min": 100, "max": 9800}]
+    second_id = client.create_session({"topic": "killed", "period": "2027-04", "lanes": lanes})
     with pytest.raises(InvalidInputError, match="outside the range"):
         client.submit_file(first_id, create_file(9700))
     os.kill(pid := cluster.nodes[0].pid, signal.SIGKILL)
     wait_until(lambda: not Path(f"/proc/{pid}/fd/0").exists())
     cluster.start()
-    assert wait_until(lambda: client.submit_file(second_id, create_file(9700))).limits[0].limited == 9000
+    with pytest.raises(InvalidInputError, match="you have not approved limits"):
+        wait_until(lambda: client.submit_file(second_id, create_file(9700)))
