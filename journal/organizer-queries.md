@@ -1,6 +1,6 @@
 # An organizer's choices as queries
 
-**Superseded in part:** [withheld-constraints.md](withheld-constraints.md) replaced its rule for constraints.
+**Superseded in part:** [withheld-constraints.md](withheld-constraints.md) replaced its rule for constraints, and [approved-terms.md](approved-terms.md) its check against a file's first limits.
 
 ## Problem
 

@@ -1,4 +1,6 @@
-# An organizer can bisect a cost over fresh exports (open)
+# An organizer can bisect a cost over fresh exports
+
+**Fixed** after 0.5.0 by a third answer, a refusal until the member [approves the terms](../approved-terms.md). The rest describes 0.5.0.
 
 **Found by** a model that reviewed an organizer's choices.
 
