@@ -34,7 +34,8 @@ It holds for a session (72,304 states) and for an amendment (755), and each of i
 
 | Run | Result |
 |---|---|
-| Simulated restores of 9 to 16 members, with backups at random instants under load, random starts and a late intact node | See below |
+| Simulated restores of 9 to 16 members, with backups at random instants under load, random starts and a late intact node | All of 55 seeds recovered, with empty disks and restarts among them. No session had two answers, here or in the earlier runs |
+| A staggered joint restore of 9 and of 40 node processes, from backups of different ages | Both refused the open session, and took inputs to a new one |
 | From the joint start to a new result, simulated with 9 to 20 members and 2 or 3 absent | 2.2 to 3.4 s with backups of one instant, and 1.8 to 4.9 s with different ages. A plain restart takes 0.2 to 0.8 s |
 | The same with 3 of 12 or 4 of 20 absent | No result, as after [a plain restart](bugs/joint-start-absence.md) |
 | Node processes that 0.5.0 had stalled by an upgrade (16) or a joint restore (9) | Both recovered. The first finished its session with all inputs; the second refused it and announced it again |
