@@ -44,6 +44,7 @@ The input is read with the changed limits rounded inward and outward, because a 
 
 Costs are recognized by the file's digest, or by a logarithm in steps of 10% per lane, which comes from a reading without range checks. The first draft recorded nothing when a limit had changed.
 An organizer could then change one limit for show, and vary another that the costs had never met. So every reading records its first limits, and leaves out the changed ones.
+The second draft identified a lane only by its normalized name, so an unserved twin such as `chi atl` hid the costs on `CHI-ATL`. Such lanes now go by their exact names.
 
 The approval is the read option `approve_terms`, which every interface passes on already. Its value is the session's ID, so a flag left in a script approves no later session.
 
@@ -52,6 +53,7 @@ The approval is the read option `approve_terms`, which every interface passes on
 - **Without approval:** the power of two of a cost or volume, and its comparison with the first limits. Only the first costs under a topic's limits are recorded, so later ones answer once more.
   Readers also compare with multiples of a limit, such as half of `min`, which adds a few fixed cuts for rates and load exports.
 - **Again** after the costs have moved by about 25%, after a lost disk, and for each new file that fails even without range checks, as with a row far below `min`. The member sees each of those errors.
+  A curve's minimizer is limited to the range, so a much different range also makes a new file of curves look like other costs.
 - **From a member that approves everything:** all that 0.5.0 gave. Each approval is one comparison, now also for an unchanged file, so 20 give a cost to the cent. One approved table of markets gives a lone carrier's costs to 7%.
   The tests' positive controls show the first. An approval is only as good as the review behind it, and nobody reads 100,000 locations.
 

@@ -22,7 +22,7 @@ from tests.dashboard.support import (
     show_session,
     submit_peer_costs,
 )
-from tests.node.support import MEMBER_COUNT, TIMEOUT_SECONDS, finish_session, open_session
+from tests.node.support import MEMBER_COUNT, TIMEOUT_SECONDS, finish_session, open_session, wait_until
 
 
 def fill_option_twice(page, label, values):
@@ -174,15 +174,32 @@ def test_repeated_options_add_cost_columns_and_read_several_sheets(page, clients
     expect(page.get_by_role("status").locator("td")).to_contain_text(["West", "3", "X"])
 
 
-def test_limited_cost_is_listed_with_the_value_that_counts(page, clients):
-    text = "lane,cost\nDAL-LAX,3579\n"
-    clients[0].submit_file(clients[0].create_session(create_spec("limits", "1")), text.encode())
-    lanes = [{"lane": "DAL-LAX", "min": 100, "max": 3000}]
-    show_session(page, clients[0].create_session(create_spec("limits", "2", lanes=lanes, mode="protected")))
+def test_limited_volume_is_listed_with_the_value_that_counts(page, clients):
+    fields = {"mode": "protected", "statistics": ["weighted_mean"], "max_volume": 50}
+    show_session(page, clients[0].create_session(create_spec("limits", "1", **fields)))
+    select_file(page, "lane,cost,volume\nDAL-LAX,3579,70\n")
+    click_button(page, "Submit")
+    expect(page.get_by_role("status").locator("td")).to_have_text(["DAL-LAX", "Volume", "70.00", "50.00"])
+    expect(page.get_by_role("status")).to_contain_text("59 of 60 sessions a year remain")
+
+
+def test_changed_range_is_submitted_after_an_approval(page, clients):
+    text = "lane,cost\nSEA-PDX,2579\n"
+    first_id, second_id = (
+        clients[0].create_session(
+            create_spec("terms", str(limit), lanes=[{"lane": "SEA-PDX", "min": 100, "max": limit}])
+        )
+        for limit in (6000, 3000)
+    )
+    clients[0].preview_file(first_id, text.encode())
+    show_session(page, second_id)
     select_file(page, text)
     click_button(page, "Submit")
-    expect(page.get_by_role("status").locator("td")).to_have_text(["DAL-LAX", "Cost", "3,579.00", "3,000.00"])
-    expect(page.get_by_role("status")).to_contain_text("59 of 60 sessions a year remain")
+    expect(page.locator("main .error")).to_contain_text(f"set “Approve terms” to {second_id[:16]}")
+    page.get_by_text("Column mapping and read options").click()
+    page.get_by_label("Approve terms", exact=True).fill(second_id[:16])
+    click_button(page, "Submit")
+    assert wait_until(lambda: clients[0].get_session(second_id).has_input)
 
 
 def test_rejection_after_the_close_stays_beside_the_result(page, clients):

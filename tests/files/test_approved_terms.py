@@ -255,3 +255,11 @@ def test_markets_assign_rows_only_after_an_approval_of_that_table(text, options)
     assert read_lanes(store, text, create_spec(markets=MARKETS, topic="reefer"), **options) == [0, 3]
     other_spec = create_spec(markets=[MARKETS[0] | {"market": "DAL"}, MARKETS[1]])
     assert read_lanes(store, text, other_spec, **options) is None
+
+
+def test_second_spelling_of_a_lane_does_not_hide_its_costs():
+    store, answers = MemoryStore(), []
+    for index, maximum in enumerate((6000, 1800, 1600, 1400)):
+        lanes = [{"lane": name, "min": 400, "max": maximum} for name in ("chi atl", "CHI-ATL")]
+        answers.append(read_lanes(store, f"lane,cost\nCHI-ATL,{1450 + index}\n", create_spec(lanes=lanes)))
+    assert answers == [[1], None, None, None]

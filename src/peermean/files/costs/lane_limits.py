@@ -1,5 +1,6 @@
 """The values of a session that the readers compare with a member's own, and their coarse replacements."""
 
+from collections import Counter
 from collections.abc import Iterable
 from functools import lru_cache
 from typing import NamedTuple
@@ -47,14 +48,19 @@ def build_limits(spec: SessionSpec) -> FloatArray:
 
 @lru_cache(maxsize=4)
 def compute_lane_ids(names: LaneNames) -> LaneIds:
-    """Names that the readers take for one lane have one ID."""
-    digests = (compute_digest("lane", normalize_name(name))[:8] for name in names.names)
+    """Identify a lane by its normalized name, or as the readers do by its exact one if lanes share that."""
+    normalized_names = list(map(normalize_name, names.names))
+    counts = Counter(normalized_names)
+    digests = (
+        compute_digest("lane", normalized, name if counts[normalized] > 1 else "")[:8]
+        for name, normalized in zip(names.names, normalized_names, strict=True)
+    )
     return np.frombuffer(b"".join(digests), "<u8")
 
 
 def find_lane_indexes(source_ids: LaneIds, target_ids: LaneIds) -> NDArray[np.int64]:
-    """Return for each of `target_ids` its first index in `source_ids`, or -1."""
-    order = np.argsort(source_ids, kind="stable")
+    """Return for each of `target_ids` its index in `source_ids`, or -1."""
+    order = np.argsort(source_ids)
     indexes = order[np.searchsorted(source_ids[order], target_ids) % len(order)]
     return np.where(source_ids[indexes] == target_ids, indexes, -1)
 
