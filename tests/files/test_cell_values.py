@@ -38,7 +38,6 @@ def test_lane_or_filter_formula_without_a_result_is_an_error(row):
         read_costs(data, filter_column="trailer", filter_value="Dry", unknown_lanes="skip")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stale result of IF is read as stored")
 def test_stale_result_of_any_function_does_not_count():
     data = create_workbook([["lane", "base", "cost"], ["SEA-PDX", 800, 7]])
     try:

@@ -178,11 +178,11 @@ def test_saved_cost_column_carries_over_unless_it_names_another_period(column):
     ids=["origin rows", "remarks and pages", "destination rows", "pivot table", "xlsx"],
 )
 def test_matrix_of_origins_by_destinations(data):
-    assert read_costs(data) == EXPECTED_COSTS
+    assert read_costs(data, value_meaning="cost=count") == EXPECTED_COSTS
 
 
 def test_matrix_with_both_directions_needs_its_orientation():
-    spec, text = create_spec("SEA-PDX", "PDX-SEA"), ",SEA,PDX\nSEA,,700\nPDX,500,\n"
+    spec, text = create_spec("SEA-PDX", "PDX-SEA"), ",SEA,PDX\nSEA,,$700\nPDX,$500,\n"
     with pytest.raises(InvalidInputError, match="may be origins or destinations"):
         read_costs(text, spec)
     assert read_costs("Origin" + text, spec) == {"SEA-PDX": 700, "PDX-SEA": 500}
@@ -195,7 +195,7 @@ def test_matrix_with_both_directions_needs_its_orientation():
         (",PDX,SLC\nSEA,700,\n,SLC,PDX\nDEN,,1900\n", "row 3 may be the header of a second matrix"),
         ("Miles,PDX\nSEA,174\n", "has 'Miles' in its title"),
         ("Origin,PDX,SLC\nSEA,1,412.5,\n", "row 2: the header has 3 fields"),
-        ("Origin,PDX,SLC\nSEA,700,900\n", "lane 'SEA-SLC'.* not in the session's catalog"),
+        ("Origin,PDX,SLC\nSEA,$700,$900\n", "lane 'SEA-SLC'.* not in the session's catalog"),
         ("O,D,Rate\nSEA,PDX,700\nSEA,PDX,800\n", "no header row has the column"),
     ],
 )
@@ -251,23 +251,28 @@ def test_stale_formula_result_is_an_error(formula, calculation):
 @pytest.mark.parametrize(
     "formula", ["B2*C1", "Fuel!B2", "B2*10%", "SQRT(B2)", "A2+B2", "B2/0", "B2*rate", "SUM(B:C)", "B2^2"]
 )
-def test_result_of_another_formula_is_read_as_stored(formula):
-    assert read_costs(create_formula_workbook(formula, 1410, b'fullCalcOnLoad="1"')) == {"SEA-PDX": 1410}
+def test_result_that_cannot_be_confirmed_needs_a_calculated_workbook(formula):
+    with pytest.raises(InvalidInputError, match="or with a stale one"):
+        read_costs(create_formula_workbook(formula, 1410, b'fullCalcOnLoad="1"'))
+    assert read_costs(create_formula_workbook(formula, 1410, b'calcMode="auto"')) == {"SEA-PDX": 1410}
 
 
-def test_untitled_matrix_of_distances_is_an_error():
+def test_matrix_without_a_sign_of_money_is_an_error():
     symmetric = "Origin,SEA,PDX,DEN\nSEA,0,174,1316\nPDX,174,0,1242\nDEN,1316,1242,0\n"
-    with pytest.raises(InvalidInputError, match="may hold distances, because both directions"):
-        read_costs(symmetric, unknown_lanes="skip")
+    for text in (symmetric, symmetric.replace("PDX,174", "PDX,190")):
+        with pytest.raises(InvalidInputError, match="may hold distances"):
+            read_costs(text, unknown_lanes="skip")
     for text in (
         "Costs\n" + symmetric,
         symmetric.replace("1316", "$1316"),
-        symmetric.replace("PDX,174", "PDX,190"),
+        symmetric.replace("1242", "1242.50"),
     ):
         assert read_costs(text, unknown_lanes="skip") == {"SEA-PDX": 174}
-    spec = create_spec(
-        lanes=[LaneSpec("SEA-PDX", 0, 9000, {"Miles": 170.0}), LaneSpec("DEN-SLC", 0, 9000, {"Miles": 520.0})]
-    )
-    with pytest.raises(InvalidInputError, match="about the Miles of the session's lanes"):
-        read_costs(",SEA,DEN\nPDX,174,\nSLC,,525\n", spec)
-    assert read_costs(",SEA,DEN\nPDX,474,\nSLC,,525\n", spec) == {"SEA-PDX": 474, "DEN-SLC": 525}
+
+
+@pytest.mark.parametrize("miles", [174.0, 474.0])
+def test_matrix_is_not_compared_with_the_distances_of_the_catalog(miles):
+    spec = create_spec(lanes=[LaneSpec("SEA-PDX", 0, 9000, {"Miles": miles})])
+    with pytest.raises(InvalidInputError, match="'cost=count'"):
+        read_costs(",SEA\nPDX,174\n", spec)
+    assert read_costs(",SEA\nPDX,174\n", spec, value_meaning="cost=count") == {"SEA-PDX": 174}

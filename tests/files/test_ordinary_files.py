@@ -50,7 +50,7 @@ def test_one_changed_range_affects_the_rates_of_every_lane_alike():
 def test_header_row_in_the_corner_is_no_mark_of_the_rows():
     spec = create_spec("SEA-PDX", "PDX-SEA")
     data = b"Origin (column A) / Destination (row 1),PDX,SEA\nSEA,700,\nPDX,,650\n"
-    assert read_costs(data, spec) == {"SEA-PDX": 700, "PDX-SEA": 650}
+    assert read_costs(data, spec, value_meaning="cost=count") == {"SEA-PDX": 700, "PDX-SEA": 650}
 
 
 def test_bare_cents_in_a_column_of_another_name_are_ambiguous():
@@ -74,7 +74,7 @@ def test_bare_cents_in_a_column_of_another_name_are_ambiguous():
 def test_mark_in_the_corner_names_the_axis_of_the_rows(corner):
     spec = create_spec(lanes=(LaneSpec("SEA-PDX", 400, 6000), LaneSpec("PDX-SEA", 400, 6000)))
     data = f"{corner},PDX,SEA\nSEA,650,\nPDX,,700\n".encode()
-    assert read_costs(data, spec) == {"SEA-PDX": 700, "PDX-SEA": 650}
+    assert read_costs(data, spec, value_meaning="cost=count") == {"SEA-PDX": 700, "PDX-SEA": 650}
 
 
 def test_currencies_in_lower_case_must_agree():
@@ -91,7 +91,11 @@ def test_further_sheet_of_formulas_without_results_is_not_skipped():
 
 
 def read_matrix(corner):
-    return read_costs(f"{corner},PDX,SEA\nSEA,650,\nPDX,,700\n".encode(), create_spec("SEA-PDX", "PDX-SEA"))
+    return read_costs(
+        f"{corner},PDX,SEA\nSEA,650,\nPDX,,700\n".encode(),
+        create_spec("SEA-PDX", "PDX-SEA"),
+        value_meaning="cost=count",
+    )
 
 
 @pytest.mark.parametrize(

@@ -27,7 +27,7 @@ FIRST_SHEET = [["Lane", "Cost"], ["SEA-PDX", 700]]
     ],
 )
 def test_axis_directly_above_the_row_names_decides_the_orientation(header, expected):
-    assert read_costs(header + MATRIX_ROWS, TWO_WAY_SPEC)["SEA-PDX"] == expected
+    assert read_costs(header + MATRIX_ROWS, TWO_WAY_SPEC, value_meaning="cost=count")["SEA-PDX"] == expected
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable
+from decimal import Decimal
 from typing import NamedTuple
 
 from peermean.errors import InvalidInputError
@@ -9,22 +10,28 @@ from peermean.files.texts import normalize_column_name
 
 _ENTRY = re.compile(
     r"(?P<key>.+)= *(?:(?P<action>count|add|subtract|skip|flat)"
-    r"|per +(?:(?P<divisor>[1-9][0-9]{0,8}) +)?(?P<column>.+))",
+    r"|per +(?:(?P<divisor>[1-9][0-9]{0,8}) +)?(?P<column>.+)"
+    r"|total +of +(?P<count_column>.+)|times +(?P<factor>[0-9]{1,9}(?:\.[0-9]{1,9})?))",
     re.I | re.S,
 )
 _MAX_ENTRY_LENGTH = 1000
+NUMBER_AFTER_PREFIX = re.compile("[0-9].*")
 
 
 class Meaning(NamedTuple):
-    """With the `action` `per`, the amount is a rate for `divisor` units of the row's `quantity_column`."""
+    """The `action` `per` multiplies the amount by `factor`, and by the row's `quantity_column` if set.
+
+    With `is_total`, that quantity divides it.
+    """
 
     action: str
     quantity_column: str = ""
-    divisor: int = 1
+    factor: Decimal = Decimal(1)
+    is_total: bool = False
 
 
 class ValueMeanings:
-    """Each entry is `COLUMN:VALUE=MEANING`, `VALUE=MEANING` or `COLUMN:*=MEANING`."""
+    """Each entry is `COLUMN:VALUE=MEANING`, `VALUE=MEANING` or `COLUMN:PREFIX*=MEANING`, with any prefix."""
 
     def __init__(self, entries: Iterable[str]) -> None:
         self.by_key: dict[str, Meaning] = {}
@@ -33,10 +40,12 @@ class ValueMeanings:
             if match is None:
                 raise InvalidInputError(
                     f"value_meaning {entry[:80]!r} is not COLUMN:VALUE=MEANING, with the meaning count, add, "
-                    "subtract, skip, flat or 'per COLUMN'"
+                    "subtract, skip, flat, 'per COLUMN', 'total of COLUMN' or 'times NUMBER'"
                 )
             action = (match["action"] or "per").lower()
-            meaning = Meaning(action, match["column"] or "", int(match["divisor"] or 1))
+            factor = Decimal(match["factor"] or 1) / int(match["divisor"] or 1)
+            column = match["column"] or match["count_column"] or ""
+            meaning = Meaning(action, column, factor, bool(match["count_column"]))
             if self.by_key.setdefault(_normalize_key(match["key"]), meaning) != meaning:
                 raise InvalidInputError(f"value_meaning has two meanings for {match['key'][:80]!r}")
         self._columns = {key.partition(":")[0] for key in self.by_key if ":" in key}
@@ -51,7 +60,11 @@ class ValueMeanings:
         if not self.has_column(column):
             return None
         default = self.by_key.get(_normalize_key(f"{column}:*")) if value else None
+        default = self.by_key.get(_normalize_key(f"{column}:{NUMBER_AFTER_PREFIX.sub('*', value)}"), default)
         return self.by_key.get(_normalize_key(f"{column}:{value}"), default)
+
+    def covers_column(self, column: str) -> bool:
+        return _normalize_key(f"{column}:*") in self.by_key
 
     def has_column(self, column: str) -> bool:
         return bool(self.by_key) and _normalize_key(column).partition(":")[0] in self._columns

@@ -92,17 +92,17 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         str | None, Meta(description="Column with the load number. The rows of one load are added up.")
     ] = None
     load_amounts: Annotated[
-        Literal["add", "repeated", "separate"] | None,
+        Literal["add", "add-related", "repeated", "separate"] | None,
         Meta(
             description="Whether rows with one load number have charges to add, repeat the load's total, or "
-            "are separate loads. By default the file must show it."
+            "are separate loads. add-related also adds 4821-1 and 4821-2. By default the file must show it."
         ),
     ] = None
     value_meaning: Annotated[
         Repeatable,
         Meta(
             description="What a type, status or unit means, as in Status:Void=skip. Meanings: count, add, "
-            "subtract, skip, flat, or a rate such as per Miles or per 100 Weight. May be repeated."
+            "subtract, skip, flat, per Miles, per 100 Weight, total of Loads, times 0.01. May be repeated."
         ),
     ] = None
     volume_column: Annotated[str, Meta(description="Column with the volume.")] = _mark_default("volume")
@@ -215,6 +215,11 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         """Whether a lane's cost is a mean of all its rows, as for a load export."""
         counts_rows = self.volume_source == "rows" and self.duplicates == "error"
         return counts_rows or self.duplicates in ("mean", "weighted-mean")
+
+    @property
+    def has_loads(self) -> bool:
+        """Whether the rows are loads or their charges, and not one rate for each lane."""
+        return self.averages_rows or bool(self.load_column)
 
     @property
     def cost_columns(self) -> list[str]:

@@ -44,7 +44,7 @@ def find_amount_problem(records: list[Record], options: ReadOptions) -> str | No
         return (
             None if are_equal else f"{problem}; set cost_column to its total, or value_meaning to skip rows"
         )
-    if options.load_amounts == "add" or (not are_equal and are_additive(records)):
+    if options.load_amounts in ("add", "add-related") or (not are_equal and are_additive(records)):
         return None
     return (
         f"the rows of load {records[0].load_id[:40]!r} may repeat or replace each other; "

@@ -7,6 +7,7 @@ from functools import cache, lru_cache
 from typing import cast
 
 from peermean.errors import InvalidInputError
+from peermean.files.costs.captions import has_quantity_column
 from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.label_columns import CACHE_SIZE, LabelColumns, split_column_name
 from peermean.files.costs.load_numbers import INVOICE_COLUMN, LOAD_COLUMN, ReferenceColumn
@@ -17,8 +18,8 @@ from peermean.files.readers.cells import (
     Cell,
     ChargeMarks,
     Label,
-    Number,
     get_format_suffix,
+    has_strikethrough,
     normalize_column_name,
     quote_cells,
 )
@@ -53,7 +54,7 @@ def is_unit_rate(unit: str | None) -> bool:
 
 
 class ChargeColumns:
-    def __init__(self, source: CostTable, options: ReadOptions) -> None:
+    def __init__(self, source: CostTable, options: ReadOptions, currency: str | None) -> None:
         self._table = table = source.table
         used_indexes = {*source.value_indexes, *source.lane_indexes}
         self._indexes = [index for index in range(len(table.names)) if index not in used_indexes]
@@ -67,11 +68,12 @@ class ChargeColumns:
         )
         self._meanings = ValueMeanings(options.value_meanings)
         label_indexes = [index for index in self._indexes if index != self.load_index]
-        self._labels = LabelColumns(table, label_indexes, self.load_index, self._meanings, options)
+        self._labels = LabelColumns(table, label_indexes, self.load_index, self._meanings, options, currency)
         self._references = None
         if self.load_index is None:
             unclassified = [index for index in self._indexes if self._labels.get_role(index) == "other"]
             self._references = ReferenceColumn(table, self._indexes, unclassified)
+        self.number_index = self._references.index if self._references else self.load_index
         self._has_integers = cache(self._scan_for_integers)
         self._get_marks = lru_cache(CACHE_SIZE)(self._create_marks)
         self._get_summary = lru_cache(CACHE_SIZE)(self._summarize_labels)
@@ -79,12 +81,23 @@ class ChargeColumns:
             normalize_column_name(_PER_SYNONYM.sub(" per ", split_column_name(table, index)))
             for index in source.cost_indexes
         ]
+        self._conversions = {
+            position: meaning
+            for position, index in enumerate(source.cost_indexes)
+            if (meaning := self._meanings.find_meaning(table.names[index], table.names[index]))
+            and meaning.action == "per"
+            and (len(names) > 1 or meaning.is_total or not meaning.quantity_column)
+        }
+        """The meanings that apply to a cost column whatever unit a row states."""
+        names = ["" if position in self._conversions else name for position, name in enumerate(names)]
         self._volume_column = normalize_column_name(options.volume_column)
         self._header_label, *added_labels = (
-            self._read_header_unit(table.names[index], name)
+            self._read_header_unit(table.names[index], name) if name else None
             for index, name in zip(source.cost_indexes, names, strict=True)
         )
-        self._strikethrough_label = self._create_strikethrough_label(table.names[source.cost_indexes[0]])
+        self._get_strikethrough_label = cache(self._create_strikethrough_label)
+        self._row_indexes = [source.cost_indexes[0], *source.lane_indexes, *self._indexes]
+        self._row_indexes += source.value_indexes[len(names) :]
         self._deductions = self._find_deductions(source.cost_indexes, names)
         units = list(map(_find_unit, names))
         if len(names) > 1:
@@ -92,7 +105,8 @@ class ChargeColumns:
         if (rate := next(filter(None, added_labels), None)) and options.unit_rates != "keep":
             raise InvalidInputError(
                 f"column {rate.column!r} is named as a rate, and the file has its quantity, so it cannot be "
-                "added; give amounts in all cost columns, or set unit_rates to keep if they are"
+                f"added; set value_meaning to {f'{rate.column}=per COLUMN'!r}, give amounts in all cost "
+                "columns, or set unit_rates to keep if they are"
             )
         if options.distance_column and any(map(_find_stated_unit, names)):
             units.append("unknown")
@@ -106,17 +120,45 @@ class ChargeColumns:
         elif len(names) == 1 or is_unit_rate(units[0]):  # A row's unit may apply to only one cost column.
             self._distance_indexes = {unit: self._find_distance_column(unit) for unit in _DISTANCE_WORDS}
 
-    def find_marks(self, texts: Sequence[str], cost_cell: Cell) -> ChargeMarks:
+    def find_marks(
+        self, texts: Sequence[str], cost_cell: Cell, other_labels: Sequence[Label] = ()
+    ) -> ChargeMarks:
         """A rate's unit in the format of `cost_cell` counts like one in a cell of its own."""
-        labels = self._labels.read_labels(texts)
+        labels = [*self._labels.read_labels(texts), *other_labels]
         if self._header_label and not any(map(_states_unit, labels)):
             labels.append(self._header_label)
-        if isinstance(cost_cell, Number) and cost_cell.format.has_strikethrough:
-            labels.append(self._strikethrough_label)
-        return self._get_marks(tuple(labels), get_format_suffix(cost_cell))
+        return self._get_marks(tuple(labels), "" if self._conversions else get_format_suffix(cost_cell))
 
-    def negate_deductions(self, amounts: list[Decimal]) -> None:
-        """Apply `subtract` to a row's `amounts`. Raise InvalidInputError for an ambiguous deduction."""
+    def apply_strikethrough(self, cells: Sequence[Cell], amounts: list[Decimal]) -> list[Label]:
+        """Return the labels for a row's struck cells. On an added cost alone, `skip` zeroes its amount."""
+        for index in self._row_indexes:
+            if has_strikethrough(cells[index]):
+                return [self._get_strikethrough_label(index)]
+        labels = []
+        for position, index in enumerate(self._cost_indexes):
+            if amounts[position] and has_strikethrough(cells[index]):
+                if (label := self._get_strikethrough_label(index)).kind == "skip":
+                    amounts[position] = Decimal(0)
+                else:
+                    labels.append(label)
+        return labels
+
+    def is_credit_row(self, cells: Sequence[Cell]) -> bool:
+        """Whether a subtracted column has an amount, so that the first cost column may be empty."""
+        return any(
+            parse_possible_values(cells[self._cost_indexes[item[0]]]) - {0} for item in self._deductions
+        )
+
+    def convert_amounts(self, amounts: list[Decimal], cells: Sequence[Cell], parser: NumberParser) -> bool:
+        """Apply the meanings of the cost columns to a row's `amounts`, and return whether one was multiplied.
+
+        Raise InvalidInputError for an ambiguous deduction, and NumberFormatError for a missing quantity.
+        """
+        for position, meaning in self._conversions.items():
+            if amounts[position]:
+                if not (multiplier := self._read_multiplier(meaning, cells, parser)):
+                    raise NumberFormatError(f"needs a positive {meaning.quantity_column!r} for value_meaning")
+                amounts[position] *= multiplier
         for position, name, is_declared in self._deductions:
             if amounts[position] > 0 and not is_declared:
                 raise InvalidInputError(
@@ -124,6 +166,7 @@ class ChargeColumns:
                     f"to {f'{name}=subtract'!r} or {f'{name}=add'!r}"
                 )
             amounts[position] = -abs(amounts[position])
+        return bool(self._conversions)
 
     def _find_deductions(self, indexes: Sequence[int], split_names: list[str]) -> list[tuple[int, str, bool]]:
         """Return each subtracted cost column's position and name, and whether the member has declared it."""
@@ -135,8 +178,9 @@ class ChargeColumns:
                 deductions.append((position, name, bool(meaning)))
         return deductions
 
-    def _create_strikethrough_label(self, column: str) -> Label:
+    def _create_strikethrough_label(self, index: int) -> Label:
         """A worksheet that is edited by hand may mark a cancelled load only by that font."""
+        column = self._table.names[index] or f"column {index + 1}"
         meaning = self._meanings.find_meaning(column, _STRIKETHROUGH)
         return Label(column, "remark", _STRIKETHROUGH, meaning.action if meaning else "possible_void")
 
@@ -157,6 +201,7 @@ class ChargeColumns:
             for pattern in (*patterns, _QUANTITY_COLUMN)
             for other in others
         )
+        has_quantity |= any(has_quantity_column(self._table, unit) for unit in _list_denominators(split_name))
         if _PLAIN_RATE_COLUMN.fullmatch(split_name):
             has_quantity = any(map(self._has_multipliers, self._find_columns(_PLAIN_QUANTITY_COLUMN)))
         return Label(name, "header", name, "quantity_unit") if has_quantity else None
@@ -190,7 +235,10 @@ class ChargeColumns:
     def find_part_units(self, cells: Sequence[Cell]) -> tuple[str | None, ...]:
         """Return `Record.part_units`."""
         indexes = self._cost_indexes if self._has_several_costs else ()
-        units = [_find_displayed_unit(get_format_suffix(cells[index])) for index in indexes]
+        units = [
+            None if position in self._conversions else _find_displayed_unit(get_format_suffix(cells[index]))
+            for position, index in enumerate(indexes)
+        ]
         if not any(units):
             return ()
         column_unit = self._column_unit if is_unit_rate(self._column_unit) else None
@@ -211,11 +259,18 @@ class ChargeColumns:
             self._meanings.find_meaning(label.column, label.text)
             or self._meanings.find_meaning(label.column, "*"),
         )
+        return None if other_labels else self._read_multiplier(meaning, cells, parser)
+
+    def _read_multiplier(
+        self, meaning: Meaning, cells: Sequence[Cell], parser: NumberParser
+    ) -> Decimal | None:
+        if not meaning.quantity_column:
+            return meaning.factor
         indexes = self._table.header.find_column(meaning.quantity_column)
         if len(indexes) != 1:
             raise InvalidInputError(f"value_meaning needs exactly one column {meaning.quantity_column!r}")
-        quantity = None if other_labels else _parse_quantity(cells[indexes[0]], parser)
-        return quantity and quantity / meaning.divisor
+        quantity = _parse_quantity(cells[indexes[0]], parser)
+        return quantity and (1 / quantity if meaning.is_total else quantity * meaning.factor)
 
     def _parse_distance(
         self, cells: Sequence[Cell], unit: str | None, parser: NumberParser

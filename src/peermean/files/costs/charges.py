@@ -41,7 +41,7 @@ def combine_charges(
     problems = []
     if options.load_amounts != "separate":
         problems = list(find_shared_numbers(lanes, options, findings.has_load_numbers))
-    if options.load_amounts == "repeated":
+    if options.load_amounts in ("repeated", "add-related"):
         unify_related_numbers(lanes)
     elif options.load_amounts != "separate":
         problems += find_related_numbers(lanes)
@@ -52,7 +52,9 @@ def combine_charges(
     for index, record, problem in problems:
         findings.reject_records([record], spec.lane_names[index], problem)
         lanes.pop(index, None)
-    request_meanings(find_possible_statuses(lanes), "may be a status, type or unit", findings)
+    request_meanings(
+        find_possible_statuses(lanes, options.has_loads), "may be a status, type or unit", findings
+    )
     if not problems and options.outliers != "keep":
         problem = "may mark a surcharge, since such rows have under half of their lane's cost"
         request_meanings(find_minor_labels(lanes), problem, findings)

@@ -8,6 +8,7 @@ from peermean.errors import InvalidInputError
 from peermean.files.costs.filters import list_filter_columns
 from peermean.files.costs.lanes import LaneMatcher
 from peermean.files.costs.matrices import unpivot_matrix
+from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import Cell, Grid
 from peermean.files.readers.grids import TableNotFoundError, open_grids
@@ -93,7 +94,8 @@ def open_cost_file(data: bytes, spec: SessionSpec, options: ReadOptions) -> Cost
     except TableNotFoundError:
         lanes = LaneMatcher(spec, [1, 1], options.lane_separator)
         candidates = grids if ("cost", "origin", "destination") in layouts else []
-        matrices = [matrix for grid in candidates if (matrix := unpivot_matrix(grid, lanes, spec.catalog))]
+        has_costs = bool(ValueMeanings(options.value_meanings).find_meaning("cost", "cost"))
+        matrices = [matrix for grid in candidates if (matrix := unpivot_matrix(grid, lanes, has_costs))]
         if not matrices or len(matrices) < len(options.sheets):
             raise
         tables = find_tables(matrices, list(layouts), options)

@@ -30,8 +30,6 @@ class RowFilter:
         self._unmatched = set(self._filters)
         self.seen_values: set[str] = set()
         self.date_counts: Counter[date] = Counter()
-        self.row_date: date | None = None
-        """That of the row that `matches_date` has read last, if it is valid."""
         self.date_index = date_index = indexes[options.date_column] if options.date_column else None
         self._date_range = _select_date_range(options, period)
         date_cells = (
@@ -61,8 +59,7 @@ class RowFilter:
         """Raise DateFormatError if the row's date cannot be read."""
         if self.date_index is None:
             return True
-        self.row_date = None
-        self.row_date = row_date = self._date_parser.parse_cell(cells[self.date_index])
+        row_date = self._date_parser.parse_cell(cells[self.date_index])
         self.date_counts[row_date] += 1
         return self._date_range[0] <= row_date <= self._date_range[1]
 

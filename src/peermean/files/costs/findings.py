@@ -78,6 +78,6 @@ class Findings:
             f"the file has no cost for any lane of the session (rows: {report.row_count}, "
             f"with an empty cost: {report.empty_row_count}, skipped: {report.skipped_row_count}), "
             "so it replaces nothing. To take back an earlier submission, run `peermean session withdraw`",
-            *(f"row {item.row} ({item.text}): {item.reason}" for item in report.skipped_rows[:5]),
+            *(f"row {item.row} ({item.text!r}): {item.reason}" for item in report.skipped_rows[:5]),
         ]
         return InvalidInputError("\n".join(lines))

@@ -5,7 +5,8 @@ import re
 import msgspec
 
 from peermean.errors import InvalidInputError
-from peermean.files.costs.currency_columns import CurrencyColumns, check_title_currency
+from peermean.files.costs.captions import CaptionChecker
+from peermean.files.costs.currency_columns import CurrencyColumns
 from peermean.files.costs.lane_tables import (
     check_hidden_cells,
     check_unread_rows,
@@ -94,8 +95,9 @@ def _read_rows(
     numbers = {name: indexes.pop(name) for name in (*_AMOUNT_COLUMNS, "miles") if name in indexes}
     all_cells = (cells[index] for cells in rows.values() for index in numbers.values())
     parser = NumberParser(all_cells, options.decimal_separator, spec.currency)
-    check_title_currency(table, spec.currency)
-    currencies = CurrencyColumns(table, [numbers[name] for name in _MONEY_COLUMNS])
+    money_indexes = [numbers[name] for name in _MONEY_COLUMNS]
+    CaptionChecker(table, money_indexes, spec.currency, options).check_titles()
+    currencies = CurrencyColumns(table, money_indexes)
 
     def parse_amount(row_number: int, name: str) -> float:
         cells, index = rows[row_number], numbers[name]

@@ -20,6 +20,7 @@ from peermean.files.costs.vocabulary import (
 from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import Label, normalize_column_name
+from peermean.files.readers.currencies import find_stated_currencies
 from peermean.files.readers.numbers import is_number, is_placeholder
 from peermean.files.readers.tables import Table
 
@@ -53,7 +54,9 @@ class LabelColumns:
         load_index: int | None,
         meanings: ValueMeanings,
         options: ReadOptions,
+        currency: str | None,
     ) -> None:
+        self._currency = currency
         self._load_index = load_index
         self._table = table
         self._meanings = meanings
@@ -148,6 +151,8 @@ class LabelColumns:
         if role == "possible_unit" and QUANTITY_UNIT.fullmatch(value):
             # Beside a total, or as pounds or kilograms, it is most likely the unit of the cargo.
             return None if self._has_totals or _WEIGHT_UNIT.fullmatch(value) else "quantity_unit"
+        if role != "attribute" and self._currency and find_stated_currencies(value) - {self._currency}:
+            return "possible_void"
         return classify_value(value, role)
 
     @cached_property

@@ -23,7 +23,7 @@ _ROLES_BY_KIND = {
     "skip": "status",
 }
 _DESCRIPTIVE_ROLES = ("remark", "attribute")
-_UNCLASSIFIED_ROLES = ("other", "possible_type")
+_UNCLASSIFIED_ROLES = ("other", "possible_type", "heading")
 _MAX_CATEGORY_COUNT = 30
 _MAX_STATUS_COUNT = 8
 _MIN_MINOR_SHARE, _MIN_KNOWN_SHARE = 0.8, 0.2
@@ -105,10 +105,10 @@ def request_meanings(
         findings.raise_errors()
 
 
-def find_possible_statuses(lanes: dict[int, list[Record]]) -> Iterator[tuple[Label, Record]]:
+def find_possible_statuses(lanes: dict[int, list[Record]], has_loads: bool) -> Iterator[tuple[Label, Record]]:
     """Yield the unknown words of a column with few values, if they differ in a lane or mark a cost of 0.
 
-    In a file with several rows on a lane, yes and no may also differ between lanes.
+    If the file `has_loads`, and not one rate per lane, they may also differ between lanes.
     """
     has_several_loads = any(len(records) > 1 for records in lanes.values())
     flag_counts: Counter[tuple[str, str]] = Counter()
@@ -123,7 +123,9 @@ def find_possible_statuses(lanes: dict[int, list[Record]]) -> Iterator[tuple[Lab
                 if label.role in _UNCLASSIFIED_ROLES:
                     columns[label.column].setdefault(label.text, (label, record))
                     counts[label.column, label.text] += bool(record.cost)
-                    if label.kind == "flag" and has_several_loads:
+                    if (label.kind == "flag" and has_several_loads) or (
+                        has_loads and label.role == "other" and not label.column.startswith("column ")
+                    ):
                         flag_counts[label.column, label.text] += 1
         example_count += len(examples)
         varying_columns.update(column for (column, _), count in counts.items() if count < len(examples))
@@ -136,7 +138,8 @@ def find_possible_statuses(lanes: dict[int, list[Record]]) -> Iterator[tuple[Lab
             continue
         if column in varying_columns and len(items) <= _MAX_STATUS_COUNT and not is_descriptive:
             for label, record in sorted(items.values(), key=lambda item: item[1].row_number):
-                if label.kind == "flag" or (label.kind is None and not any(map(str.isdigit, label.text))):
+                is_word = label.role == "heading" or not any(map(str.isdigit, label.text))
+                if label.kind == "flag" or (label.kind is None and is_word):
                     yield label, record
 
 

@@ -1,14 +1,19 @@
 """Finds the columns that show which rows belong to one load, whether or not `load_column` names one."""
 
 import re
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from itertools import islice
+from typing import cast
 
+from peermean.files.costs.additivity import CHARGE_KINDS
 from peermean.files.costs.findings import Findings
 from peermean.files.costs.label_columns import SAMPLE_ROW_COUNT, split_column_name
 from peermean.files.costs.matrices import COST_WORD, OTHER_QUANTITY
-from peermean.files.costs.vocabulary import QUANTITY_UNIT
-from peermean.files.readers.cells import Record
+from peermean.files.costs.vocabulary import QUANTITY_UNIT, VOID_WORD
+from peermean.files.meanings import NUMBER_AFTER_PREFIX, ValueMeanings
+from peermean.files.options import ReadOptions
+from peermean.files.readers.cells import Record, describe_rows
 from peermean.files.readers.tables import Table
 
 _NUMBER_SUFFIX = r"[ -]?(?:id|key|n[or]\.?|nbr|num|number|nummer|ref|#)?"
@@ -22,9 +27,31 @@ _REFERENCE_COLUMN = re.compile(
 )
 _MOVE_COLUMN = re.compile(rf"move(?:ment)?{_NUMBER_SUFFIX}")
 _LINE_NUMBER_COLUMN = re.compile(rf"(?:.* )?(?:line|item|stop|seq(?:uence)?|pos(?:ition)?){_NUMBER_SUFFIX}")
-_CODE = re.compile(r"[^\W\d]\S*\d{3}\S*|\d{4,}")
+_CODE = re.compile(r"[^\W\d]\S*\d{3}\S*|(?!20\d\d[-/])\d{4,}(?:[-_/ ]?[A-Za-z]+\d?|[-_/]\d\d?)?")
+_NUMBER_PARTS = re.compile(
+    r"(?P<prefix>\D*)0*(?P<stem>[0-9]{5,}(?=[-./_]0[0-9]{2}$)|(?:[0-9].*)?[0-9]{3}|[0-9]{1,2})"
+    r"(?P<suffix>\D+[0-9]{0,2}|[-./_]0[0-9]{2})?"
+)
+_SERIES = re.compile(r"(\D*)[0-9][0-9-/]+(?:\W?(c[mnr])$|$|\W|[a-z]\d?$)", re.I)
+_REVERSAL_WORD = re.compile(rf"{VOID_WORD.pattern}|^revers", re.I)
+_DOCUMENT_COLUMN = re.compile(
+    rf"(?:inv(?:oice)?|doc(?:ument)?|bill|voucher|transaction|beleg|num){_NUMBER_SUFFIX}"
+)
+_LOAD_PREFIXES = ("", "INV", "L", "LD", "LOAD")
+_MAX_SERIES_COUNT = 8
 _MIN_UNNAMED_CODE_LENGTH = 5
 """A shorter number under an unknown name is more likely an amount."""
+
+
+def split_number(number: str) -> tuple[str, str]:
+    """Return the digits without leading zeros, and the suffix. Up to three digits keep their prefix."""
+    if number.isdigit():
+        return number.lstrip("0"), ""
+    match = _NUMBER_PARTS.fullmatch(number[:40].replace(",", ""))
+    if match is None:
+        return "", ""
+    prefix = "".join(filter(str.isalpha, match["prefix"].upper())) if len(match["stem"]) < 4 else ""
+    return prefix + match["stem"], match["suffix"] or ""
 
 
 class ReferenceColumn:
@@ -38,10 +65,10 @@ class ReferenceColumn:
         moves = [index for index in indexes if _MOVE_COLUMN.fullmatch(table.names[index])]
         self._is_named = bool(named)
         candidates = named or _find_code_columns(table, [*moves, *unclassified_indexes])
-        self._index = candidates[0] if candidates else 0 if 0 in unclassified_indexes else None
+        self.index = candidates[0] if candidates else 0 if 0 in unclassified_indexes else None
 
     def get_reference(self, texts: Sequence[str]) -> str:
-        text = "" if self._index is None else texts[self._index]
+        text = "" if self.index is None else texts[self.index]
         return text if self._is_named or _CODE.fullmatch(text[:40]) else ""
 
 
@@ -53,11 +80,99 @@ def _find_code_columns(table: Table, indexes: list[int]) -> list[int]:
         name = split_column_name(table, index)
         values = {str(row[index]).strip()[:40] for row in rows if index < len(row)} - {""}
         lengths = set(map(len, values))
-        has_codes = len(lengths) == 1 and all(map(_CODE.fullmatch, values))
+        has_one_length = len(lengths) == 1 or len({len(split_number(value)[0]) for value in values}) == 1
+        has_codes = has_one_length and all(map(_CODE.fullmatch, values))
         is_quantity = any(pattern.search(name) for pattern in (COST_WORD, OTHER_QUANTITY, QUANTITY_UNIT))
         if has_codes and not is_quantity and (index == 0 or min(lengths) >= _MIN_UNNAMED_CODE_LENGTH):
             code_indexes.append(index)
     return code_indexes
+
+
+class NumberSeriesChecker:
+    """Detects a prefix, as in `CM-0012` among `INV-0011`, that may be the only mark of a row's type."""
+
+    def __init__(
+        self, table: Table, number_index: int | None, options: ReadOptions, meanings: ValueMeanings
+    ) -> None:
+        self._names, self._meanings = table.names, meanings
+        self._rows: dict[int, dict[str, tuple[int, Record]]] = {
+            index: {}
+            for index, name in enumerate(table.names if options.has_loads else ())
+            if index == number_index or _DOCUMENT_COLUMN.fullmatch(split_column_name(table, index))
+        }
+        """By column and number, the catalog index and the record of its first row."""
+        self._number_index = number_index
+        self._void_rows: dict[str, int] = {}
+
+    def add_empty_row(self, row_number: int, texts: Sequence[str]) -> None:
+        """A row without an amount may cancel another row with its number."""
+        if (
+            self._number_index is not None
+            and texts[self._number_index]
+            and any(map(_REVERSAL_WORD.search, texts))
+        ):
+            self._void_rows.setdefault(texts[self._number_index], row_number)
+
+    def add_record(self, lane_index: int, record: Record, texts: Sequence[str]) -> None:
+        for index, rows in self._rows.items():
+            rows.setdefault(texts[index], (lane_index, record))
+
+    def report_suspects(self, findings: Findings) -> None:
+        for index, rows in self._rows.items():
+            series: dict[str, list[str]] = defaultdict(list)
+            for number in rows:
+                if match := _SERIES.match(number[:40]):
+                    series[(match[1] + (match[2] or "")).upper().strip(" #-")].append(number)
+            if not 1 < len(series) <= _MAX_SERIES_COUNT:
+                continue
+            stem_counts = Counter(split_number(number)[0] for number in rows if index == self._number_index)
+            usual_prefixes = series.keys() & _LOAD_PREFIXES or {
+                max(series, key=lambda item: len(series[item]))
+            }
+            lane_counts = Counter(
+                lane for numbers in series.values() for lane in {rows[item][0] for item in numbers}
+            )
+            for prefix, numbers in series.items():
+                # A single letter may be a branch's, which has lanes of its own. `loads` checks shared stems.
+                numbers = [
+                    number
+                    for number in (() if prefix in usual_prefixes else numbers)
+                    if (len(prefix) > 1 or lane_counts[rows[number][0]] > 1)
+                    and stem_counts[split_number(number)[0]] < 2
+                ]
+                self._request_meaning(index, numbers, findings)
+        for number, row_number in self._void_rows.items():
+            index = cast(int, self._number_index)
+            _, record = self._rows.get(index, {}).get(number, (0, None))
+            column = self._names[index] or f"column {index + 1}"
+            if (
+                record
+                and record.cost
+                and "skip" not in record.marks.kinds
+                and not self._meanings.find_column_meaning(column, number)
+            ):
+                findings.add_error(
+                    f"row {row_number} has no amount, and may cancel {describe_rows([record])}; set "
+                    f"value_meaning to {f'{column}:{number[:40]}=skip'!r} or "
+                    f"{f'{column}:{number[:40]}=count'!r}"
+                )
+
+    def _request_meaning(self, index: int, numbers: list[str], findings: Findings) -> None:
+        column = self._names[index] or f"column {index + 1}"
+        records = {
+            number: record
+            for number in numbers
+            if (record := self._rows[index][number][1]).cost > 0
+            and not record.marks.kinds & {*CHARGE_KINDS, "invoice", "skip"}
+            and not self._meanings.find_column_meaning(column, number)
+        }
+        if number := next(iter(records), "")[:40]:
+            entry = f"{column}:{NUMBER_AFTER_PREFIX.sub('*', number)}=MEANING"
+            findings.add_error(
+                f"{describe_rows(list(records.values()))}: the prefix of {number!r} in column {column!r} may "
+                f"mark a credit or a quote; set value_meaning as in {entry!r} to count, subtract or skip, or "
+                f"to {f'{column}:*=count'!r} if prefixes do not affect costs"
+            )
 
 
 class LineNumberChecker:

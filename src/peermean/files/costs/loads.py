@@ -17,6 +17,7 @@ from peermean.files.costs.additivity import (
 )
 from peermean.files.costs.findings import Findings
 from peermean.files.costs.labels import request_meanings
+from peermean.files.costs.load_numbers import split_number
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import Label, Record
 from peermean.files.readers.numbers import is_placeholder
@@ -38,7 +39,7 @@ _LOAD_KIND = re.compile(
     re.I,
 )
 """A column named `Load` or `Trip` may hold these in place of load numbers."""
-_SUFFIXED_NUMBER = re.compile(r"(?P<stem>.*[0-9]{3})(?:[-./_][0-9]{1,2}|[-./_ ]?[A-Za-z]{1,3}[0-9]?)")
+_DATE_STEM = re.compile(r"(?:20)?[23][0-9](?:0[1-9]|1[0-2])[0-3][0-9]|20[23][0-9](?:0[1-9]|1[0-2])?")
 _ROUNDED_NUMBER = re.compile(r"[0-9](?:[.,][0-9]+)?[eE]\+[0-9]+")
 
 
@@ -178,7 +179,7 @@ def find_shared_numbers(
 
     An invoice or a reference may cover several loads, so their amounts must suggest a single one.
     """
-    counts = Counter(record.load_id or record.reference for records in lanes.values() for record in records)
+    counts = Counter(record.number for records in lanes.values() for record in records)
     has_codes = len(counts) > 1 and len(set(map(len, counts))) == 1
     groups: dict[str, list[tuple[int, Record]]] = {
         number: [] for number, count in counts.items() if count > 1 and is_load_number(number, has_codes)
@@ -186,7 +187,7 @@ def find_shared_numbers(
     for index, records in lanes.items() if groups else ():
         for record in records:
             is_checked = not record.is_merged_copy or options.load_amounts == "repeated"
-            if (number := record.load_id or record.reference) in groups and is_checked:
+            if (number := record.number) in groups and is_checked:
                 groups[number].append((index, record))
     groups = {  # A word with different amounts or lanes, such as `STEEL`, is no load's code.
         number: items
@@ -201,7 +202,11 @@ def find_shared_numbers(
             lower, higher = (previous, record) if previous.cost < record.cost else (record, previous)
             problem = None
             if index != previous_index:
-                if is_load and lower.cost == higher.cost and options.load_amounts != "add":
+                if (
+                    is_load
+                    and lower.cost == higher.cost
+                    and options.load_amounts not in ("add", "add-related")
+                ):
                     problem = (
                         f"load {number[:40]!r} has the same amount on another lane, so it may be the total "
                         "of both; give each lane its own amount, or set load_amounts to separate if it has"
@@ -226,7 +231,7 @@ def unify_related_numbers(lanes: dict[int, list[Record]]) -> None:
 
 
 def find_related_numbers(lanes: dict[int, list[Record]]) -> Iterator[tuple[int, Record, str]]:
-    """Like `find_shared_numbers`, for a row whose load number is empty, or another's with a suffix."""
+    """Like `find_shared_numbers`, for a row whose load number is empty, or another's with an affix."""
     related = {number: (index, record) for index, record, number in _find_related_rows(lanes)}
     for number, (index, record) in related.items():
         yield index, record, _describe_related_row(number)
@@ -250,27 +255,34 @@ def _find_related_rows(lanes: dict[int, list[Record]]) -> Iterator[tuple[int, Re
     """Yield the catalog index, the record, and the number of the load to which it may belong."""
     stems: dict[str, list[tuple[int, Record]]] = defaultdict(list)
     for index, records in lanes.items():
-        numbers, number = {record.load_id for record in records}, ""
+        number = ""
         for previous, record in pairwise([records[0], *records]):
             number = record.load_id or (number if _repeats_row(previous, record) else "")
             if not record.load_id and number and is_load_number(number):
                 yield index, record, number
-            elif not record.load_id.isdigit() and (match := _SUFFIXED_NUMBER.fullmatch(record.load_id[:40])):
-                stems[match["stem"]].append((index, record))
-                if match["stem"] in numbers:
-                    yield index, record, match["stem"]
-    # A stem with different amounts or lanes is a date or a contract, whose suffix counts the loads.
-    if len(stems) > 1 and all(map(_has_one_amount, stems.values())):
-        for stem, items in stems.items():
-            if len({record.load_id for _, record in items}) > 1:
-                yield from ((index, record, stem) for index, record in items)
+            elif stem := split_number(record.number)[0]:
+                stems[stem].append((index, record))
+    for stem, items in stems.items():
+        if len(items) == 1:
+            continue
+        # A date, or a contract with several lanes, has a suffix that counts its loads.
+        is_batch = _DATE_STEM.fullmatch(stem) or len({index for index, _ in items}) > 1
+        groups: dict[tuple[int, str], list[Record]] = defaultdict(list)
+        has_counters = is_batch and all(split_number(record.number)[1] for _, record in items)
+        for index, record in items:
+            counter = re.sub(r"\D", "", split_number(record.number)[1]) if has_counters else ""
+            groups[index, counter].append(record)
+        for (index, _), records in groups.items():
+            first = min((record.number for record in records), key=lambda number: (len(number), number))
+            yield from ((index, record, first) for record in records if record.number != first)
 
 
 def _describe_related_row(number: str) -> str:
     return (
         f"the row may repeat, replace or add to load {number[:40]!r}; set value_meaning as in "
         f"'COLUMN:{number[:40]}=skip' for a replaced row, or give a charge its load's number. Or set "
-        "load_column, and load_amounts to repeated if each row is its total, or to separate if each is a load"
+        "load_column, and load_amounts to repeated if each row is its total, to add-related if each is a "
+        "part, or to separate if each is a load"
     )
 
 

@@ -1,6 +1,5 @@
 """Presents a matrix of origins by destinations as a grid with the columns origin, destination and cost."""
 
-import math
 import re
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -11,8 +10,7 @@ from peermean.files.costs.alignment import NOTE_COLUMN, describe_misaligned_row
 from peermean.files.costs.lanes import LaneMatcher
 from peermean.files.readers.cells import Cell, Grid, HiddenCells, Number, Row, normalize_column_name
 from peermean.files.readers.headers import MAX_HEADER_ROW
-from peermean.files.readers.numbers import is_number, is_placeholder
-from peermean.statistics.catalog import DISTANCE_ATTRIBUTES, Catalog
+from peermean.files.readers.numbers import has_currency, is_number, is_placeholder
 
 COST_WORD = re.compile(r"cost|rate|price|amount|charge|total|line ?haul")
 OTHER_QUANTITY = re.compile(r"\b(?:miles?|mileage|km|distances?|transit|volumes?|rpm|cwt)\b", re.I)
@@ -23,9 +21,7 @@ _ROW_MARK = re.compile(r"[\u2193\u21d3\u25bc\u2b07]|\b(?:rows|down)\b|\(row\)")
 _COLUMN_MARK = re.compile(rf"{_RIGHT_ARROW.pattern}|\b(?:columns|cols|across)\b|\(col(?:umn)?\)")
 _MAX_SCANNED_COLUMN_COUNT = 50
 _MAX_SCANNED_CELL_COUNT = 5000
-_MIN_SYMMETRIC_CELL_COUNT = 6
-_DISTANCE_TOLERANCE = 0.05
-_SYMMETRY_TOLERANCE = 0.02
+_CENTS = re.compile(r"[.,][0-9]{2}$")
 
 
 @dataclass(frozen=True)
@@ -80,8 +76,11 @@ class _Matrix:
         return HiddenCells(hidden.row_numbers, {2 for index in indexes if index in hidden.column_indexes})
 
 
-def unpivot_matrix(grid: Grid, lanes: LaneMatcher, catalog: Catalog) -> Grid | None:
-    """Return None unless the names in a row and the labels of the rows below it form a catalog lane."""
+def unpivot_matrix(grid: Grid, lanes: LaneMatcher, has_costs: bool) -> Grid | None:
+    """Return None unless the names in a row and the labels of the rows below it form a catalog lane.
+
+    `has_costs` is set if the member has declared that the values are costs.
+    """
     rows = [(number, _strip_cells(cells)) for number, cells in islice(grid.scan_rows(), MAX_HEADER_ROW)]
     rows = [(number, texts) for number, texts in rows if any(texts)]
     for index, ((row_number, names), (_, next_texts)) in enumerate(pairwise(rows)):
@@ -130,12 +129,13 @@ def unpivot_matrix(grid: Grid, lanes: LaneMatcher, catalog: Catalog) -> Grid | N
                 "'Destination', and nothing else, directly above their names"
             )
         matrix = _Matrix(grid, row_number, names, label_index, orientations.pop())
-        if not COST_WORD.search(" ".join(titles).lower()) and (
-            evidence := _find_distance_evidence(matrix, lanes, catalog)
-        ):
+        cells = (row[-1] for _, row in islice(matrix.read_cost_rows(), _MAX_SCANNED_CELL_COUNT))
+        has_money = any(map(_is_money, cells))
+        if not (has_costs or has_money or COST_WORD.search(" ".join(titles).lower())):
             raise InvalidInputError(
-                f"row {row_number}: the matrix may hold distances, because {evidence}; if it holds costs, "
-                "write 'Cost' in its title or sheet name"
+                f"row {row_number}: the matrix may hold distances, because it has no currency and no cents; "
+                "if it holds costs, write 'Cost' in its title or sheet name, or set value_meaning to "
+                "'cost=count'"
             )
         return Grid(matrix.read_rows, matrix.read_rows, matrix.find_hidden_cells, grid.title)
     return None
@@ -175,32 +175,9 @@ def _apply_axis_marks(text: str, default: bool | None) -> bool | None:
     return None if is_on_first_axis else default
 
 
-def _find_distance_evidence(matrix: _Matrix, lanes: LaneMatcher, catalog: Catalog) -> str | None:
-    values: dict[tuple[str, ...], float] = {}
-    for _, (*labels, cell) in islice(matrix.read_cost_rows(), _MAX_SCANNED_CELL_COUNT):
-        has_currency = isinstance(cell, Number) and cell.format.currency
-        if not has_currency and re.fullmatch(r"[0-9]{1,3}(,?[0-9]{3})?(\.[0-9])?", text := str(cell).strip()):
-            values[tuple(map(str, labels[:: 1 if matrix.has_origin_rows else -1]))] = float(
-                text.replace(",", "")
-            )
-        elif is_number(cell):
-            return None
-    for name, distances in catalog.attributes.items():
-        are_close = [
-            math.isclose(value, distance, rel_tol=_DISTANCE_TOLERANCE)
-            for ends, value in (values.items() if name.casefold() in DISTANCE_ATTRIBUTES else ())
-            if (index := lanes.find_lane(ends)) is not None
-            and isinstance(distance := distances[index], float)
-        ]
-        if 4 * sum(are_close) > 3 * len(are_close):
-            return f"its values are about the {name} of the session's lanes"
-    are_equal = [
-        math.isclose(value, values[ends[::-1]], rel_tol=_SYMMETRY_TOLERANCE)
-        for ends, value in values.items()
-        if ends[0] != ends[1] and ends[::-1] in values
-    ]
-    is_symmetric = len(are_equal) >= _MIN_SYMMETRIC_CELL_COUNT and all(are_equal)
-    return "both directions of every lane have about one value without a currency" if is_symmetric else None
+def _is_money(cell: Cell) -> bool:
+    displays_cents = isinstance(cell, Number) and cell.format.decimals == 2
+    return displays_cents or has_currency(cell) or bool(_CENTS.search(str(cell)))
 
 
 def _find_label_index(names: list[str], first_row: list[str]) -> int:

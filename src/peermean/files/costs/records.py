@@ -9,13 +9,18 @@ from typing import cast
 
 from peermean.files.costs import totals
 from peermean.files.costs.alignment import AlignmentChecker, check_quoting, describe_misaligned_row
+from peermean.files.costs.amount_columns import AmountColumnChecker
+from peermean.files.costs.captions import CaptionChecker
 from peermean.files.costs.charge_columns import ChargeColumns
 from peermean.files.costs.cost_tables import CostTable
 from peermean.files.costs.currency_columns import CurrencyColumns
 from peermean.files.costs.filters import FilterGapChecker, RowFilter
 from peermean.files.costs.findings import Findings
-from peermean.files.costs.load_numbers import LineNumberChecker
+from peermean.files.costs.headings import Headings, is_group_name
+from peermean.files.costs.load_numbers import LineNumberChecker, NumberSeriesChecker
 from peermean.files.costs.side_tables import SideTableChecker
+from peermean.files.costs.validity import ValidityChecker
+from peermean.files.meanings import ValueMeanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import (
     UNCALCULATED_FORMULA,
@@ -27,7 +32,7 @@ from peermean.files.readers.cells import (
     quote_cell,
     quote_cells,
 )
-from peermean.files.readers.dates import DateFormatError
+from peermean.files.readers.dates import DateFormatError, parse_possible_dates
 from peermean.files.readers.numbers import (
     UNCALCULATED_FORMULA_PROBLEM,
     NumberFormatError,
@@ -39,9 +44,8 @@ from peermean.statistics.spec import SessionSpec
 
 _NONZERO_DIGIT = re.compile("[1-9]")
 _PAYMENT = re.compile(r"payment(?: received| sent)?|remittance|zahlung", re.I)
-_NOTE = re.compile(
-    r".*:$|(?:notes?|source|report|created|generated|printed|exported|page)(?::| [^-]*$)", re.I
-)
+_REPORT_LINE = re.compile(r"(?:source|report|created|generated|printed|exported|page)(?::| [^-]*$)", re.I)
+_NOTE = re.compile(rf".*:$|notes?(?::| [^-]*$)|{_REPORT_LINE.pattern}", re.I)
 
 
 class RecordReader:
@@ -72,7 +76,7 @@ class RecordReader:
         self._alignment = AlignmentChecker(
             table, findings, source.cost_indexes, options.decimal_separator == "."
         )
-        self._charges = ChargeColumns(source, options)
+        self._charges = ChargeColumns(source, options, spec.currency)
         findings.has_load_numbers |= self._charges.has_load_numbers
         self._hidden = HiddenCells() if options.hidden_cells == "keep" else table.grid.find_hidden_cells()
         self._label_indexes = [
@@ -80,7 +84,13 @@ class RecordReader:
             for index in range(len(table.names))
             if index not in table.indexes or index == self._charges.load_index
         ]
-        self._currencies = CurrencyColumns(table, source.cost_indexes)
+        meanings, number_index = ValueMeanings(options.value_meanings), self._charges.number_index
+        self._series = NumberSeriesChecker(table, number_index, options, meanings)
+        self._currencies = CurrencyColumns(table, source.cost_indexes, meanings)
+        self.captions = CaptionChecker(table, source.cost_indexes, spec.currency, options)
+        self._headings = Headings(source, options, meanings)
+        self._amounts = AmountColumnChecker(source, options, meanings, number_index)
+        self._validity = ValidityChecker(table, options, meanings, spec.period)
         self._other_header_error: str | None = None
         self._filter_gaps = FilterGapChecker(
             table, self.filter, self._charges.load_index if options.load_column else None
@@ -91,6 +101,7 @@ class RecordReader:
         self._load_id = ""
         """The latest text in `load_column`. A row without one may continue that load."""
         self._cost_sum = Decimal(0)
+        self._grand_total_rows: set[int] = set()
         self._unit_quantity = Decimal(1)
 
     def read_rows(self) -> None:
@@ -100,12 +111,23 @@ class RecordReader:
                     f"column {self._table.names[index]!r} is hidden; unhide it, name a visible column, "
                     "or set hidden_cells to keep"
                 )
+        self.captions.check_titles()
         counts = self._findings.counts
         for row_number, cells in self._table.grid.read_rows():
             check_quoting(self._table, row_number, cells, self._lanes)
             texts = [str(cell).strip() for cell in cells]
             if any(texts) and row_number > self._table.header.row_number:
                 counts["row_count" if self._read_row(row_number, cells, texts) else "filtered_row_count"] += 1
+        for row_number, cells, is_sum in self._headings.list_group_rows():
+            if is_sum or row_number in self._grand_total_rows:
+                self._findings.skip_row(row_number, cells, totals.TOTAL_ROW)
+            elif self.filter.matches_values(cells):
+                self._handle_unknown_lane(row_number, cells)
+        if not self._spec.needs_curves:
+            self._amounts.report_suspects(self._findings)
+            self._headings.report_suspects(self._findings)
+            self._series.report_suspects(self._findings)
+            self._validity.report_suspects(self._findings)
         self._side_tables.report_suspects(self._records)
         self._alignment.report_suspects()
         self._line_numbers.report_suspects(self._findings)
@@ -133,6 +155,7 @@ class RecordReader:
         self._load_id = load_id or self._load_id
         if lane_index is not None:
             self.named_lanes.add(lane_index)
+            self._headings.add_data_row(texts, cost_cell, lane_index)
             if self._other_header_error:
                 self._findings.add_error(self._other_header_error)
                 self._other_header_error = None
@@ -142,16 +165,28 @@ class RecordReader:
             return True
         elif reason := self._classify_other_row(cells, texts, name):
             self._findings.skip_row(row_number, row, reason)
+            self._read_caption(row_number, texts, reason == totals.TOTAL_ROW)
             with suppress(DateFormatError):
                 if load_id and self.filter.matches_values(cells) and not self.filter.matches_date(cells):
                     self._add_row_outside_dates(row_number, None, cells, texts)
             return True
+        elif is_number(cost_cell) and (not any(lane_texts) or is_group_name(name)):
+            if self._is_group_row(cells, texts):
+                self._read_caption(row_number, texts, False)
+                self._headings.add_group_row(row_number, cells)
+                if not any(lane_texts) and self._is_grand_total(cost_cell):
+                    self._grand_total_rows.add(row_number)
+                return True
+        elif cost_cell == "":
+            self._read_caption(row_number, texts, False)
+        else:
+            self._headings.add_data_row(texts, cost_cell, None)
         if self._table.delimiter is not None and not self._check_alignment(row_number, row):
             return True
         if self._reject_missing_result(row_number, cells, self.filter.column_indexes):
             return True
         is_match = self.filter.matches_values(cells)
-        if self._options.filters and lane_index is not None and not _has_no_amount(cost_cell):
+        if self._options.filter_column and lane_index is not None and not _has_no_amount(cost_cell):
             self._filter_gaps.add_row(row_number, texts, is_match)
         if not is_match:
             return False
@@ -168,19 +203,39 @@ class RecordReader:
         self.has_selected_row = True
         if row_number in self._hidden.row_numbers and self._options.hidden_cells == "skip":
             self._findings.skip_row(row_number, row, "a hidden row")
-        elif lane_index is not None and (not _has_no_amount(cost_cell) or self._has_surcharge(cells)):
+            return True
+        if not label and (lane_index is not None or (load_id and not any(lane_texts))):
+            self._amounts.add_row(row_number, cells, texts)
+        if lane_index is not None and (not _has_no_amount(cost_cell) or self._has_surcharge(cells)):
             self._add_record(row_number, lane_index, cells, texts, label, len(row))
         elif cost_cell == "" and (lane_index is not None or not self._has_unassigned_value(cells)):
             if self._spec.needs_curves and lane_index is not None and cells[self._source.value_indexes[-1]]:
                 self._points_without_cost.setdefault(lane_index, row_number)
+            self._series.add_empty_row(row_number, texts)
             self._findings.counts["empty_row_count"] += 1
         elif is_placeholder(cost_cell):
             if self._spec.needs_curves and lane_index is not None:
                 self._points_without_cost.setdefault(lane_index, row_number)
             self._findings.skip_row(row_number, row, f"no {self._options.cost_name}")
         else:
-            self._handle_unknown_lane(row_number, cells, name)
+            self._handle_unknown_lane(row_number, cells)
         return True
+
+    def _is_group_row(self, cells: Sequence[Cell], texts: list[str]) -> bool:
+        """A row with a date, or with a value that a filter excludes, is a transaction without a lane."""
+        if self.filter.date_index is not None and parse_possible_dates(texts[self.filter.date_index]):
+            return False
+        return self.filter.matches_values(cells) or not any(
+            texts[index] for index in self.filter.column_indexes
+        )
+
+    def _read_caption(self, row_number: int, texts: list[str], is_total: bool) -> None:
+        """Account for the texts of a row without a catalog lane."""
+        self.captions.check_row(row_number, texts, not self.named_lanes and not is_total)
+        if is_total:
+            self._headings.add_total_row(texts)
+        elif not _REPORT_LINE.match(next(filter(None, texts))):
+            self._headings.add_heading(texts)
 
     def _add_row_outside_dates(
         self, row_number: int, lane_index: int | None, cells: Sequence[Cell], texts: list[str]
@@ -269,12 +324,10 @@ class RecordReader:
                 f"row {row_number}: {self._options.date_column} {quote_cell(cell)} {error}"
             )
 
-    def _handle_unknown_lane(self, row_number: int, cells: Sequence[Cell], name: str) -> None:
+    def _handle_unknown_lane(self, row_number: int, cells: Sequence[Cell]) -> None:
         lane_cells = [cells[index] for index in self._lane_indexes]
+        name = self._lanes.join_name(self._source.read_lane_texts([str(cell) for cell in cells]))
         cost_cell = cells[self._cost_indexes[0]]
-        if not any(lane_cells) and self._is_grand_total(cost_cell):
-            self._findings.skip_row(row_number, cells, totals.TOTAL_ROW)
-            return
         if "" in lane_cells:
             problem = f"{self._source.lane_columns[lane_cells.index('')]} is empty"
         elif not is_number(cost_cell) and self._lanes.has_misplaced_lane(cells):
@@ -302,7 +355,8 @@ class RecordReader:
         try:
             for index in self._source.value_indexes:
                 cell, currency = cells[index], self._currencies.get_currency(cells, index)
-                is_omitted = 0 < len(values) < len(self._cost_indexes) and _is_omitted_term(cell)
+                is_omitted = len(values) < len(self._cost_indexes) and _is_omitted_term(cell)
+                is_omitted = is_omitted and (bool(values) or self._charges.is_credit_row(cells))
                 if values and not is_omitted and is_merged_copy(cell):
                     raise NumberFormatError("is in a merged cell; give each row its own value")
                 values.append(Decimal(0) if is_omitted else self._parser.parse_cell(cell, currency))
@@ -339,14 +393,21 @@ class RecordReader:
         if values is None:
             return
         quantity = values.pop() if len(values) > len(self._cost_indexes) else self._unit_quantity
-        self._charges.negate_deductions(values)
+        labels = self._headings.labels
+        if self._table.delimiter is None:
+            labels = [*labels, *self._charges.apply_strikethrough(cells, values)]
+        try:
+            is_multiplied = self._charges.convert_amounts(values, cells, self._parser)
+        except NumberFormatError as error:
+            self._findings.add_error(f"row {row_number}: {self._options.cost_name} {error}")
+            return
         first_index = next(compress(self._cost_indexes, values), self._cost_indexes[0])  # 0 has no unit.
-        marks = self._charges.find_marks(texts, cells[first_index])
+        marks = self._charges.find_marks(texts, cells[first_index], labels)
         record = Record(
             row_number,
             sum(values[1:], values[0]),
             quantity,
-            _get_displayed_decimals(cells, self._cost_indexes),
+            0 if is_multiplied else _get_displayed_decimals(cells, self._cost_indexes),
             _get_displayed_decimals(cells, self._source.value_indexes[-1:]),
             cells.count(""),
             label,
@@ -359,9 +420,10 @@ class RecordReader:
             tuple(values) if len(values) > 1 else (),
             self._charges.find_part_units(cells),
             is_merged_copy(cells[self._cost_indexes[0]]),
-            self.filter.row_date,
         )
         self._cost_sum += record.cost
+        self._series.add_record(lane_index, record, texts)
+        self._validity.add_record(lane_index, record, texts)
         self._line_numbers.add_record(lane_index, record, texts)
         self._records.setdefault(lane_index, []).append(record)
         if self._table.delimiter == ",":

@@ -121,7 +121,7 @@ class SideTableChecker:
             # Under unrelated headers, the amount must follow its lane and have the size of a load's cost.
             own_cost = max(parse_possible_values(cells[self._source.cost_indexes[0]]), default=0)
             is_cost = any(max(lane.min, float(own_cost) / 2) <= item <= lane.max for item in amounts)
-            is_own_total = len(window) > 1 and "total" in name  # As after `From hub, To hub`.
+            is_own_total = len(window) > 1 and "total" in name and not has_other_locations  # After `To hub`.
             if not is_cost or is_other or is_own_total or window[-1] != index - 1:
                 return
         elif has_same_layout and not has_other_locations and not is_other:

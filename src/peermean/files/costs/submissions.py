@@ -15,8 +15,6 @@ from peermean.errors import InvalidInputError
 from peermean.files.costs.aggregation import LaneAggregator
 from peermean.files.costs.charges import combine_charges
 from peermean.files.costs.cost_tables import CostFile, open_cost_file
-from peermean.files.costs.currency_columns import check_title_currency
-from peermean.files.costs.daily_loads import encode_daily_loads
 from peermean.files.costs.findings import Findings
 from peermean.files.costs.fleets import read_fleet
 from peermean.files.costs.labels import apply_labels
@@ -44,8 +42,6 @@ class ParsedFile:
     options_to_save: SavedOptions | None = None
     date_counts: dict[date, int] = field(default_factory=dict)
     """The number of rows that match the value filters for each date in `date_column`, in the range or not."""
-    encoded_loads: bytes = field(default=b"", repr=False)
-    """The encoded `DailyLoads`, if the rows have dates and are averaged."""
 
 
 def parse_plain_file(
@@ -90,7 +86,7 @@ def parse_file(
         rate_spec = replace_ranges(spec, select_rate_ranges(ranges, spec.catalog.bounds))
         spec, limits = replace_ranges(spec, ranges), remove_limits(spec)
     file, options, applied_options = _open_file(data, spec, options, saved)
-    if options.load_amounts in ("add", "repeated") and not options.load_column:
+    if options.load_amounts in ("add", "add-related", "repeated") and not options.load_column:
         raise InvalidInputError(f"load_amounts {options.load_amounts} needs load_column")
     findings = Findings()
     separator = _select_decimal_separator(data, spec, options)
@@ -99,6 +95,7 @@ def parse_file(
         remove_subtotals(records, spec, findings)
     _reject_hidden_records(records, findings)
     if spec.needs_curves:
+        _reject_void_points(records, findings)
         findings.raise_errors()
         submission = _build_curve_submission(limits, records)
     else:
@@ -117,9 +114,7 @@ def parse_file(
         saved.check_selection(applied_options, spec.period, selection)
     report = msgspec.structs.replace(findings.build_report(), saved_options=applied_options)
     to_save = create_saved_options(options, file.column_names, spec.period, selection)
-    has_loads = options.averages_rows and not spec.needs_curves
-    encoded_loads = encode_daily_loads(records, findings.date_counts) if has_loads else b""
-    return ParsedFile(submission, report, to_save, dict(findings.date_counts), encoded_loads)
+    return ParsedFile(submission, report, to_save, dict(findings.date_counts))
 
 
 def parse_file_for_encoded_spec(
@@ -187,12 +182,12 @@ def _read_records(
     for source, reader in zip(file.tables, readers, strict=True):
         findings.sheet = source.table.grid.title if len(readers) > 1 else None
         check_rows_above_header(source, findings)
-        check_title_currency(source.table, spec.currency)
         reader.read_rows()
         findings.date_counts.update(reader.filter.date_counts)
     findings.sheet = None
     for grid in file.unread_worksheets:
         check_unread_worksheet(grid, file.tables[0], readers[0].named_lanes, records, findings)
+        readers[0].captions.check_worksheet(grid)
     if findings.counts["filtered_row_count"] and not any(reader.has_selected_row for reader in readers):
         findings.raise_errors()
         raise readers[0].filter.create_no_match_error()
@@ -214,6 +209,16 @@ def _reject_hidden_records(lanes: dict[int, list[Record]], findings: Findings) -
             f"{describe_rows(hidden)}: hidden or filtered out in the worksheet; set hidden_cells to "
             "skip to read only the visible rows, or to keep to read all"
         )
+
+
+def _reject_void_points(lanes: dict[int, list[Record]], findings: Findings) -> None:
+    for record in (record for records in lanes.values() for record in records):
+        for label in record.marks.labels:
+            if label.kind in ("void", "possible_void"):
+                findings.add_error(
+                    f"{describe_rows([record])}: {label.text!r} in column {label.column!r} may mean that the "
+                    "point does not count; remove it or the row"
+                )
 
 
 def _build_curve_submission(spec: SessionSpec, lane_records: dict[int, list[Record]]) -> Submission:

@@ -31,6 +31,12 @@ QUANTITY_PATTERNS = [
 ]
 """Each matches the units of one quantity, and the name of a column with that quantity."""
 QUANTITY_UNIT = re.compile("|".join(pattern.pattern for pattern in QUANTITY_PATTERNS))
+SCALE_WORD = re.compile(
+    r"(?<![0-9] )\b(?:cents|pence|centavos|centimes|thousands|millions|tausend|milliers"
+    r"|minor units?|in cent)\b"
+    r"|(?<![0-9,.])000(?:'?s)?\b|\bx ?1[,.]?000\b|\b[kt] ?(?:usd|cad|eur)\b|\bk ?[$€£]|[$€£] ?k\b|¢|^\(?k\)?$"
+)
+"""It states that amounts are not in whole units of their currency."""
 TRUE_VALUES = frozenset(("1", "x", "y", "yes", "true", "ja", "wahr", "oui", "sí", "si", "tak"))
 FALSE_VALUES = frozenset(("0", "0.0", "n", "no", "false", "nein", "nee", "falsch", "non", "nie"))
 VOID_COLUMN = re.compile(
@@ -115,7 +121,7 @@ DESCRIPTION_COLUMN = re.compile(r"(?:item ?|freight |load )?(?:desc|description)
 """Such a column describes a load, unless it has a known type of charge or status."""
 DEDUCTION_WORD = re.compile(
     r"\b(?:credit(?! card)|rebate|disc(?:ount)?|refund|allowance|deduction|chargeback|rabatt|remise"
-    r"|descuento)s?\b|^less (?!than)"
+    r"|descuento|gutschrift|haben|avoir|abono)s?\b|^less (?!than)"
 )
 _VALID_STATUS = re.compile(
     r"sent|partial|(?:past )?due|factored|(?:un)?loaded|en ?route|(?:at|out for) (?:pickup|delivery)"

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from datetime import date
 from decimal import Decimal
 
 import msgspec
@@ -51,6 +50,16 @@ class DateText(str):
 class MergedText(str):
     """The text of a merged range, in a row other than its first."""
 
+    __slots__ = ()
+
+
+class StruckText(str):
+    """A worksheet's text with strikethrough, on all or some of its characters."""
+
+    __slots__ = ()
+
+
+class StruckMergedText(StruckText, MergedText):
     __slots__ = ()
 
 
@@ -134,12 +143,18 @@ class Record(msgspec.Struct, gc=False):
     part_units: tuple[str | None, ...] = ()
     """For each of `cost_parts`, its unit or None. Empty unless a format displays a unit."""
     is_merged_copy: bool = False
-    day: date | None = None
-    """The row's date in `date_column`."""
+
+    @property
+    def number(self) -> str:
+        return self.load_id or self.reference
 
 
 def is_merged_copy(cell: Cell) -> bool:
     return cell.is_merged_copy if isinstance(cell, Number) else isinstance(cell, MergedText)
+
+
+def has_strikethrough(cell: Cell) -> bool:
+    return cell.format.has_strikethrough if isinstance(cell, Number) else isinstance(cell, StruckText)
 
 
 def get_format_suffix(cell: Cell) -> str:

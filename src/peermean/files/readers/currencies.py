@@ -1,5 +1,7 @@
 """Recognizes currency signs and codes. Costs are never converted, so a file must keep to one currency."""
 
+import re
+
 _ISO_4217_CODES = """
     AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BRL BSD BTN BWP BYN BZD CAD
     CDF CHF CLP CNY COP CRC CUP CVE CZK DJF DKK DOP DZD EGP ERN ETB EUR FJD FKP GBP GEL GHS GIP GMD GNF GTQ
@@ -32,6 +34,40 @@ _CODES = {code.casefold(): code for code in _ISO_4217_CODES.split()} | {
 }
 
 COMMON_CODES = frozenset(code for code, *_ in _SIGN_ENTRIES)
+_NAME_PATTERNS = {
+    "USD": r"(?:u\.?s\.?|american|united states)[ -](?:dollars?|funds|\$)|usd",
+    "CAD": r"(?:canad(?:a|ian)|cdn|can)[ -]?(?:dollars?|funds|currency|\$)"
+    r"|dollars? canadiens?|\$ ?(?:ca|cdn)|cad|cdn",
+    "MXN": r"(?:mexican )?pesos|mexican peso|moneda nacional|mx[np]",
+    "EUR": r"euros|(?:(?<=in )|^)euro(?![ -]?pal)|eur(?![ -]?pal)",
+    "GBP": r"(?:pounds? )?sterling$|pounds? sterling|british pounds?"
+    r"|(?:amount|price|rate|cost)s in pounds|gbp",
+    "AUD": r"australian dollars?|aud",
+    "NZD": r"(?:new zealand|nz) dollars?|nzd",
+    "SGD": r"singapore dollars?|sgd",
+    "HKD": r"hong kong dollars?|hkd",
+    "CHF": r"(?:swiss )?francs|swiss franc|franken|chf",
+    "CNY": r"yuan|renminbi|rmb|cny",
+    "JPY": r"yen|jpy",
+    "INR": r"rupees?|inr",
+    "BRL": r"reais|brazilian real|brl",
+    "PLN": r"z[lł]otys?|pln",
+    "DKK": r"(?<!norwegian )kroner|danish krone|dkk",
+    "NOK": r"norwegian kroner?|nok$",
+    "SEK": r"kronor|swedish krona|sek",
+}
+"""The names and codes that mean a currency anywhere in a text. A code such as `MAD` may be an airport."""
+_NAME_GROUPS = "|".join(f"(?P<{code}>{pattern})" for code, pattern in _NAME_PATTERNS.items())
+_NAME = re.compile(rf"(?<![^\W\d])(?:{_NAME_GROUPS})(?![^\W\d])", re.I)
+_MARK_IN_TEXT = re.compile(r"(?:\b(?i:in|currency:?) +|\()([A-Z]{3})\b|([A-Za-z]{1,3}\$|[^\w\s$])")
+
+
+def find_stated_currencies(text: str) -> set[str]:
+    """Return the codes of the currencies that `text` names. A plain `$` names none."""
+    codes = (find_currency_code(code or sign) for code, sign in _MARK_IN_TEXT.findall(text))
+    return {str(match.lastgroup) for match in _NAME.finditer(text)} | (
+        COMMON_CODES & set(filter(None, codes))
+    )
 
 
 class CurrencyError(ValueError):

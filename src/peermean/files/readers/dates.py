@@ -38,8 +38,12 @@ def format_date_cell(cell: DateText) -> str:
     )
 
 
+def parse_possible_dates(text: str) -> list[date]:
+    return list(_parse_readings(text[:64]).values())
+
+
 def is_same_date(cell: DateText, text: str) -> bool:
-    return date.fromisoformat(cell[:10]) in _parse_readings(text[:64]).values()
+    return date.fromisoformat(cell[:10]) in parse_possible_dates(text)
 
 
 @lru_cache(maxsize=4096)

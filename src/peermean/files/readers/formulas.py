@@ -3,7 +3,6 @@
 import ast
 import math
 import operator
-import re
 from collections.abc import Callable, Mapping, Sequence
 from statistics import fmean
 
@@ -26,15 +25,11 @@ _FUNCTIONS: dict[str, Callable[[list[float]], float]] = {
     "AVERAGE": fmean,
     "ABS": lambda values: abs(sum(values)),
 }
-_LOOKUP_FUNCTION = re.compile(
-    r"\b(?:[HVX]?LOOKUP|INDEX|INDIRECT|OFFSET|GETPIVOTDATA|(?:SUM|AVERAGE|MIN|MAX)IFS?)\(", re.I
-)
-"""A program that edits a table of rates keeps the old results of these. Checking one takes a full scan."""
 _COMPARISONS = {ast.Lt: operator.lt, ast.LtE: operator.le, ast.Gt: operator.gt, ast.GtE: operator.ge}
 
 
 def is_result_stale(formula: str, result: Number, rows: Mapping[int, Sequence[Cell]]) -> bool:
-    """Return True for any lookup, and False for text, a row outside `rows` or another unknown function."""
+    """Return True unless `formula`, evaluated over the cells in `rows`, confirms `result`."""
 
     def list_operands(first: str, last: str) -> list[float]:
         (row_number, start), (last_row_number, end) = coordinate_to_tuple(first), coordinate_to_tuple(last)
@@ -75,13 +70,13 @@ def is_result_stale(formula: str, result: Number, rows: Mapping[int, Sequence[Ce
                 return _FUNCTIONS[name]([value for item in arguments for value in evaluate_argument(item)])
         raise ValueError("unsupported expression")
 
-    if _LOOKUP_FUNCTION.search(formula):
-        return True
     if len(formula) > _MAX_FORMULA_LENGTH:
-        return False
+        return True
     tolerance = 0.0
     try:
-        match root := ast.parse(formula.replace("$", "").replace(":", "|"), mode="eval").body:
+        match root := ast.parse(
+            formula.replace("$", "").replace("%", "/100").replace(":", "|"), mode="eval"
+        ).body:
             case ast.Call(
                 ast.Name("ROUND" | "ROUNDUP" | "ROUNDDOWN" | "TRUNC"),
                 [argument, ast.Constant(int() as decimals)],
@@ -89,7 +84,7 @@ def is_result_stale(formula: str, result: Number, rows: Mapping[int, Sequence[Ce
                 root, tolerance = argument, 10.0**-decimals
         difference = abs(evaluate_node(root) - float(result.value))
     except (SyntaxError, ValueError, ArithmeticError):
-        return False
+        return True
     # An export library may store the result in cents, or a large one as a whole number.
     is_large_integer = result.value == int(result.value) and abs(result.value) >= 100
     return difference > max(tolerance, 0.5 if is_large_integer else 0.01)

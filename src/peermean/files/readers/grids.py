@@ -15,6 +15,7 @@ DELIMITERS = ",;\t|"
 
 _ENCODINGS = ["utf_8", "utf_16", "cp1252"]  # Those that Excel writes.
 _LINE = re.compile(r"[^\r\n]*+(?:\r\n?|\n)|[^\r\n]++")
+_TEXT_FORMULA = re.compile(r'^="([^"]*)"$')  # Exports write it so that Excel keeps leading zeros.
 _MARKUP = re.compile(
     r"\s*(?:<(?:\?xml|!doctype|!--|html|head|meta|style|body|div|table|workbook)|mime-version:)", re.I
 )
@@ -85,9 +86,9 @@ def _split_rows(text: str, delimiter: str, strict: bool) -> Iterator[Row]:
     )
     if max(text.count("\n"), text.count("\r")) > MAX_ROW_COUNT:
         raise LimitExceededError(f"the file has more than {MAX_ROW_COUNT:,} rows")
-    row_number = 0
+    row_number, has_formulas = 0, '="' in text
     try:
         for row_number, cells in enumerate(reader, start=1):
-            yield row_number, cells
+            yield row_number, [_TEXT_FORMULA.sub(r"\1", cell) for cell in cells] if has_formulas else cells
     except csv.Error as error:
         raise InvalidInputError(f"row {row_number + 1}: malformed quoting or field ({error})") from error

@@ -92,6 +92,7 @@ def _has_valid_currency(match: re.Match[str]) -> bool:
 
 def _parse_readings(text: str) -> tuple[dict[DecimalSeparator, Decimal], str | None]:
     """Return the value of `text` under each decimal separator that fits it, and its currency."""
+    text = text.removeprefix("'")  # Exports write it so that a spreadsheet does not run `-100` as a formula.
     if text.startswith("(") and text.endswith(")"):
         text = "-" + text[1:-1]
     if len(text) > MAX_CELL_LENGTH:

@@ -38,6 +38,8 @@ from peermean.files.readers.cells import (
     Number,
     NumberFormat,
     Row,
+    StruckMergedText,
+    StruckText,
     normalize_text,
 )
 from peermean.files.readers.currencies import find_currency_code
@@ -107,8 +109,13 @@ def _read_shared_strings(loader: Any) -> Iterator[str]:
             for _, element in iterparse(source):
                 if element.tag.endswith("}si"):
                     runs = element.findall("{*}t") + element.findall("{*}r/{*}t")
-                    yield "".join(run.text or "" for run in runs)
+                    text = "".join(run.text or "" for run in runs)
+                    yield StruckText(text) if _has_strike_element(element) else text
                     element.clear()
+
+
+def _has_strike_element(element: Element) -> bool:
+    return any(strike.get("val", "1") in _TRUE_VALUES for strike in element.iterfind(".//{*}strike"))
 
 
 class _CellStyle(NamedTuple):
@@ -128,7 +135,7 @@ def _read_styles(archive: ZipFile) -> list[_CellStyle]:
     strikethrough_font_ids = {
         str(index)
         for index, font in enumerate(root.iterfind("{*}fonts/{*}font"))
-        if any(element.get("val", "1") in _TRUE_VALUES for element in font.iterfind("{*}strike"))
+        if _has_strike_element(font)
     }
     return [
         _CellStyle(
@@ -183,6 +190,8 @@ class _CellParser(WorkSheetParser):
             element.remove(inline)
             return dict(super().parse_cell(element)) | {"value": inline[0].text or "", "is_formula": False}
         cell: dict[str, Any] = dict(super().parse_cell(element))
+        if inline is not None and _has_strike_element(inline):
+            cell["value"] = StruckText(cell["value"])
         cell["formula"] = element.findtext(FORMULA_TAG)  # It is empty in the copies of a shared formula.
         cell["is_formula"] = cell["formula"] is not None
         cell["is_empty_text"] = element.get("t") == "str" and element.find(VALUE_TAG) is not None
@@ -276,9 +285,10 @@ class _WorksheetReader:
             return UNCALCULATED_FORMULA if stored["is_formula"] and not stored["is_empty_text"] else ""
         if stored["is_formula"] and value == 0 and not self._is_calculated:
             return UNCALCULATED_FORMULA
-        if isinstance(value, str):
-            return unescape(value)
         style = self._styles[stored["style_id"] or 0]
+        if isinstance(value, str):
+            is_struck = style.has_strikethrough or isinstance(value, StruckText)
+            return StruckText(unescape(value).strip()) if is_struck and value.strip() else unescape(value)
         if type(value) in (int, float) and abs(value) < 1e100:
             # Spreadsheets keep 15 significant digits; further ones are binary representation error.
             return Number(Decimal(f"{value:.15g}"), parse_number_format(*style), stored["is_formula"])
@@ -292,23 +302,22 @@ class _WorksheetReader:
 def _mark_stale_results(
     cells: list[Cell], stored_cells: list[dict[str, Any]], known_rows: dict[int, list[Cell]]
 ) -> None:
-    stale_indexes = [
+    formulas = {stored["column"] - 1: stored.get("formula") for stored in stored_cells}
+    while stale_indexes := [  # A formula may depend on one that the previous iteration has marked.
         index
-        for stored in stored_cells
-        if stored.get("formula")
-        and (index := stored["column"] - 1) < len(cells)
-        and isinstance(result := cells[index], Number)
-        and is_result_stale(stored["formula"], result, known_rows)
-    ]
-    # Any other formula of the row may depend on a stale one.
-    for index, cell in enumerate(cells if stale_indexes else ()):
-        if isinstance(cell, Number) and cell.is_formula:
+        for index, cell in enumerate(cells)
+        if isinstance(cell, Number)
+        and cell.is_formula
+        and is_result_stale(formulas[index] or "", cell, known_rows)
+    ]:
+        for index in stale_indexes:
             cells[index] = UNCALCULATED_FORMULA
 
 
 def _fill_merged_cells(row_number: int, cells: list[Cell], merged: CellRange, value: Cell) -> None:
     if isinstance(value, str):
-        _set_cell(cells, merged.min_col, MergedText(value.strip()) if row_number > merged.min_row else value)
+        copy_type = StruckMergedText if isinstance(value, StruckText) else MergedText
+        _set_cell(cells, merged.min_col, copy_type(value.strip()) if row_number > merged.min_row else value)
         return
     copy = replace(value, is_merged_copy=True)
     for column in range(merged.min_col + (row_number == merged.min_row), merged.max_col + 1):

@@ -1,0 +1,29 @@
+"""A file whose bytes are also those of a documented form is not read with the wrong one of its meanings."""
+
+from peermean.errors import InvalidInputError
+from tests.files.support import read_costs
+from tests.open_bugs.support import parametrize_trigger
+
+
+def read_first_cost(text):
+    """Return None if the file is rejected."""
+    try:
+        return read_costs(text, duplicates="mean")["SEA-PDX"]
+    except InvalidInputError:
+        return None
+
+
+@parametrize_trigger("column", "miles", "volume", "whole costs with volumes under 100 have the same bytes")
+def test_unquoted_decimal_comma_does_not_lose_its_cents(column):
+    assert read_first_cost(f"lane,cost,{column}\nSEA-PDX,1873,25\nDEN-SLC,1450,50\n") in (None, 1873.25)
+
+
+@parametrize_trigger("note", "voided", "scrubbed", "a free note is read only for known phrases")
+def test_load_that_a_note_cancels_does_not_count(note):
+    assert read_first_cost(f"lane,notes,cost\nSEA-PDX,,1800\nSEA-PDX,{note},2600\n") in (None, 1800)
+
+
+@parametrize_trigger("number", "71", "", "loads at one contract rate have the same bytes")
+def test_repeated_total_counts_once(number):
+    text = f"load,lane,cost\n{number},SEA-PDX,1800\n{number},SEA-PDX,1800\n,SEA-PDX,2100\n"
+    assert read_first_cost(text) in (None, 1950)
