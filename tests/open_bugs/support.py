@@ -1,9 +1,10 @@
 """Helpers for the tests of open bugs.
 
-Each test asserts the correct behavior once, at its end. Nothing here raises AssertionError, which would count
-as the expected failure. After a fix, replace `parametrize_trigger` with `pytest.mark.parametrize`.
+Each test asserts the correct behavior once, at its end. After a fix, remove `expect_failure`, or replace
+`parametrize_trigger` with `pytest.mark.parametrize`.
 """
 
+import traceback
 from functools import partial
 
 import pytest
@@ -14,9 +15,19 @@ MEMBER_COUNT = 12
 MEMBER = 5
 
 
+def is_raised_by_test(error):
+    return traceback.extract_tb(error.__traceback__)[-1].name.startswith("test_")
+
+
+def expect_failure(reason):
+    """Expect the test's own assertion to fail. One in a helper or a fixture is still an error."""
+    raises = pytest.RaisesExc(AssertionError, check=is_raised_by_test)
+    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+
+
 def parametrize_trigger(name, control, trigger, reason):
     """Run a test with `name=control`, which must pass, and with `name=trigger`, which shows the bug."""
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    mark = expect_failure(reason)
     return pytest.mark.parametrize(
         name, [pytest.param(control, id="control"), pytest.param(trigger, id="trigger", marks=mark)]
     )

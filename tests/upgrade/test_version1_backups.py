@@ -11,6 +11,9 @@ import pytest
 
 from peermean.storage.migrations import open_database
 from peermean.store_keys import RESTORED_KEY
+from tests.open_bugs.support import expect_failure
+
+AMBIGUOUS = expect_failure("a backup of 0.1.0 can have the layout of a live store")
 
 
 @pytest.mark.parametrize("release", ["version1-backups"], indirect=True)
@@ -20,10 +23,10 @@ from peermean.store_keys import RESTORED_KEY
         *product(["large-values", "small-values", "result"], ["store", "restored-store"], [False]),
         ("small-values", "backup", True),
         ("result", "backup", True),
-        ("large-values", "backup", False),  # A stated limit: a live store can have the same layout.
+        pytest.param("large-values", "backup", True, marks=AMBIGUOUS),
     ],
 )
-def test_only_a_recognizable_backup_gets_the_mark(release, content, kind, is_marked):
+def test_only_a_backup_gets_the_mark(release, content, kind, is_marked):
     for _ in range(2):
         with closing(open_database(release / content / kind)) as database:
             assert any(key.endswith(RESTORED_KEY) for key in database.list_keys()) == is_marked

@@ -1,0 +1,98 @@
+"""Requests and sessions whose state only absent members know."""
+
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from peermean.errors import ConflictError
+from peermean.protocol.entry import frames
+from peermean.protocol.lineage.summaries import SUMMARY_PREFIX
+from peermean.protocol.register.writer import InputState
+from peermean.testing.checked_network import CheckedNetwork
+from peermean.testing.entry_network import EntryNetwork
+from peermean.testing.scenario import FreightSession
+from tests.faults.test_stale_inputs import change_input
+from tests.open_bugs.support import create_simulation, parametrize_trigger, require_condition, wait_for_status
+from tests.protocol.amendments.support import NEW_POLICY, Network
+from tests.protocol.amendments.test_counted_members import submit_again
+from tests.protocol.engine.support import MEMBER, MEMBER_COUNT, MEMBERS, OTHERS
+from tests.protocol.entry.support import OWNER, alter_type, open_ready_session
+from tests.protocol.entry.test_register_read import list_heaviest_holders, observe_states, restart_on_disk
+from tests.upgrade.support import create_stored_session
+from tests.upgrade.test_interrupted_sessions import store_released_close
+
+
+@parametrize_trigger("connected_hop_count", 2, 0, "no holder learns that the request is pending")
+def test_grace_period_covers_a_request_during_a_short_partition(connected_hop_count):
+    network = CheckedNetwork(MEMBER_COUNT, seed=1)
+    simulation, session_id = network.simulation, network.open_session(OTHERS, grace_seconds=5)
+    if not connected_hop_count:
+        simulation.partition([MEMBER], OTHERS)
+    network.submit_input(MEMBER, session_id)
+    simulation.run_for(connected_hop_count * simulation.max_delay_seconds)
+    simulation.partition([MEMBER], OTHERS)
+    network.close_session(session_id)
+    simulation.run_for(1)
+    simulation.heal()
+    assert network.wait_for_result(session_id) == MEMBERS
+
+
+@parametrize_trigger("absent_count", 3, 4, "the withdrawal has no write quorum")
+def test_withdrawal_frees_its_period_while_neighbors_are_absent(absent_count):
+    simulation = create_simulation()
+    session = FreightSession(simulation, dense=True)
+    second_id = simulation.announce(replace(session.spec, grace_seconds=1))
+    simulation.run_for(5)
+    for member in simulation.roster.neighbors[MEMBER][-absent_count:]:
+        simulation.pause(member)
+    change_input(session, None)
+    simulation.run_for(60)
+    with suppress(ConflictError):
+        simulation.submit(MEMBER, second_id, session.market.get_submission(MEMBER))
+    assert simulation.nodes[MEMBER].engine.owner.get_status(second_id).has_input
+
+
+@parametrize_trigger("absent_members", [], [MEMBER], "the refusal needs a denial from every member")
+def test_session_that_an_upgrade_interrupted_ends_although_a_member_never_returns(absent_members):
+    session = create_stored_session(create_simulation())
+    store_released_close(session, version=2, locked_members=MEMBERS)
+    for member in MEMBERS:
+        if member not in absent_members:
+            session.simulation.restart(member)
+    assert wait_for_status(session, timeout_seconds=600).is_final
+
+
+@parametrize_trigger(
+    "is_absent", False, True, "only absent holders have the entry, which may still count"
+)
+def test_empty_disk_does_not_report_an_unacknowledged_entry_as_none(is_absent):
+    network = EntryNetwork(20)
+    session_id, holders = open_ready_session(network), list_heaviest_holders(network)[:2]
+    alter_type(network, OWNER, frames.Register, lambda peer, frame: frame if peer in holders else None)
+    network.submit_input(OWNER, session_id)
+    network.simulation.run_for(1)
+    require_condition(network.find_committed_version(OWNER, session_id) is None, "the entry is committed")
+    for holder in holders if is_absent else ():
+        network.simulation.pause(holder)
+    restart_on_disk(network, {})
+    assert observe_states(network, session_id)[-1] is not InputState.NONE
+
+
+@parametrize_trigger("is_summary_lost", False, True, "no member has a record of the earlier chain's results")
+def test_member_counts_once_for_a_period_after_an_amendment(is_summary_lost):
+    network = Network()
+    network.submit_inputs(first_id := network.announce_session("1"), MEMBERS[:6])
+    network.finish_session(first_id)
+    roster = network.amend_roster(policy=NEW_POLICY)
+    for member in MEMBERS:
+        network.crash(member)
+        network.roster_directories[member] = [roster]
+        if is_summary_lost:
+            disk = network.nodes[member].disk
+            network.nodes[member].disk = {
+                key: disk[key] for key in disk if not key.startswith(SUMMARY_PREFIX)
+            }
+    for member in MEMBERS:
+        network.restart(member)
+    network.wait_for_version(2)
+    assert network.finish_session(submit_again(network, "1")) == MEMBERS[6:]
