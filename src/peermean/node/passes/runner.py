@@ -129,8 +129,12 @@ class PassRunner:
         first_id = spec.later_pass.first_session if spec.later_pass else session_id
         if spec.later_pass and session.status == "open":
             self._open_passes.setdefault(session_id, (first_id, time.monotonic()))
-        is_started = spec.later_pass or (spec.needs_fleet and session.status == "done")
-        if is_own and is_started and self._store.read(_KEY_PREFIX + first_id) is None:
+        # The key precedes the first result, because a start inspects only unfinished sessions.
+        if (
+            is_own
+            and (spec.later_pass or spec.needs_fleet)
+            and self._store.read(_KEY_PREFIX + first_id) is None
+        ):
             self._store.write(_KEY_PREFIX + first_id, b"1")
 
     def _start_actions(self) -> bool:
@@ -161,6 +165,8 @@ class PassRunner:
     async def _advance_session(self, first_id: str) -> None:
         is_own = self._sessions.get_organizer(first_id) == self._own_name
         progress = await self._progress.read_progress(first_id) if is_own else None
+        if is_own and progress is None and not self._sessions.get_session(first_id).is_final:
+            return
         if progress is None or progress.is_final:
             self._store.delete_prefix(_KEY_PREFIX + first_id)
         elif progress.current is None:
