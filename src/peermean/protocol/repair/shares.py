@@ -190,7 +190,11 @@ class ShareRepair:
         return next((lane_mask for lane_mask in selection if lane_mask.header.digest == key.digest), None)
 
     def _serve_lane_mask(self, peer: int, key: FetchKey, argument: bytes) -> LaneMask | None:
-        return self._find_lane_mask(key)
+        """The key can stem from a cheater's inventory, and `peer` blames the server for a mismatch."""
+        lane_mask = self._find_lane_mask(key)
+        return (
+            lane_mask if lane_mask and lane_mask.header.scope.masked_shard_index == key.shard_index else None
+        )
 
     def _consume_lane_mask(self, peer: int, key: FetchKey, lane_mask: LaneMask) -> bool:
         if (lane_mask.header.digest, lane_mask.header.scope.masked_shard_index) != (
