@@ -9,6 +9,8 @@ from functools import partial
 
 import pytest
 
+from peermean.membership.policy import Policy
+from peermean.testing import simulator
 from peermean.testing.simulator import Simulation
 
 MEMBER_COUNT = 12
@@ -42,6 +44,12 @@ def create_simulation(member_count=MEMBER_COUNT, **options):
     return Simulation(member_count, seed=1, **options)
 
 
+def set_policy(monkeypatch, **settings):
+    """Give the rosters of later simulations these settings. They bypass the cache of default rosters."""
+    monkeypatch.setattr(simulator, "create_members", simulator.create_members.__wrapped__)
+    monkeypatch.setattr(simulator, "Policy", partial(Policy, **settings))
+
+
 def pause_member(simulation, member, duration_seconds):
     simulation.pause(member)
     simulation.call_later(duration_seconds, partial(simulation.resume, member))
@@ -72,3 +80,12 @@ def wait_for_exclusions(session, member=0):
     require_condition(status.status == "done", f"the session is {status.status}: {status.reason}")
     excluded = simulation.get_result(member, session.id).excluded
     return {simulation.roster.get_index(name): reason for name, reason in excluded.items()}
+
+
+def describe_error(error_class, function, *arguments):
+    """Return the message of the `error_class` that the call raises, or an empty string."""
+    try:
+        function(*arguments)
+    except error_class as error:
+        return repr(error)
+    return ""

@@ -2,11 +2,15 @@
 
 import numpy as np
 
+from peermean.statistics.profit.fleet import Fleet, FleetLane
 from peermean.statistics.spec import Objective
+from peermean.testing.checked_network import CheckedNetwork
+from peermean.testing.freight import generate_market
 from peermean.testing.topic import Topic
 from tests.open_bugs.support import expect_failure, parametrize_trigger
-from tests.statistics.subtraction import attack_lone_carriers
+from tests.statistics.subtraction import attack_lone_carriers, compute_mean_score
 from tests.statistics.support import create_spec, create_submissions
+from tests.statistics.test_profit import create_search
 
 LANE_COUNT, MEMBER_COUNT = 100, 20
 
@@ -27,3 +31,36 @@ def test_weighted_price_does_not_show_that_the_largest_carrier_is_far_from_the_c
 @expect_failure("four colluders and one carrier look like five carriers")
 def test_four_colluders_cannot_read_the_cost_of_a_lone_carrier_to_ten_percent():
     assert np.median(attack_lone_carriers(40, 40)) > 10
+
+
+@expect_failure("the counts and sums differ on the lanes of the absent member")
+def test_comparing_periods_does_not_show_the_lanes_of_an_absent_member():
+    """Guessing identifies half of the lanes."""
+    assert compute_mean_score(range(2), [1, 0] * 4).lane_accuracy < 0.6
+
+
+@parametrize_trigger("submitter_count", 4, 5, "a result has each lane's count, and names the counted members")
+def test_early_close_does_not_show_the_lanes_of_the_only_honest_member(submitter_count):
+    """The others collude with the organizer, and serve every lane."""
+    network, market = CheckedNetwork(12, seed=1), generate_market(12, 40, 1, True)
+    simulation, session_id = network.simulation, network.announce_session(market=market, mode="protected")
+    submissions = {member: market.get_submission(member) for member in range(submitter_count)}
+    submissions[1].present[20:] = False
+    simulation.submit_all(session_id, submissions)
+    simulation.close(session_id)
+    simulation.wait_until_final(session_id, [0])
+    is_done = simulation.get_status(0, session_id) == "done"
+    counts = [lane.count for lane in simulation.get_result(0, session_id).lanes] if is_done else [0] * 40
+    assert np.mean(counts[:20]) - np.mean(counts[20:]) < 0.3
+
+
+@expect_failure("later passes have no contributor threshold, and their noise averages out")
+def test_passes_do_not_show_the_preference_of_the_only_member_that_answers_on_a_lane():
+    search, other_fleet = create_search(), Fleet([FleetLane("B-A", 1500, 40, 2200, 3)])
+    means = []
+    for cost in (1000, 2000):
+        fleets = [Fleet([FleetLane("A-B", cost, 40, 2200, 3)]), *[other_fleet] * 14]
+        answers = [search.compute_answer(fleet, b"", 0.04) for fleet in fleets]
+        sessions = (Topic(seed=seed).run_session(search.create_pass_spec(), answers) for seed in range(10))
+        means.append(np.mean([session.lanes[0].mean or 0 for session in sessions]))
+    assert means[0] == means[1]

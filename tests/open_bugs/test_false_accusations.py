@@ -1,0 +1,83 @@
+"""Honest members that others name in `observations`, or throttle, as if they cheated."""
+
+from itertools import combinations
+
+from peermean.protocol.components.runtime import MAX_REQUESTS_PER_ROUND
+from peermean.protocol.delivery import gossip
+from peermean.protocol.lineage.roster_exchange import ROSTER_EXCHANGE_TAG
+from peermean.testing.amendment_network import ROSTER_TAG_SIZE
+from peermean.testing.checked_network import CheckedNetwork
+from peermean.testing.engine_adapter import describe_frame
+from tests.open_bugs.support import MEMBER, create_simulation, parametrize_trigger, require_condition
+from tests.protocol.amendments.support import NEW_POLICY, Network
+from tests.protocol.amendments.test_replaced_keys import change_key
+
+QUOTA_DIVISOR = 64
+"""The real quotas last for 7 to 10 hours, which would take minutes to simulate."""
+
+
+@parametrize_trigger(
+    "outage_seconds", 10, 300, "the quotas of gossip last for the slot, and its views continue"
+)
+def test_long_outage_gets_no_honest_member_accused(monkeypatch, outage_seconds):
+    for name in ("MAX_DIGESTS_PER_PEER", "MAX_DIGESTS_PER_TWO_HOP_PEER"):
+        monkeypatch.setattr(gossip, name, getattr(gossip, name) // QUOTA_DIVISOR)
+    network = CheckedNetwork(12, seed=1)
+    simulation, neighbors = network.simulation, network.roster.neighbors
+    live_members = max(  # A view's timer needs 5 running neighbors.
+        ({0, *others} for others in combinations(range(1, 12), 6)),
+        key=lambda members: sum(len(members.intersection(neighbors[member])) >= 5 for member in members),
+    )
+    simulation.run_for(5)
+    for member in set(network.members) - live_members:
+        simulation.crash(member)
+    session_id = network.announce_session()
+    simulation.run_for(outage_seconds)
+    for member in set(network.members) - live_members:
+        simulation.restart(member)
+    simulation.run_for(40)
+    network.commit_inputs(session_id, live_members)
+    network.close_session(session_id)
+    network.wait_for_result(session_id)
+    assert not [
+        item for member in live_members for item in network.get_status(member, session_id).observations
+    ]
+
+
+@parametrize_trigger("is_rotation", False, True, "an unknown generation of a key counts as a false signature")
+def test_returning_holder_accuses_nobody_before_it_has_the_newest_roster(is_rotation):
+    network, holder = Network(), 10
+    network.submit_inputs(session_id := network.announce_session("1"))
+    network.crash(holder)
+    if is_rotation:
+        change_key(network, MEMBER, is_rotation=True)
+    else:
+        network.amend_roster(policy=NEW_POLICY)
+    network.wait_for_acknowledgement(network.start_input(MEMBER, session_id, row=40))
+
+    def can_install_version(sender, receiver, data):
+        type_name = describe_frame(data[ROSTER_TAG_SIZE:]).type_name
+        is_decision = type_name in ("Proposal", "Certificate", "CertifiedValue", "Finished", "GossipOffer")
+        return receiver == holder and (is_decision or data.startswith(ROSTER_EXCHANGE_TAG))
+
+    stop_dropping = network.drop_frames(can_install_version)
+    network.restart(holder)
+    network.run_for(10)
+    require_condition(network.get_roster(holder).version == 1, "the holder has the new version")
+    stop_dropping()
+    network.wait_for_version(2)
+    assert not network.find_status(holder, session_id).observations
+
+
+@parametrize_trigger("session_count", 1, MAX_REQUESTS_PER_ROUND + 1, "equal requests are not merged")
+def test_sessions_that_lack_the_same_history_stay_within_the_neighbors_limit(session_count):
+    """A returning node with 256 open sessions of one topic requests 12 histories for each."""
+    simulation = create_simulation()
+    simulation.run_for(5)
+    node = simulation.nodes[MEMBER]
+    for _ in range(session_count):
+        node.execute(
+            node.host, lambda: node.engine.lifecycle.history_exchange.request_history("van", bytes(32))
+        )
+    simulation.run_for(1)
+    assert not any(item.engine.counters["protocol_violations"] for item in simulation.nodes)

@@ -1,0 +1,52 @@
+"""Prices and means that another organizer, liars or an unchecked function move."""
+
+import numpy as np
+import pytest
+
+from peermean.errors import InvalidInputError
+from peermean.statistics.profit.fleet import Fleet, FleetLane
+from peermean.statistics.spec import Objective
+from peermean.testing.fleet_market import FleetMarket
+from peermean.testing.profit_passes import run_passes
+from peermean.testing.topic import Topic
+from tests.open_bugs.support import describe_error, expect_failure, parametrize_trigger
+from tests.statistics import test_light_threshold as light
+from tests.statistics.support import create_submissions
+from tests.statistics.test_profit import SPEC
+from tests.statistics.test_substitute_prices import BUDGET, create_inputs, create_price_spec, list_substitutes
+
+
+@parametrize_trigger("penalty", 1, 10, "the substitute is the topic's last price, under whatever objective")
+def test_penalty_of_another_session_does_not_set_a_substitute(penalty):
+    topic, costs = Topic(), np.outer(np.linspace(120_000, 240_000, 12), np.ones(2))
+    topic.run_session(create_price_spec(Objective("quadratic", penalty)), create_submissions(costs))
+    session = topic.run_session(create_price_spec(BUDGET), create_inputs(2, served_count=1))
+    assert list_substitutes(session)["L1"] == pytest.approx(costs.mean() / 100, rel=0.1)
+
+
+@parametrize_trigger(
+    "liar_count", 0, light.LIAR_BOUND, "the bands limit liars only while they are a minority"
+)
+def test_light_liars_within_their_bound_do_not_steer_a_mean(liar_count):
+    """The first lane has 9 full members, and no light member but the liars."""
+    spec, submissions = light.create_spec("protected"), light.create_submissions([(9, liar_count)])
+    expected = np.mean([item.costs[0] for item in submissions[:9]]) / spec.scale
+    for submission in submissions[light.FULL_COUNT :]:
+        submission.costs[0] = min(2 * expected * spec.scale, spec.bounds[1][0])
+    assert light.create_topic().run_session(spec, submissions).lanes[0].mean == pytest.approx(
+        expected, rel=0.25
+    )
+
+
+@parametrize_trigger("liar_count", 0, 2, "the passes cap each answer, but do not filter it")
+def test_two_liars_cost_a_profit_session_under_5_percent(liar_count):
+    market = FleetMarket(16, 2000, 0.75, 211)
+    spec, fleets = market.create_spec("1", Objective("profit")), list(map(market.create_fleet, range(16)))
+    search = run_passes(spec, fleets, 211, [np.ones(2000)] * liar_count)
+    assert market.compute_lost_share(search.compute_prices(), market.solve_centrally()) < 0.05
+
+
+@expect_failure("only the function's gradient at one point is evaluated")
+def test_concave_cost_function_is_rejected():
+    fleet = Fleet([FleetLane("A-B", 1500, 40, 2200, 3)])
+    assert describe_error(InvalidInputError, fleet.create_submission, SPEC, lambda loads: -10 * loads[0] ** 2)
