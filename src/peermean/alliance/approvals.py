@@ -43,6 +43,10 @@ def approve_draft(identity: Identity, draft: RosterDraft, previous: Roster | Non
         raise InvalidInputError("the draft alters applied_proposals or board_change_counts")
     records = {member.name: member for member in _get_voters(draft, previous)}
     if identity.name not in records or records[identity.name].signing_key != identity.signing_key:
+        if identity.describe_light_member() in (old if previous else new).light_members:
+            raise ForbiddenError(
+                f"{identity.name} is a light member and does not approve; it only installs the roster"
+            )
         source = "the draft" if previous is None else f"roster version {previous.version}"
         raise ForbiddenError(f"{identity.name} cannot approve: {source} does not list it with this key")
     digest = draft.compute_statement()

@@ -18,7 +18,7 @@ from peermean.cli.common import (
 from peermean.cli.doctor import DEFAULT_PROBE_SECONDS
 from peermean.cli.sessions import SHORT_ID_LENGTH
 from peermean.client import Client
-from peermean.errors import ForbiddenError
+from peermean.errors import ForbiddenError, UnavailableError
 
 app = typer.Typer(no_args_is_help=True, help="Run and inspect your node.")
 
@@ -46,7 +46,10 @@ def show_status(
     """Show the node's readiness, roster, warnings, alerts and neighbors."""
     with Client.from_config(config_file) as client:
         node, health = client.get_node(own_costs), client.get_health()
-        alerts = client.list_alerts() if node.ready else []
+        try:
+            alerts = client.list_alerts()
+        except UnavailableError:  # A starting node has not loaded its sessions.
+            alerts = []
     if as_json:
         print_json(node)
         return

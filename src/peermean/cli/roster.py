@@ -303,10 +303,13 @@ def show_roster(
             f"it has changed {counts[0]} of {limits[0]} full and {counts[1]} of {limits[1]} light members"
         )
     if light_names:
-        print(f"Light members: {len(light_names)}")
+        print(f"Light members: {len(light_names)}, with light_liar_share={membership.light_liar_share:g}")
     print(f"Suspended: {', '.join(suspended_names) or 'none'}\n")
     rows = [
         (row["name"], row["address"], row["fingerprint"], " ".join(row["neighbors"] or ())) for row in members
+    ]
+    rows += [
+        (member.name, "light member", member.compute_fingerprint(), "") for member in roster.light_members
     ]
     print_table(("name", "address", "fingerprint", "neighbors"), rows)
 
