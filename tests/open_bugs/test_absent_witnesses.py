@@ -62,9 +62,7 @@ def test_session_that_an_upgrade_interrupted_ends_although_a_member_never_return
     assert wait_for_status(session, timeout_seconds=600).is_final
 
 
-@parametrize_trigger(
-    "is_absent", False, True, "only absent holders have the entry, which may still count"
-)
+@parametrize_trigger("is_absent", False, True, "only absent holders have the entry, which may still count")
 def test_empty_disk_does_not_report_an_unacknowledged_entry_as_none(is_absent):
     network = EntryNetwork(20)
     session_id, holders = open_ready_session(network), list_heaviest_holders(network)[:2]
