@@ -51,9 +51,9 @@ def finish_session(clients, session_id):
     return results[0]
 
 
-def run_first_pass(clients, topic, pass_count):
-    """The last member has a function and never answers, so each later pass stays open until it is closed."""
-    objective = {"type": "profit", "pass_count": pass_count, "pass_seconds": 600}
+def run_first_pass(clients, topic, pass_count, pass_seconds=600):
+    """The last member has a function and never answers, so a later pass stays open for `pass_seconds`."""
+    objective = {"type": "profit", "pass_count": pass_count, "pass_seconds": pass_seconds}
     session_id = announce_session(clients, topic, max_volume=1000, objective=objective)
     for client in clients:
         linked_cost = (lambda loads: 0.0) if client is clients[-1] else None

@@ -2,10 +2,12 @@
 
 from unittest.mock import Mock
 
+from peermean.testing.engine_adapter import describe_frame
 from peermean.testing.scenario import FreightSession
 from tests.faults.test_marked_backups import MARK, list_version2_disks, restore_all
 from tests.faults.test_stale_inputs import change_input, close_and_check_counted
 from tests.open_bugs.support import MEMBER, create_simulation, parametrize_trigger
+from tests.protocol.closing.network import create_session
 from tests.protocol.test_concurrent_copies import create_copy, request_vote
 
 
@@ -58,3 +60,26 @@ def test_current_backup_of_release_0_2_keeps_its_input_at_the_upgrade(mark):
 @parametrize_trigger("mark", MARK, {}, "a file copy of a store of 0.2.0 passes as current")
 def test_copy_of_release_0_2_that_may_precede_a_withdrawal_has_no_confirmed_input(mark):
     assert not upgrade_disks(mark)
+
+
+@parametrize_trigger(
+    "is_witnessed", True, False, "a holder acknowledges before its witnesses have its counter"
+)
+def test_old_disk_of_a_holder_is_detected(is_witnessed):
+    network, session_id, _ = create_session(input_count=0)
+    simulation, holder = network.simulation, max(network.assignment.get_home_shard(0).holders)
+    simulation.run_for(5)
+    backup = dict(simulation.nodes[holder].disk)
+    stop_dropping = simulation.drop_frames(
+        lambda sender, _, data: (
+            sender == holder and not is_witnessed and describe_frame(data)[0] == "WitnessStore"
+        )
+    )
+    network.commit_inputs(session_id, [0])
+    simulation.run_for(2)
+    simulation.crash(holder)
+    stop_dropping()
+    simulation.nodes[holder].disk = backup
+    simulation.restart(holder)
+    simulation.run_for(5)
+    assert network.get_engine(holder).services.rollback_detector.is_state_lost(1)

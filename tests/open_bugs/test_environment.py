@@ -17,9 +17,12 @@ from peermean.membership.identity import Identity
 from peermean.network.tls import create_client_context
 from peermean.node.runtime.guarded_tasks import run_guarded
 from peermean.node.workers import solver_worker
+from peermean.storage.database import Database
+from peermean.storage.store_format import CorruptionError
 from peermean.testing.simulator import create_members
 from tests.network.harness import Network, wait_until
 from tests.node.test_aborted_jobs import open_engines
+from tests.node.test_database import commit_values, read_values, write_image
 from tests.open_bugs.support import describe_error, expect_failure, parametrize_trigger, require_condition
 
 DIAL_COUNT = 4
@@ -113,3 +116,14 @@ def test_one_solver_process_runs_at_a_time(tmp_path, monkeypatch, version_count)
     monkeypatch.setattr(solver_worker, "run_worker", run_worker)
     asyncio.run(solve_twice())
     assert max(running_counts) == 1
+
+
+@parametrize_trigger("copy_count", 1, 2, "an unreadable log record discards the whole store")
+def test_damaged_log_record_loses_no_other_value(tmp_path, copy_count):
+    with closing(Database(tmp_path)) as database:
+        for values in ({"lock/period": b"held"}, {"first": b"a damaged record"}, {"second": b"intact"}):
+            commit_values(database, values)
+    write_image(
+        tmp_path, database.path.read_bytes().replace(b"a damaged record", b"A DAMAGED RECORD", copy_count)
+    )
+    assert not describe_error(CorruptionError, read_values, tmp_path)

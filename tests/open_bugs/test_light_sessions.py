@@ -1,13 +1,14 @@
 """A light member's view of the sessions depends on when it, or each gateway, has learned of them."""
 
 import asyncio
-from unittest.mock import Mock
+import contextlib
+from unittest.mock import AsyncMock, Mock
 
 from msgspec.structs import replace
 
 from peermean.api.documents import SessionInfo, SessionListQuery
 from peermean.api.light import ListedPage
-from peermean.errors import ConflictError
+from peermean.errors import ConflictError, UnavailableError
 from peermean.light.sessions import LightSessions
 from peermean.membership.policy import SessionPolicy
 from peermean.testing.light_network import LightSimulation
@@ -63,3 +64,15 @@ def test_min_period_hours_counts_from_the_announcements(monkeypatch, is_light):
     network.finish_session(first_id)
     network.run_for(PERIOD_SECONDS / 2)
     assert not describe_error(ConflictError, submit_input, network.open_session("2", []))
+
+
+@parametrize_trigger("answer_count", 5, 4, "a session needs 3 claims, but a command only 3 answers")
+def test_two_gateways_cannot_hide_a_session(answer_count):
+    pages = [ListedPage([], has_older=False)] * 2 + [ListedPage(SESSIONS, has_older=False)] * (
+        answer_count - 2
+    )
+    process = Mock(
+        gateways=Mock(poll_gateways=AsyncMock(return_value=pages)), store=Mock(read=lambda key: None)
+    )
+    with contextlib.suppress(UnavailableError):
+        assert asyncio.run(LightSessions(process).list_sessions(SessionListQuery())).sessions

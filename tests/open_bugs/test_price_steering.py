@@ -6,10 +6,12 @@ import pytest
 from peermean.errors import InvalidInputError
 from peermean.statistics.profit.fleet import Fleet, FleetLane
 from peermean.statistics.spec import Objective
+from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.fleet_market import FleetMarket
 from peermean.testing.profit_passes import run_passes
 from peermean.testing.topic import Topic
 from tests.open_bugs.support import describe_error, expect_failure, parametrize_trigger
+from tests.protocol.engine.test_admission import MEMBERS, announce_series, run_session
 from tests.statistics import test_light_threshold as light
 from tests.statistics.support import create_submissions
 from tests.statistics.test_profit import SPEC
@@ -50,3 +52,13 @@ def test_two_liars_cost_a_profit_session_under_5_percent(liar_count):
 def test_concave_cost_function_is_rejected():
     fleet = Fleet([FleetLane("A-B", 1500, 40, 2200, 3)])
     assert describe_error(InvalidInputError, fleet.create_submission, SPEC, lambda loads: -10 * loads[0] ** 2)
+
+
+@parametrize_trigger("early_members", [], [5], "the first submission fixes a session's history")
+def test_early_submitter_does_not_fix_old_bands_for_all(early_members):
+    network = CheckedNetwork(len(MEMBERS), seed=1)
+    first_id, second_id = announce_series(network, 2)
+    network.commit_inputs(second_id, early_members)
+    run_session(network, first_id)
+    network.simulation.run_for(1)
+    assert run_session(network, second_id) == first_id

@@ -1,19 +1,23 @@
 """Profit sessions whose report is wrong, never final, or misleading."""
 
 from functools import partial
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from peermean.node.passes.progress import Progress, ProgressReader
 from peermean.protocol.chain.refusals import compute_min_input_count
 from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.statistics.submission import Submission
 from peermean.testing.input_call import start_input_call
+from tests.alliance.test_live_changes import kill_nodes
 from tests.cli.support import run_command
 from tests.node.support import TIMEOUT_SECONDS, wait_until
 from tests.node.test_pass_order import (
     FIRST_RESULT,
+    NAMES,
     SPEC,
     StoredSessions,
     create_attempt,
@@ -110,3 +114,21 @@ def test_fetched_session_that_was_stopped_is_reported_as_stopped(members):
     wait_until(lambda: member.get_node().rosters[-1].version == 3 and member.get_node().ready)
     wait_until(lambda: member.fetch_earlier_results().sessions)
     assert member.get_prices(session_id).status == "stopped"
+
+
+@expect_failure("only the organizer's node announces and closes a pass")
+def test_passes_end_without_their_organizer(members):
+    cluster, clients = members
+    session_id = run_first_pass(clients, "van", pass_count=30, pass_seconds=1)
+    kill_nodes(cluster.nodes[:1])
+    wait_until(lambda: clients[1].get_prices(session_id).status != "running")
+    assert clients[1].get_prices(session_id).is_final
+
+
+@parametrize_trigger("light_count", 3, 4, "light members cannot answer, but count toward a pass's minimum")
+def test_light_inputs_do_not_stop_the_passes(light_count):
+    """The roster lists only the full members."""
+    counted = [*NAMES[: len(NAMES) - light_count], *(f"light-{index}" for index in range(light_count))]
+    sessions = StoredSessions([])
+    sessions.compute_result = AsyncMock(return_value=replace(FIRST_RESULT, counted=counted))
+    assert read_report(ProgressReader(sessions)).status == "running"

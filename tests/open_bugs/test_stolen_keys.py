@@ -1,12 +1,18 @@
-"""What a thief can do with a replaced key, and with the keys of others."""
+"""What a thief can do with a replaced key, and with the keys, store or link of others."""
 
+from contextlib import closing
+
+from peermean.protocol.entry import frames
+from peermean.storage.database import Database
 from peermean.testing.entry_network import EntryNetwork
-from tests.open_bugs.support import parametrize_trigger
+from peermean.testing.scenario import FreightSession
+from tests.node.test_database import commit_values, read_values
+from tests.open_bugs.support import MEMBER, create_simulation, expect_failure, parametrize_trigger
 from tests.privacy.recording import Observer, Recording
 from tests.privacy.support import VICTIM, is_input_revealed
 from tests.protocol.amendments.support import MEMBERS, Network
 from tests.protocol.amendments.test_replaced_keys import change_key
-from tests.protocol.entry.support import OWNER, open_ready_session
+from tests.protocol.entry.support import OWNER, list_issuers, open_ready_session, record_type
 from tests.protocol.entry.test_prekeys import MEMBER_COUNT, get_bundles, select_holder
 
 ORGANIZER = 0
@@ -48,3 +54,23 @@ def test_no_share_depends_on_a_long_term_key(has_prekey):
         del get_bundles(network, OWNER)[select_holder(network)]
     network.check_committed(network.submit_input(OWNER, session_id))
     assert network.sum_counter("entry_missing_prekeys") == 0
+
+
+@expect_failure("the store holds the keys of its own encrypted values")
+def test_store_without_the_key_file_does_not_reveal_a_submission(tmp_path):
+    simulation = create_simulation()
+    session = FreightSession(simulation, dense=True)
+    with closing(Database(tmp_path)) as database:
+        commit_values(database, simulation.nodes[MEMBER].disk)
+    data = session.market.get_submission(MEMBER).to_bytes()
+    assert not any(data in value for value in read_values(tmp_path).values())
+
+
+@parametrize_trigger("delay_seconds", 0, 5, "the next issuer takes over from a slow one")
+def test_slowed_link_does_not_select_another_issuer(delay_seconds):
+    network = EntryNetwork(20)
+    session_id, issuer = open_ready_session(network), list_issuers(network, OWNER)[0]
+    requests = record_type(network, OWNER, frames.MaskRequest)
+    network.simulation.delay_frames(lambda *frame: frame[:2] == (issuer, OWNER), delay_seconds)
+    network.check_committed(network.submit_input(OWNER, session_id))
+    assert {peer for peer, _ in requests} == {issuer}

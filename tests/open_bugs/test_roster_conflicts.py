@@ -1,0 +1,48 @@
+"""Roster changes that fork a node, delay a session, or return after a veto."""
+
+from peermean.protocol.proposals.frames import Verdict
+from peermean.testing.proposal_network import ProposalNetwork
+from tests.open_bugs.support import MEMBER, parametrize_trigger
+from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
+from tests.protocol.amendments.test_counted_members import submit_again
+from tests.protocol.proposals.test_delegation import BOARD, advance_clocks, list_approvers
+
+
+@parametrize_trigger(
+    "is_installed", False, True, "a node runs an installed file without the chain's decision"
+)
+def test_file_that_is_installed_during_another_amendment_forks_no_node(is_installed):
+    network = Network()
+    roster = network.assemble_file(policy={"minimum_inputs": 4})
+    network.crash(MEMBER)
+    decided_roster = network.amend_roster(policy=NEW_POLICY)
+    network.roster_directories[MEMBER] += [roster] * is_installed
+    network.restart(MEMBER)
+    network.run_for(60)
+    assert network.get_roster(MEMBER).roster_id == decided_roster.roster_id
+
+
+@parametrize_trigger("absent_count", 1, 2, "a deferral needs a quorum of members that are in both versions")
+def test_open_session_of_an_older_version_does_not_delay_a_newer_one(absent_count):
+    network, members = Network(), MEMBERS[:9]
+    network.submit_inputs(network.announce_session("1"), members[:2])
+    network.amend_roster(suspended=list(map(network.get_name, MEMBERS[9:])))
+    session_id = submit_again(network, "1", members[2:])
+    for member in members[-absent_count:]:
+        network.crash(member)
+    network.close_session(session_id)
+    network.run_for(60)
+    assert network.find_status(0, session_id).is_final
+
+
+@parametrize_trigger("is_repeated", False, True, "vetoes apply to one proposal, not to its change")
+def test_board_cannot_repeat_a_vetoed_change(is_repeated):
+    network = ProposalNetwork(24, board=BOARD)
+    proposal_id = network.propose_changes(1, suspended=["member-0009"])
+    network.give_verdicts(proposal_id, [2])
+    network.give_verdicts(proposal_id, [5, 6, 7], Verdict.VETO)
+    if is_repeated:
+        proposal_id = network.propose_changes(2, suspended=["member-0009"])
+        network.give_verdicts(proposal_id, [1])
+    advance_clocks(network, 48)
+    assert list_approvers(network, proposal_id) == [1, 2]
