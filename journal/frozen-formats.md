@@ -75,3 +75,19 @@ The 28 survivors, model-labelled:
   expiring lanes, changed ranges, infeasible substitutes and widths near an element's capacity had no effect on any fixture. Each now has its own seeds.
 - Running every mutant against all 1,565 candidate sessions took over 60 s per survivor, mostly in large catalogs. The fixtures keep few of those.
 - The solver of 0.4.0 gave prices that failed its own check in 2 of about 210 random topics. Those topics are not in the fixtures.
+
+## Format 5
+
+Sessions that 0.5.0 has admitted have shared vectors, whose owners may stay off. So format 6 keeps the vector and the history encoding, and a session keeps the format of its admission.
+
+| Option | Verdict |
+|---|---|
+| Finish those sessions in format 6 | Rejected. Some members may have certified the result in format 5 already |
+| Another whole copy | Rejected: 9,000 lines, with a second encoder and circuit |
+| `frozen.version5` copies only the modules that derive figures, and subclasses the live layouts | Chosen: 2,700 lines. It reuses the constraints and the folding of format 4 |
+
+The shared half is guarded by the fixtures alone. A test traces the derivations, and fails if format 5 runs a live module that it has replaced.
+
+- Refusals stay in format 5. With the new version, members that upgraded in mid-slot held different outcomes of one refusal; `version5-slots` showed that.
+- `version5-slots` has all disks at five stages of three sessions. `version5-derivations` gained 136 sessions with two halves, zeros, falling volumes, and redundant constraints on wide ranges.
+- Verification validates the specification of no certified outcome.

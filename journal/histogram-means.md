@@ -84,7 +84,7 @@ The upper end is the wider one because the core's sum does not show how many mem
 
 No encoding avoids the last row: the two could be honest.
 
-**It covers the contributors, not the members that omitted themselves.** If an outlier's presence is to be deniable, the sums must sometimes be those without it, and no useful interval then encloses the mean with it.
+**In format 5 it covers the contributors, not the members that omitted themselves;** format 6 [widens it](omitted-members.md). If an outlier's presence is to be deniable, the sums must sometimes be those without it, and no useful interval then encloses the mean with it.
 The mean of all honest members was inside on each of about 100,000 generated lanes. With 14 lognormal costs of deviation 1 it was outside on 0.4% of the lanes of a first period and 0.1% later.
 
 | Rejected addition | Gain | Loss |

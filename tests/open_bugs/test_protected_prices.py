@@ -10,8 +10,6 @@ from tests.statistics.curve_markets import generate_market
 from tests.statistics.price_markets import create_market, run_topic, score_session
 from tests.statistics.test_price_margins import (
     create_curve_market,
-    create_halves,
-    measure_steered_share,
 )
 
 
@@ -33,11 +31,6 @@ def test_margin_of_a_weighted_price_is_narrow_after_a_move_by_60_percent():
     earlier = [replace(item, costs=item.costs * 5 // 8) for item in submissions]
     _, session = run_topic(market, [earlier, submissions], 401)
     assert measure_margin_ratio(session, market.find_optimum()) <= 1.5
-
-
-@expect_failure("groups that are this close get a price, which follows the corner that a liar chooses")
-def test_one_liar_rarely_steers_a_price_between_two_close_groups_of_a_thin_lane():
-    assert measure_steered_share(create_halves(1.7, max_count=5)) <= 0.14
 
 
 @expect_failure("the table of the excess has only the steepest members")

@@ -21,6 +21,8 @@ from tests.statistics.test_distant_corners import (
     run_sessions,
 )
 
+pytestmark = pytest.mark.usefixtures("publish_unstable_prices")
+
 MARKETS = {
     "ambiguous curves and floors": (AMBIGUOUS_CURVE, FLOOR, 5),
     "flat curves and floors": (([0.3], [-0.01, 0.01]), FLOOR, 5),

@@ -12,6 +12,8 @@ from tests.statistics.markets import compute_errors
 from tests.statistics.pooling import create_topics, get_columns
 from tests.statistics.support import create_spec, create_submissions
 
+pytestmark = pytest.mark.usefixtures("publish_unstable_prices")
+
 LANE_COUNT = 60
 LIARS = list_liars(190_000)
 

@@ -18,6 +18,8 @@ from tests.statistics.markets import compute_errors
 from tests.statistics.support import create_spec
 from tests.statistics.test_random_sessions import compute_contributed_prices
 
+pytestmark = pytest.mark.usefixtures("publish_unstable_prices")
+
 LANE_COUNT, MEMBER_COUNT = 30, 20
 COSTS = np.rint(1900 * np.random.default_rng(1).lognormal(0, 0.15, (MEMBER_COUNT, LANE_COUNT)))
 PRICES = np.arange(400, 6001, 5.0)

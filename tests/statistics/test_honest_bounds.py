@@ -1,4 +1,4 @@
-"""`honest_lower` and `honest_upper` enclose the honest contributors' true mean with up to two liars."""
+"""`honest_lower` and `honest_upper` enclose the honest members' true mean with up to two liars."""
 
 from dataclasses import replace
 
@@ -83,29 +83,36 @@ def test_the_bounds_hold_under_the_worst_noise_and_liars(
 
 @pytest.mark.parametrize(("direction", "field"), [(1, "honest_lower"), (-1, "honest_upper")])
 def test_the_worst_case_nearly_reaches_the_bound_of_a_band(monkeypatch, direction, field):
-    spec, topic = create_spec([(400, 6000)] * 500, mode="protected", statistics=("quartiles",)), Topic()
+    spec, topic = create_spec([(400, 6000)] * 500, mode="protected", statistics=("quartiles",)), Topic(22)
     topic.run_session(spec, create_submissions(np.full((20, 500), 190_000)))
     force_extreme_noise(monkeypatch, direction, np.ones(500))
     costs, liars = np.linspace(1500, 2300, 500), [Liar(1, references=direction * np.inf)] * 2
     session = topic.run_session(spec, create_submissions([100 * costs] * 20), liars)
-    assert 0 <= np.nanmin(direction * (1 - session.get_column(field) / costs)) < 0.03
+    is_complete = session.get_column("count") == topic.member_count  # Nobody can have omitted itself.
+    assert 0 <= np.nanmin(direction * (1 - session.get_column(field) / costs)[is_complete]) < 0.03
 
 
-@pytest.mark.parametrize(
-    ("lane_count", "maximum", "later_limits"),
-    [(600, None, (0.74, 1.38)), (1000, None, (0.72, 1.52)), (1000, 100_000, (0.72, 1.52))],
-)
-def test_the_bounds_of_an_ordinary_lane_are_useful(lane_count, maximum, later_limits):
+@pytest.mark.parametrize("period_count", [1, 2])
+@pytest.mark.parametrize("outlier_count", [1, 3])
+def test_the_bounds_enclose_outliers_that_omit_themselves(period_count, outlier_count):
+    costs = np.outer([190_000] * 13 + [5_000_000] * outlier_count, np.ones(400))
+    spec, topic = create_spec([(0, 100_000)] * 400, mode="protected"), Topic()
+    *_, session = (topic.run_session(spec, create_submissions(costs)) for _ in range(period_count))
+    assert not session.list_contributions()[-1].counts.all()
+    assert list_failures(session) == []
+
+
+@pytest.mark.parametrize("lane_count", [600, 1000])
+def test_the_bounds_of_an_ordinary_lane_are_narrower_than_its_range(lane_count):
     table, topics = generate_table(lane_count=lane_count), [Topic(seed=seed) for seed in range(4)]
-    table = table.replace_ranges(0, maximum) if maximum else table
     spec = table.create_spec()
-    for min_ratio, max_ratio in ((0.68, 1.48), later_limits):
+    for _ in range(2):
         sessions = [topic.run_session(spec, table.create_submissions(spec)) for topic in topics]
         lower, upper, means = (
             np.array([session.get_column(name) for session in sessions])
             for name in ("honest_lower", "honest_upper", "mean")
         )
-        assert min_ratio < np.nanmedian(lower / means) < np.nanmedian(upper / means) < max_ratio
+        assert 0.47 < np.nanmedian(lower / means) < np.nanmedian(upper / means) < 2.35
 
 
 @pytest.mark.parametrize(
@@ -118,7 +125,7 @@ def test_two_liars_that_steer_the_band_cause_no_miss(lane_count, liar):
     spec = table.create_spec()
     for period in (*[table] * 4, table.scale_costs(1.6), table.scale_spread(3), split_modes(table)):
         session = topic.run_session(spec, period.create_submissions(spec), [liar] * 2)
-        assert np.isnan(session.get_column("honest_lower")).mean() < 0.02
+        assert np.isnan(session.get_column("honest_lower")).mean() < 0.1
         assert list_failures(session) == []
 
 

@@ -135,7 +135,7 @@ def test_bounds_allow_for_the_light_liars_of_each_lane():
     lanes, trusting_lanes = (
         create_topic(liar_bound=bound).run_session(spec, submissions).lanes for bound in (LIAR_BOUND, 0)
     )
-    assert lanes[0].honest_lower <= honest_mean < trusting_lanes[0].honest_lower
+    assert lanes[0].honest_lower <= min(honest_mean, 0.8 * trusting_lanes[0].honest_lower)
     assert lanes[0].liar_bound > trusting_lanes[0].liar_bound
     assert lanes[1] == trusting_lanes[1]
 

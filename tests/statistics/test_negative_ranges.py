@@ -59,6 +59,7 @@ WITHHELD_PRICES = pytest.mark.xfail(
         for bounds, center in MARKETS
     ],
 )
+@pytest.mark.usefixtures("publish_unstable_prices")
 def test_figures_follow_from_the_contributions_and_move_by_at_most_their_influence(bounds, center):
     fields = {"statistics": ("quartiles",), "objective": Objective("quadratic", 3)}
     spec, topic = create_spec([bounds] * 60, mode="protected", **fields), Topic()

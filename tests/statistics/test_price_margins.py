@@ -103,6 +103,7 @@ def test_margin_covers_the_optimum_between_two_halves_that_have_a_price():
     assert min(measure_coverage(create_halves(1.7), 2)) >= 0.93
 
 
+@pytest.mark.usefixtures("publish_unstable_prices")
 def test_margin_covers_the_rounding_of_slopes_in_a_very_wide_range():
     curves = generate_market("quadratic", 1, lane_count=510, seed=401)
     assert min(measure_coverage(create_curve_market(curves, (-(10**6), 10**6)), 1)) >= 0.93

@@ -24,6 +24,7 @@ from tests.statistics.support import create_spec, create_submissions
 
 
 @pytest.mark.parametrize("name", [*WEIGHTED_MARKETS, *SHAPE_MARKETS, *CORNER_MARKETS])
+@pytest.mark.usefixtures("publish_unstable_prices")
 def test_margin_covers_the_true_optimum_or_the_price_is_withheld(name):
     scores = []
     for seed in range(201, 205):
@@ -70,6 +71,7 @@ def test_only_ascending_slopes_within_the_cap_satisfy_the_constraints(levels):
 
 
 @pytest.mark.parametrize("direction", [-1, 1])
+@pytest.mark.usefixtures("publish_unstable_prices")
 def test_price_liar_bound_covers_the_root_of_the_honest_members_with_two_liars(direction):
     market, topic = create_market("linear 3", 0, lane_count=60), Topic()
     for _ in range(2):

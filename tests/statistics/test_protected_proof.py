@@ -159,7 +159,11 @@ def test_any_mix_of_inputs_on_a_folded_lane_is_decoded_within_its_bounds_or_with
         None,
     )
     assert len(set(expected_reasons)) == 3 + (member_count > capacity)
-    assert [lane.withheld_reason for lane in plan.decode_lanes(totals, 2)] == expected_reasons.tolist()
+    reasons = [lane.withheld_reason for lane in plan.decode_lanes(totals, 2)]
+    assert ("coarse_grid" in reasons) == (carrier_count == 0)  # Too many members have cancelled.
+    assert [
+        "outside_band" if item == "coarse_grid" else item for item in reasons
+    ] == expected_reasons.tolist()
     (item,) = layout.open_classes(totals.total, totals.opened_groups)
     assert np.array_equal(item.counts, counts)
     shares, sums = lane_class.compute_shares(np.arange(level_count)), item.sums

@@ -24,6 +24,7 @@ PERIOD_COUNT = 3
         ("curve price", False, 8),
     ],
 )
+@pytest.mark.usefixtures("publish_unstable_prices")
 def test_unchanged_files_give_a_protected_result_in_every_period(kind, is_linked, max_error):
     table = generate_table(17, 17, lane_count=600)
     spec = table.create_spec(kind)

@@ -153,6 +153,7 @@ def iterate_sessions(seed):
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
+@pytest.mark.usefixtures("publish_unstable_prices")
 def test_figures_are_those_of_the_contributions_within_their_tolerances(seed):
     for case, _, session in iterate_sessions(seed):
         spec, layout, is_present = case.spec, session.plan.layout, np.ones(case.spec.lane_count, bool)
@@ -205,6 +206,7 @@ def test_no_member_changes_a_figure_by_more_than_its_influence(seed):
 @pytest.mark.parametrize(
     "objective", [Objective("quadratic"), Objective("quadratic", 3), Objective("curve", max_slope=100)]
 )
+@pytest.mark.usefixtures("publish_unstable_prices")
 def test_checker_rejects_a_price_that_is_one_cent_off(objective):
     market, topic = generate_market("smooth", 3, lane_count=20), Topic()
     spec = create_spec([(400, 6000)] * 20, mode="protected", objective=objective)

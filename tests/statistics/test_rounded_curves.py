@@ -33,3 +33,9 @@ def test_convex_points_with_few_significant_digits_are_accepted(name, point_coun
 def test_concave_points_with_six_significant_digits_are_rejected():
     with pytest.raises(InvalidInputError, match="not convex"):
         tabulate_curves(SPEC, {"L0": round_points(lambda price: price**0.98 / 3, 113, 6)})
+
+
+@pytest.mark.parametrize("cost", [1700, 1730, 1780, 1810, 1850, 1880, 1930, 1990, 2050])
+def test_exact_session_finds_the_minimizer_of_a_function_in_cents(cost):
+    submission = tabulate_curves(SPEC, {"L0": lambda price: round((price - cost) ** 2 / 1000, 2)})
+    assert submission.costs[0] / SPEC.scale == pytest.approx(cost, rel=0.005)

@@ -57,7 +57,7 @@ def test_open_session_counts_stored_and_new_inputs(release, released_results):
     assert_released_results(simulation, released_results)
 
 
-@pytest.mark.parametrize("stage", [stage for stage in STAGE_KEYS if stage != "finished"])
+@pytest.mark.parametrize("stage", STAGE_KEYS)
 def test_closed_session_gives_the_released_result(release, released_results, stage):
     simulation = restart_from_disks(read_disks(release / stage), absent_members=ABSENT_MEMBERS)
     assert_released_results(simulation, released_results)

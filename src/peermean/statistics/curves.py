@@ -95,8 +95,8 @@ def _tabulate_function(
     """Return the slopes and the minimizer. `function` is called only within the lane's range."""
     step = DIFFERENCE_STEP * (lane.max - lane.min)
 
-    def compute_slope(price: float) -> float:
-        start, stop = max(price - step, lane.min), min(price + step, lane.max)
+    def compute_slope(price: float, distance: float = step) -> float:
+        start, stop = max(price - distance, lane.min), min(price + distance, lane.max)
         return (function(stop) - function(start)) / (stop - start) if stop > start else 0.0
 
     slopes, costs = (
@@ -107,7 +107,11 @@ def _tabulate_function(
     lower, upper = lane.min, lane.max
     while upper - lower > resolution / 2:
         middle = (lower + upper) / 2
-        lower, upper = (middle, upper) if compute_slope(middle) < 0 else (lower, middle)
+        # A function that rounds its value is flat over `step`. A wider secant locates it up to that width.
+        distance = max((upper - lower) / 8, step)
+        slack = distance * (distance > step)
+        is_below = compute_slope(middle, distance) < 0
+        lower, upper = (middle - slack, upper) if is_below else (lower, middle + slack)
     return slopes, (lower + upper) / 2
 
 

@@ -29,6 +29,7 @@ WithheldReason = Literal[
     "outside_table",
     "solver_failed",
     "too_few_full_members",
+    "unstable_price",
 ]
 WITHHELD_DESCRIPTIONS: dict[WithheldReason, str] = {
     "too_few_contributors": "too few contributors",
@@ -42,6 +43,7 @@ WITHHELD_DESCRIPTIONS: dict[WithheldReason, str] = {
     "outside_table": "most curves have their minimum beyond the prices at which they were sent",
     "solver_failed": "the solver found no prices for the linked lanes within its time and memory",
     "too_few_full_members": "too few full members, and its light members could be colluding",
+    "unstable_price": "one or two members could have steered its price",
 }
 
 
@@ -96,14 +98,15 @@ class LaneResult(msgspec.Struct, frozen=True, gc=False):
     outside_count: int | UnsetType | None = UNSET
     """The number of contributors whose costs were limited. An exact session does not have it."""
     withheld_reason: WithheldReason | UnsetType | None = UNSET
-    """None on a published lane. `conflicting_curves`, `outside_table` and `solver_failed` withhold only
-    the fields of `price`.
+    """None on a published lane. `conflicting_curves`, `outside_table`, `unstable_price` and `solver_failed`
+    withhold only the fields of `price`.
     """
     honest_lower: Figure = UNSET
     honest_upper: Figure = UNSET
-    """With up to 2 liars on the lane, these two enclose the mean of the honest contributors' true costs.
+    """With up to 2 liars on the lane, these two enclose the mean of the honest members' true costs.
 
-    Only protected sessions have them, from outcome format 5.
+    In outcome format 5, that lacks the members that omitted themselves.
+    Only protected sessions have them, from that format on.
     """
     price_margin: Figure = UNSET
     """Like `margin`, for the optimum of the members' true costs. Outcome formats 1 to 4 do not have it."""

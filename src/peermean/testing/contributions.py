@@ -18,7 +18,7 @@ from peermean.statistics.protected.knots import LaneFormat
 from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.spec import FloatArray, SessionSpec
 from peermean.testing.lane_checks import ROUNDING_TOLERANCE, Failure, find_published_lanes
-from peermean.testing.levels import estimate_levels
+from peermean.testing.levels import estimate_levels, list_located_members
 from peermean.testing.price_table import LaneTable
 from peermean.testing.winsorizing import WinsorizedLane, find_root
 
@@ -43,7 +43,7 @@ class LaneContributions:
     weight_unit: float = 1
     volume_shift: float = 0
     slope_cap: float = 1
-    table_parameters: tuple[float, float, float, bool] = (1, 0, 0, False)
+    table_parameters: tuple[float, float, float, bool, bool] = (1, 0, 0, False, False)
     """The last fields of `LaneTable`."""
 
     @property
@@ -75,7 +75,13 @@ class LaneContributions:
             knot_levels = np.cumsum((0, *self.format.steps))
             costs = np.where(levels == self.levels, costs, np.interp(levels, knot_levels, self.knots))
             lane = WinsorizedLane(
-                self.knots, self.min_magnitude, self.format.core, costs, volumes, self.volume_cap
+                self.knots,
+                self.min_magnitude,
+                self.format.core,
+                costs,
+                volumes,
+                self.volume_cap,
+                list_located_members(self.format, self.levels),
             )
             figures |= {
                 "mean": lane.mean,
@@ -115,7 +121,11 @@ def split_contributions(
         columns: list[Any] = list(np.broadcast_arrays(*values))
         if (table := item.table) is not None:
             parameters = np.broadcast(
-                table.min_magnitudes, table.median_prices, table.shifts, table.find_flat_lanes()
+                table.min_magnitudes,
+                table.median_prices,
+                table.shifts,
+                table.find_flat_lanes(),
+                table.parameters.has_midpoint_prices,
             )
             columns += [table.parameters.caps, parameters]
         for index, knots, magnitude, *values in zip(item.lanes, lane_class.knots.T, *columns, strict=True):

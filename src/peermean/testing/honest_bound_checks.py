@@ -16,18 +16,18 @@ _MAX_LIAR_COUNT = 2
 def check_honest_bounds(
     spec: SessionSpec, lanes: list[dict[str, Any]], honest_inputs: Iterable[tuple[Submission, Contribution]]
 ) -> Iterator[Failure]:
-    """Yield a failure if a lane's bounds exclude its honest contributors' true mean.
+    """Yield a failure if a lane's bounds exclude its honest members' true mean, omitted ones included.
 
     Every contributor in a lane's `count` that is not among `honest_inputs` is a liar.
     """
     if spec.mode != "protected":
         return
-    counts, sums = np.zeros((2, spec.lane_count))
+    counts, present_counts, sums = np.zeros((3, spec.lane_count))
     for submission, contribution in honest_inputs:
-        is_counted = submission.present & (contribution.counts > 0)
-        counts += is_counted
-        sums += is_counted * np.clip(submission.costs, spec.minimums, spec.maximums)
-    means = sums / np.maximum(counts, 1) / spec.scale
+        counts += submission.present & (contribution.counts > 0)
+        present_counts += submission.present
+        sums += submission.present * np.clip(submission.costs, spec.minimums, spec.maximums)
+    means = sums / np.maximum(present_counts, 1) / spec.scale
     total_counts, lower, upper = (
         np.array([lane.get(name) for lane in lanes], np.float64)
         for name in ("count", "honest_lower", "honest_upper")
@@ -36,4 +36,4 @@ def check_honest_bounds(
     margins = ROUNDING_TOLERANCE * np.abs(means)
     is_enclosed = (lower - margins <= means) & (means <= upper + margins)
     for index in np.flatnonzero(is_required & ~is_enclosed)[:1]:
-        yield "bound", f"the honest contributors' mean {means[index]} is outside the bounds in {lanes[index]}"
+        yield "bound", f"the honest members' mean {means[index]} is outside the bounds in {lanes[index]}"

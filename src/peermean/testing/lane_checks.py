@@ -15,7 +15,7 @@ ROUNDING_TOLERANCE = 1e-11
 """Relative to the magnitude of a lane's range."""
 MEAN_BOUND_TOLERANCE = 1e-12
 """Relative to the honest members' mean."""
-TABLE_REASONS = ("conflicting_curves", "outside_table")
+TABLE_REASONS = ("conflicting_curves", "outside_table", "unstable_price")
 """They withhold only the price of a published lane."""
 
 

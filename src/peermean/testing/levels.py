@@ -16,10 +16,17 @@ def estimate_levels(lane_format: LaneFormat, levels: list[int]) -> list[int]:
         return [remaining.get(index, median) for index in range(len(levels))]
     low, high, outermost_count = _split_sides(levels, max_level)
     estimates = [min(max(level, 1), max_level - 1) for level in levels]
-    if outermost_count > min(len(low), len(high)):
-        for index in (low + high if len(low) > len(high) else high + low)[:outermost_count]:
-            estimates[index] = 0 if levels[index] <= 1 else max_level
+    for side, other_side, level in ((low, high, 0), (high, low, max_level)):
+        for index in side[: max(outermost_count - len(other_side), 0)]:
+            estimates[index] = level
     return estimates
+
+
+def list_located_members(lane_format: LaneFormat, levels: list[int]) -> list[int]:
+    """Return the indexes of the contributors that no other one cancels."""
+    if lane_format.is_folded and not lane_format.core:
+        return sorted(_cancel_pairs(levels, sum(lane_format.steps)))
+    return list(range(len(levels)))
 
 
 def is_publishable(lane_format: LaneFormat, levels: list[int], threshold: int) -> bool:
@@ -32,9 +39,9 @@ def is_publishable(lane_format: LaneFormat, levels: list[int], threshold: int) -
         low, high, total_count = _split_sides(levels, max_level)
         outermost_count, inside_count = min(total_count, max(len(low), len(high))), count - total_count
     elif lane_format.is_folded:
-        if not (remaining := _cancel_pairs(levels, max_level)):
+        pair_count = (count - len(_cancel_pairs(levels, max_level))) // 2
+        if 2 * pair_count > max(2, min(4, count - 7), count / 5):
             return False
-        pair_count = (count - len(remaining)) // 2
         outermost_count, inside_count = outermost_count + pair_count, inside_count - pair_count
     return outermost_count <= 0.6 * count or (inside_count >= threshold and outermost_count <= 14)
 

@@ -22,6 +22,7 @@ class LaneTable:
     median: float
     shift: float
     is_flat: bool
+    has_midpoint_price: bool
 
     def find_nearest_root(self, price: float) -> float:
         ends = np.interp([-_SLOPE_ERROR, _SLOPE_ERROR], np.maximum.accumulate(self.slopes), self.prices)
@@ -33,7 +34,7 @@ class LaneTable:
         index = int(np.sum((slopes < 0) | (slopes == 0) & (self.prices < self.median)))
         rows = [max(index - 1, 0), min(index, len(slopes) - 1)]
         (lower, upper), (first, last) = self.prices[rows], slopes[rows]
-        if self._measure_distance(lower, upper) <= 0.011:
+        if self.has_midpoint_price and self._measure_distance(lower, upper) <= 0.011:
             return float((lower + upper) / 2 + self.shift)
         return float(
             self.shift + (lower + (upper - lower) * first / (first - last) if first < last else self.median)

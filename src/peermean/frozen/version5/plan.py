@@ -13,7 +13,7 @@ import numpy as np
 
 from peermean.crypto.field import FieldVector
 from peermean.frozen.statistics.pricing.constraints import PriceConstraints
-from peermean.frozen.statistics.pricing.joint_problem import Solution, decode_solution
+from peermean.frozen.statistics.pricing.joint_problem import MAX_DUALITY_GAP, Solution, decode_solution
 from peermean.frozen.version5.price_table.cost import ClassTable, TableCost
 from peermean.frozen.version5.pricing.binding_constraints import list_binding_constraints
 from peermean.frozen.version5.pricing.prices import QuadraticCost, SummedCost, TabulatedCost
@@ -70,6 +70,12 @@ class _PricedLayout(Layout):
         except ValueError:
             return False
         problem = self._read_cost(total, opened_groups).get_problem(solution.farkas_multipliers)
+        # Unlike 0.5.0, reject multipliers whose rounding errors could hide a gap. No result depends on this.
+        terms = problem.constraints.coefficients * solution.multipliers[problem.constraints.rows]
+        columns = problem.constraints.columns
+        errors = np.finfo(float).eps * np.bincount(columns) * np.bincount(columns, np.abs(terms))
+        if np.any(problem.add_over_clusters(errors * np.ptp(problem.knots, axis=0)) > MAX_DUALITY_GAP):
+            return False
         return problem.is_optimal(solution)
 
     @abstractmethod

@@ -33,7 +33,7 @@ from peermean.protocol.services import Services
 from peermean.protocol.status import Observation
 from peermean.statistics.plan import PassTotals
 from peermean.statistics.spec import SessionSpec
-from peermean.statistics.versions import FORMAT_VERSION
+from peermean.statistics.versions import REFUSAL_FORMAT_VERSION
 
 EXPELLED_REASON = "a later roster version has expelled it"
 REPEAT_REASON = "an earlier session with this topic and period has counted it"
@@ -167,7 +167,10 @@ class Slot(Endpoint):
         run = self._start_run(value.coordinator, [session_id for session_id, _ in refusals])
         for session_id, reason in refusals:
             run.add_result(
-                SessionProgress(session_id, b"", b"", 0, refusal=reason, format_version=FORMAT_VERSION), None
+                SessionProgress(
+                    session_id, b"", b"", 0, refusal=reason, format_version=REFUSAL_FORMAT_VERSION
+                ),
+                None,
             )
 
     def _start_run(self, first_collector: int, session_ids: Sequence[bytes]) -> ResultRun:

@@ -1,15 +1,16 @@
 """Estimates the interval around a table's price that contains the optimum of the members' true costs.
 
 Three errors separate the two. The cap and the window cut slopes, which the table of the excess restores. The
-limit on the steepness hides weight, which the survey bounds. And each member has noise. The constants were
-fitted on generated markets; journal/price-table.md has the coverage on others.
+limit on the steepness hides weight, which the survey bounds. And each member has noise, which also biases
+the optimum of asymmetric costs. The constants were fitted on generated markets; journal/price-table.md has
+the coverage on others.
 """
 
 import numpy as np
 
 from peermean.statistics.histogram.distribution import Distribution
 from peermean.statistics.price_table.axis import SIGNS, convert_to_prices
-from peermean.statistics.price_table.opened import OpenedTable
+from peermean.statistics.price_table.opened import ROUNDING_VARIANCE, OpenedTable
 from peermean.statistics.price_table.survey import QUARTILE_DISTANCE
 from peermean.statistics.pricing.hidden_weights import CappedWeights, compute_shift_factors
 from peermean.statistics.pricing.piecewise import find_crossings, find_roots, interpolate_values
@@ -81,10 +82,23 @@ def estimate_optimum(table: OpenedTable, noise_variances: FloatArray) -> FloatAr
             _SCALING_BIAS_FACTOR * np.square(table.survey.compute_spreads() / QUARTILE_DISTANCE)
         )
     distances = np.maximum(np.sqrt(errors), SIGNS * (np.array(root_ends) - roots))
+    distances += _estimate_noise_biases(table, noise_variances)
     distances = np.where(table.find_flat_lanes(), np.inf, distances + _estimate_biases(table, roots + shifts))
     # The optimum of any convex costs lies between their minimizers.
     distances = np.minimum(distances, np.maximum(SIGNS * (extremes - locations), 0) + _EXTREME_SLACK)
     return convert_to_prices(locations + SIGNS * distances, table.min_magnitudes)
+
+
+def _estimate_noise_biases(table: OpenedTable, noise_variances: FloatArray) -> FloatArray:
+    """Return how far the optimum is below the price, and above it, because noise widens the minimizers.
+
+    The optimum of asymmetric costs is some number of standard deviations from the median.
+    """
+    variances = np.square(table.survey.compute_spreads() / QUARTILE_DISTANCE) - ROUNDING_VARIANCE
+    true_shares = np.sqrt(np.maximum(1 - noise_variances / np.maximum(variances, 1e-9), 0))
+    offsets = table.survey.medians - table.locate_prices(table.prices - table.shifts)
+    biases: FloatArray = np.maximum(SIGNS * offsets, 0) * (1 - true_shares)
+    return biases
 
 
 def _extend_minimizers(table: OpenedTable) -> tuple[Distribution, FloatArray]:

@@ -28,7 +28,7 @@ _MAX_FLAT_SHARE = 0.65
 # Without hints, the shifts account for the weights up to this many units.
 _SHIFTED_WEIGHT = 2.5
 # What a grid's knots add to the variance of the minimizers.
-_ROUNDING_VARIANCE = 0.006
+ROUNDING_VARIANCE = 0.006
 # Liars can raise the standard deviation of the minimizers, so it counts only up to this.
 _MAX_BIAS_DEVIATION = 0.17
 
@@ -149,6 +149,7 @@ class OpenedTable:
         rows = np.clip((points < medians).sum(axis=0), (slopes < 0).sum(axis=0), (slopes <= 0).sum(axis=0))
         lower, upper = get_rows(points, rows - 1), get_rows(points, rows)
         is_fine = self.locate_prices(upper) - self.locate_prices(lower) <= MAX_FINE_STEP
+        is_fine &= self.parameters.has_midpoint_prices
         roots = np.where(is_fine, (lower + upper) / 2, np.clip(medians, *find_crossings(points, slopes, 0)))
         return np.clip(roots + self.shifts, *self.window)
 
@@ -164,7 +165,7 @@ class OpenedTable:
         )
         variances = np.square(np.minimum(spreads / QUARTILE_DISTANCE, _MAX_BIAS_DEVIATION))
         prices = convert_to_prices(medians, self.min_magnitudes)
-        biases: FloatArray = np.maximum(variances - _ROUNDING_VARIANCE, 0) * (np.abs(medians) > 1) * prices
+        biases: FloatArray = np.maximum(variances - ROUNDING_VARIANCE, 0) * (np.abs(medians) > 1) * prices
         return biases
 
     def bound_minimizers(self, liar_counts: IntegerArray) -> FloatArray:

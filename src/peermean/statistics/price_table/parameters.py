@@ -11,7 +11,7 @@ import numpy as np
 from peermean.statistics.histogram.geometric import compute_exponentials, compute_logarithms
 from peermean.statistics.price_table.axis import convert_to_locations, convert_to_prices
 from peermean.statistics.price_table.statement import TableFormat, choose_level_count
-from peermean.statistics.spec import FloatArray
+from peermean.statistics.spec import BooleanArray, FloatArray
 
 BASE_RADIUS = 0.28
 """The distance of locations that a lane's stretch multiplies."""
@@ -27,6 +27,7 @@ _EXCESS_OFFSETS = (0.35, 1.1, 2.6)
 _BUSY_FINE_POINT_COUNT, _FINE_POINT_COUNT, _LONG_FINE_POINT_COUNT = 12, 17, 26
 # The middle of such a step is under 0.5% from both ends.
 _FINE_STEP = 0.0098
+_MAX_MIDPOINT_COUNT = 40
 # In units. Curves count with at least the first steepness, so the table survives a fall of the unit.
 _STEEPNESS_KNOTS = np.array([1 / 8, 0.32, 0.65, 1.15, 2.2, 6, 20, 100])
 _STEEPNESS_GRID_STEP = 0.9
@@ -71,6 +72,8 @@ class TableParameters:
     steepness_knots: FloatArray
     steepness_limits: FloatArray
     caps: FloatArray
+    has_midpoint_prices: BooleanArray | bool = True
+    """The middle of a fine step halves the tolerance. On a busy lane, a jump by a step is too large."""
 
 
 def create_hinted_format(capacity: int, is_long: bool, is_busy: bool = False) -> TableFormat:
@@ -132,6 +135,7 @@ def place_hinted_table(table_format: TableFormat, bounds: FloatArray, hints: Hin
         steepness_knots,
         np.stack([steepness_knots[0], _MAX_STEEPNESS * caps]),
         caps,
+        hints.counts <= _MAX_MIDPOINT_COUNT,
     )
 
 

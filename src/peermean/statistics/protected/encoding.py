@@ -22,7 +22,7 @@ _DIVIDED_GRID_VARIANCE = 0.0025
 _MIN_ROUNDING_VARIANCE = 0.15
 
 # Omitting a cost near the center hides who serves the lane as well as any other, and barely moves the mean.
-_OMISSION_WINDOW, _DISTANT_OMISSION_SHARE = 0.1, 0.125
+OMISSION_WINDOW, _DISTANT_OMISSION_SHARE = 0.1, 0.125
 # The outer segments of an unfolded band, or a price table, locate a distant cost better.
 _UNFOLDED_OMISSION_FACTOR = 2
 _OMITTED_COUNT = 3.2
@@ -74,6 +74,11 @@ class ClassEncoding:
     def max_noise_amplitudes(self) -> FloatArray:
         """The largest fraction by which a fresh factor changes any cost."""
         return np.sqrt(3 * self._variances)
+
+    @property
+    def distant_omission_rates(self) -> FloatArray | float:
+        """The probability that a member beyond `OMISSION_WINDOW` omits itself. On a grid, all have it."""
+        return self._compute_omission_rates(np.full(len(self.centers), np.inf))
 
     def compute_factor_variances(self, persistent_noise: float) -> FloatArray:
         """Return the variance of the product of a member's persistent factor and its fresh one."""
@@ -181,7 +186,7 @@ class ClassEncoding:
         rates = np.minimum(_OMITTED_COUNT / self._counts, _SPARE_OMISSION_RATE * spare_counts)
         distances = np.abs(costs - self.centers) / self.lane_class.compute_magnitudes(self.centers)
         shares = np.where(
-            distances < _OMISSION_WINDOW, 1, self.distant_omission_factor * _DISTANT_OMISSION_SHARE
+            distances < OMISSION_WINDOW, 1, self.distant_omission_factor * _DISTANT_OMISSION_SHARE
         )
         member_rates: FloatArray = shares * np.clip(rates, _MIN_OMISSION_RATE, _MAX_OMISSION_RATE)
         return member_rates

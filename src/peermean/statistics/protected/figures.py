@@ -63,11 +63,11 @@ def compute_columns(
         return distances
 
     columns = compute_statistic_columns(encoding, sums, persistent_noise) | {
-        "influence": compute_distances(sums.means, _list_means_without_one(*without_one)),
+        "influence": compute_distances(sums.means, [item.means for item in without_one]),
         "liar_bound": compute_distances(sums.means, [item.plain_means for item in without_liars]),
     }
     columns["honest_lower"], columns["honest_upper"] = bound_honest_means(
-        encoding, sums, persistent_noise, liar_counts
+        encoding, sums, persistent_noise, liar_counts, member_count
     )
     # The fraction by which the noise can have changed a cost.
     amplitudes = (1 + MAX_PERSISTENT_DEVIATIONS * persistent_noise) * (1 + encoding.max_noise_amplitudes) - 1
@@ -80,7 +80,7 @@ def compute_columns(
         for name in select_windows(spec):
             columns[f"{name}_influence"] = compute_distances(columns[name], [item[name] for item in variants])
     if "weighted_mean" in spec.statistics:
-        alternatives = [item.weighted_means for item in without_one]
+        alternatives = list(sums.bound_weighted_means_without_one())
         columns["weighted_mean_influence"] = compute_distances(sums.weighted_means, alternatives)
         columns["weighted_mean_lower"], columns["weighted_mean_upper"] = bounds
     return columns
@@ -88,24 +88,12 @@ def compute_columns(
 
 def count_limited_members(sums: ClassSums) -> FloatArray:
     """Return the number of contributors at an outermost knot, beyond a winsorized segment or cancelled."""
-    changes = sums.winsorized - sums.segments
+    changes = sums.limited_segments - sums.segments
     is_lowered, is_raised = changes < -1e-9, changes > 1e-9
     is_lowered[-1] = is_raised[0] = True
     above, below = np.ceil(sums.segments * is_lowered), np.ceil((sums.counts - sums.segments) * is_raised)
     counts: FloatArray = above.max(axis=0) + below.max(axis=0) + sums.cancelled_counts
     return np.minimum(counts, sums.counts)
-
-
-def _list_means_without_one(lowest: ClassSums, highest: ClassSums) -> list[FloatArray]:
-    """A lower core can raise the winsorized outer segments, so those are computed with both cores."""
-    means, lane_class, core = [lowest.means, highest.means], lowest.lane_class, lowest.lane_class.core_rows
-    for sums, other in ((lowest, highest), (highest, lowest)) if lane_class.format.core else ():
-        segments = sums.segments.copy()
-        segments[core] = other.segments[core]
-        winsorized = replace(sums, segments=segments).winsorized
-        winsorized[core] = sums.segments[core]
-        means.append(lane_class.integrate_shares(winsorized / sums.counts))
-    return means
 
 
 def _list_sums_without_one(sums: ClassSums) -> Iterator[ClassSums]:
@@ -229,7 +217,7 @@ def _compute_rank_columns(encoding: ClassEncoding, sums: ClassSums) -> Columns:
     knots = lane_class.knots
     edges = np.vstack([knots[0], knots[:-1] + lane_class.widths / 2, knots[-1]])
     tables = []
-    for segments in (sums.segments, np.minimum.accumulate(sums.winsorized)):
+    for segments in (sums.segments, np.minimum.accumulate(sums.limited_segments)):
         below = np.vstack([0 * counts, counts - segments, counts])
         tables.append(describe_ranks(encoding.spec, edges, (below, below), 0, 0))
     plain, columns = tables

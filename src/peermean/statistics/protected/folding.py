@@ -14,7 +14,7 @@ import numpy as np
 
 from peermean.crypto.expression import Expression
 from peermean.statistics.protected.knots import LaneFormat
-from peermean.statistics.spec import FloatArray
+from peermean.statistics.spec import BooleanArray, FloatArray
 from peermean.statistics.vector.columns import Interval
 
 
@@ -33,16 +33,13 @@ def fold_segments(
 def unfold_band(counts: FloatArray, fields: FloatArray, core_steps: int) -> tuple[FloatArray, FloatArray]:
     """Estimate the segments, and return how many outermost members have no side.
 
-    They go to the side with more members first, but only if the other side has no room for them all. So no
-    estimated member is farther out than the farthest true one.
+    A side gets only those for which the other side has no room. So no estimated member is farther out than
+    the farthest true one, and one more member changes no estimate by more than 1.
     """
     low_counts, high_counts, outermost_counts = counts - fields[0], fields[2], fields[3]
-    assigned = outermost_counts * (outermost_counts > np.minimum(low_counts, high_counts))
-    lowest = np.where(
-        low_counts > high_counts, np.minimum(assigned, low_counts), np.maximum(assigned - high_counts, 0)
-    )
-    segments = np.stack([counts - lowest, fields[0], fields[1] / core_steps, high_counts, assigned - lowest])
-    return segments, outermost_counts - assigned
+    lowest, highest = np.maximum(outermost_counts - np.stack([high_counts, low_counts]), 0)
+    segments = np.stack([counts - lowest, fields[0], fields[1] / core_steps, high_counts, highest])
+    return segments, outermost_counts - lowest - highest
 
 
 def bound_band_segments(counts: FloatArray, segments: FloatArray, ambiguous_counts: FloatArray) -> Interval:
@@ -66,7 +63,23 @@ def unfold_grid(counts: FloatArray, fields: FloatArray) -> tuple[FloatArray, Flo
     histograms = np.maximum(np.vstack([differences, -differences]), 0)
     suffix_sums = np.cumsum(histograms[::-1], axis=0)[::-1]
     known_counts, known_segments = suffix_sums[0], suffix_sums[1:]
-    is_below_median = 2 * known_segments > known_counts
-    is_below_median[0], is_below_median[-1] = True, False
     cancelled_counts = counts - known_counts
-    return known_segments + cancelled_counts * is_below_median, cancelled_counts
+    return known_segments + cancelled_counts * _find_lower_segments(
+        known_counts, known_segments
+    ), cancelled_counts
+
+
+def remove_cancelled_members(
+    counts: FloatArray, segments: FloatArray, cancelled_counts: FloatArray
+) -> FloatArray:
+    """Return the `segments` of `unfold_grid` without the cancelled members."""
+    return np.clip(
+        segments - cancelled_counts * _find_lower_segments(counts, segments), 0, counts - cancelled_counts
+    )
+
+
+def _find_lower_segments(counts: FloatArray, segments: FloatArray) -> BooleanArray:
+    """Return the segments below the median level, which is no outermost level."""
+    is_below_median: BooleanArray = 2 * segments > counts
+    is_below_median[0], is_below_median[-1] = True, False
+    return is_below_median

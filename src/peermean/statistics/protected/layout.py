@@ -8,6 +8,7 @@ import numpy as np
 
 from peermean.crypto.circuit import BLINDING_LENGTH, Circuit, Witness
 from peermean.crypto.field import FieldVector
+from peermean.crypto.hashing import compute_digest
 from peermean.statistics.contribution import Contribution, Limit
 from peermean.statistics.layout import BLINDING_GROUP, Layout
 from peermean.statistics.price_table.cost import ClassTable, TableCost
@@ -71,6 +72,7 @@ class ProtectedLayout(Layout):
         self._member_count = member_count
         self.encodings: list[ClassEncoding] = []
         self._vectors: list[ClassVector] = []
+        self._unstable_lanes: dict[bytes, list[BooleanArray | None]] = {}
         offset = 0
         for lane_class in classify_lanes(spec, member_count, bands):
             self.encodings.append(ClassEncoding(spec, lane_class, bands, contributor_threshold))
@@ -205,8 +207,19 @@ class ProtectedLayout(Layout):
         )
 
     def open_classes(self, total: FieldVector, opened_groups: BooleanArray) -> list[OpenedClass]:
-        pairs = zip(self.encodings, self._vectors, strict=True)
-        return [OpenedClass(*pair, self.bands, total, opened_groups) for pair in pairs]
+        """A result opens its sums several times, and finding the unstable prices takes most of the time."""
+        key = (
+            compute_digest("sums", total.tobytes(), opened_groups.tobytes())
+            if has_price_table(self.spec)
+            else b""
+        )
+        masks = self._unstable_lanes.get(key) or [None] * len(self.encodings)
+        classes = [
+            OpenedClass(encoding, vector, self.bands, total, opened_groups, mask)
+            for encoding, vector, mask in zip(self.encodings, self._vectors, masks, strict=True)
+        ]
+        self._unstable_lanes = {key: [item.withheld.get("unstable_price") for item in classes]}
+        return classes
 
     def decode_lanes(
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""

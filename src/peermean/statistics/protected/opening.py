@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from peermean.crypto.field import FieldVector
 from peermean.statistics.price_table.opened import OpenedTable
+from peermean.statistics.pricing.constraints import PriceConstraints
 from peermean.statistics.protected.bands import (
     MIN_MAGNITUDE,
     Bands,
@@ -20,9 +21,11 @@ from peermean.statistics.protected.bands import (
 )
 from peermean.statistics.protected.encoding import ClassEncoding
 from peermean.statistics.protected.packing import ClassVector
+from peermean.statistics.protected.price_stability import find_unstable_lanes
 from peermean.statistics.protected.sums import MAX_OUTERMOST_SHARE, ClassSums, read_field_rows
 from peermean.statistics.results import WithheldReason
 from peermean.statistics.spec import BooleanArray, FloatArray
+from peermean.statistics.vector.columns import LIAR_BOUND_COUNT
 
 # This many members at an outermost knot may be liars, and do not withhold a lane with enough others inside.
 _MAX_CARTEL_SIZE = 14
@@ -34,11 +37,17 @@ _LOST_SHARE = 0.6
 # In a grid step of a larger relative width, costs well inside the range are rounded to its end.
 _MAX_FINE_STEP = 0.25
 _MAX_CAP_CHANGE = 2
+# Below a mean weight of half the cap, `ClassSums` adds equal weights on a band. The cap aims above that.
+_MIN_BAND_FILL = 0.55
 # From this fill of a grid's lower tier, the cap rises toward the upper tier's estimate, by at most the second
 # number times itself.
 _MIN_SATURATED_FILL, _MAX_CAP_INCREASE = 0.9, 1.0
 # In a grid step of a larger relative width, the rounding decides a mean.
 _MAX_PUBLISHED_STEP = 0.5
+# A folded grid's mean lacks the cancelled members. With a larger share of them, one member weighs too much.
+_MAX_CANCELLED_SHARE = 0.2
+# One pair may always cancel, and two may if this many members remain.
+_MIN_KNOWN_COUNT = 7
 # The weight of the previous count in the next one, so that a few omissions do not give a lane a thin lane's
 # band. The lag is limited, because a count that is too high means too little noise.
 _COUNT_MEMORY, _MAX_COUNT_LAG = 0.7, 2
@@ -49,7 +58,10 @@ _ZERO_SHIFT = 1e-9
 
 
 class OpenedClass:
-    """`withheld` has the lanes to which each reason applies. The first reason takes precedence."""
+    """`withheld` has the lanes to which each reason applies. The first reason takes precedence.
+
+    `is_unstable` saves its computation, if an earlier opening of the same sums has found it.
+    """
 
     def __init__(
         self,
@@ -58,6 +70,7 @@ class OpenedClass:
         bands: Bands,
         total: FieldVector,
         opened_groups: BooleanArray,
+        is_unstable: BooleanArray | None = None,
     ) -> None:
         self.encoding, lane_class = encoding, encoding.lane_class
         self.lanes, lane_format = lane_class.lanes, lane_class.format
@@ -75,6 +88,10 @@ class OpenedClass:
         tolerated_counts = _MAX_CARTEL_SIZE * (sums.inside_counts >= encoding.contributor_threshold)
         is_outside = outermost_counts > np.maximum(MAX_OUTERMOST_SHARE * sums.counts, tolerated_counts)
         is_outside |= sums.cancelled_counts == sums.counts
+        max_cancelled_counts = np.clip(sums.counts - _MIN_KNOWN_COUNT, 2, 2 * LIAR_BOUND_COUNT)
+        self._has_many_cancelled = sums.cancelled_counts > np.maximum(
+            max_cancelled_counts, _MAX_CANCELLED_SHARE * sums.counts
+        )
         self.withheld: dict[WithheldReason, BooleanArray] = {
             "too_many_contributors": is_over_capacity,
             "invalid_totals": is_opened & ~is_valid,
@@ -82,7 +99,7 @@ class OpenedClass:
             "contributors_lost": is_lost & ~is_opened,
             "too_few_full_members": ~is_opened & (public_counts >= max(encoding.contributor_threshold, 1)),
             "too_few_contributors": ~is_opened,
-            "coarse_grid": is_valid & ~is_outside & self._find_coarse_lanes(),
+            "coarse_grid": is_valid & ~is_outside & (self._find_coarse_lanes() | self._has_many_cancelled),
         }
         self.is_published: BooleanArray = ~np.logical_or.reduce(list(self.withheld.values()))
         self.has_center: BooleanArray = self.is_published | self.withheld["coarse_grid"]
@@ -93,6 +110,11 @@ class OpenedClass:
         if self.table is not None:
             self.withheld["conflicting_curves"] = self.is_published & self.table.has_conflict
             self.withheld["outside_table"] = self.is_published & self.table.is_outside
+            if is_unstable is None:
+                is_unstable = find_unstable_lanes(
+                    self.table, PriceConstraints(encoding.spec).is_linked[self.lanes]
+                )
+            self.withheld["unstable_price"] = self.is_published & is_unstable
         self.has_price: BooleanArray = ~np.logical_or.reduce(list(self.withheld.values()))
 
     def _measure_heavy_shifts(self, bands: Bands) -> FloatArray:
@@ -134,11 +156,22 @@ class OpenedClass:
         )
         return is_split & self.is_published
 
+    def find_unfoldable_lanes(self) -> BooleanArray:
+        """Return the lanes whose groups could cancel on a folded grid, and need a provisional band instead.
+
+        With weights, that is folded too.
+        """
+        lane_format = self.sums.lane_class.format
+        needs_division = lane_format.is_folded or bool(lane_format.fine_rows)
+        lanes: BooleanArray = self._has_many_cancelled & self.has_center
+        return (lanes | self.find_split_lanes() & needs_division) & (not self.sums.weights)
+
     def find_lost_bands(self) -> BooleanArray:
         """Return the other lanes that need a grid in the next session."""
         sums = self.sums
         is_lost: BooleanArray = self.withheld["outside_band"] | self.withheld["contributors_lost"]
-        is_lost |= self.is_published & ~self.has_price
+        if self.table is not None:
+            is_lost |= self.withheld["conflicting_curves"] | self.withheld["outside_table"]
         if not self.encoding.has_band:
             # Costs at an end of the range were limited or are lies, so they do not locate later contributors.
             widths = sums.lane_class.widths / sums.lane_class.compute_magnitudes(sums.lane_class.knots[:-1])
@@ -153,11 +186,15 @@ class OpenedClass:
             return self.compute_next_caps(name) * self.sums.tiers[name].fills
         return self.encoding.caps.get(name, np.ones(len(self.lanes)))
 
+    @property
+    def _band_fills(self) -> FloatArray:
+        return np.maximum(compute_target_fills(self.sums.counts), _MIN_BAND_FILL)
+
     def compute_next_caps(self, name: WeightName) -> FloatArray:
         sums = self.sums
         if name in sums.tiers:
             return self._estimate_grid_caps(name)
-        fills = sums.weights[name][0, 0] / (sums.counts * compute_target_fills(sums.counts))
+        fills = sums.weights[name][0, 0] / (sums.counts * self._band_fills)
         changes = np.clip(fills, 1 / _MAX_CAP_CHANGE, _MAX_CAP_CHANGE)
         caps: FloatArray = self.encoding.caps[name] * changes
         return caps
@@ -170,8 +207,9 @@ class OpenedClass:
     def compute_hints(self) -> dict[CapName, FloatArray]:
         """Return the caps of the weights for the next session, or else the hints for its price table."""
         if self.table is None:
+            ratios = compute_target_fills(self.sums.counts) / self._band_fills if self.sums.tiers else 1
             caps: dict[CapName, FloatArray] = {
-                name: self.compute_next_caps(name) for name in self.sums.weights
+                name: ratios * self.compute_next_caps(name) for name in self.sums.weights
             }
             return caps | ({"heavy_shift": self.heavy_shifts} if caps else {})
         return {
@@ -235,15 +273,16 @@ def compute_next_bands(bands: Bands, classes: Sequence[OpenedClass], turnout: fl
     caps["magnitude"] = np.where(ratios > 0, ratios, bands.get_caps("magnitude"))
     is_lost = merge_columns(classes, OpenedClass.find_lost_bands)
     is_split = merge_columns(classes, OpenedClass.find_split_lanes)
+    is_unfoldable = merge_columns(classes, OpenedClass.find_unfoldable_lanes)
     if (
         classes[0].table is None
     ):  # Flat curves with distant minimizers can agree on a price, and keep its hints.
-        is_lost |= is_split
+        is_lost |= is_split & ~is_unfoldable
     return Bands(
         np.where(has_center, np.rint(merge_columns(classes, lambda item: item.sums.means)), bands.centers),
         np.where(has_center, counts + lags, bands.counts),
         np.maximum(counts / turnout, np.floor(_PEAK_DECAY * bands.peak_counts)),
         bands.caps | caps,
         bands.prices,
-        is_provisional=is_split | ~has_center & bands.is_provisional,
+        is_provisional=is_split | is_unfoldable | ~has_center & bands.is_provisional,
     ).remove_lanes(is_lost)

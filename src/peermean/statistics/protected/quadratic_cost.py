@@ -92,7 +92,7 @@ class _WinsorizedAverage:
 
     @cached_property
     def _interval_without_one(self) -> Interval:
-        return (
-            merge_columns(self._classes, lambda item: item.sums.remove_members(1, True).weighted_means),
-            merge_columns(self._classes, lambda item: item.sums.remove_members(1, False).weighted_means),
+        lower, upper = merge_columns(
+            self._classes, lambda item: np.stack(item.sums.bound_weighted_means_without_one())
         )
+        return lower, upper

@@ -1,9 +1,4 @@
-"""The opened sums of one class of lanes, and the winsorized distribution of costs that follows from them.
-
-As W-MSR drops the most extreme neighbors, this subtracts members from the minority side of each segment that
-is far from the lane's typical cost. A few liars then count as if they were at the edge of the band, while a
-market that moves is followed.
-"""
+"""The opened sums of one class of lanes, and the winsorized distribution of their costs."""
 
 from dataclasses import dataclass, replace
 from functools import cached_property, partial, reduce
@@ -11,34 +6,27 @@ from typing import Self
 
 import numpy as np
 
-from peermean.crypto.modular import INPUT_FLOAT_MATRIX, INPUT_FLOATS, INTEGER, compile_inline, compile_kernel
 from peermean.statistics.protected.bands import (
     MIN_MAGNITUDE,
     WeightName,
-    compute_half_widths,
-    compute_target_fills,
 )
-from peermean.statistics.protected.folding import bound_band_segments, unfold_band, unfold_grid
-from peermean.statistics.protected.geometry import clip_value
+from peermean.statistics.protected.folding import (
+    bound_band_segments,
+    remove_cancelled_members,
+    unfold_band,
+    unfold_grid,
+)
 from peermean.statistics.protected.knots import LaneClass
 from peermean.statistics.protected.packing import FieldName
 from peermean.statistics.protected.tiers import TierEstimate
+from peermean.statistics.protected.winsorizing import winsorize_segments
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
 from peermean.statistics.vector.columns import Interval
 
-# Between these distances, in half-widths, the subtracted count rises to the smaller of the next two values.
-_NEAR_START, _NEAR_STOP = 0.86, 1.24
-_NEAR_COUNT, _NEAR_SHARE = 12, 0.45
-# Between these it rises to almost half of the contributors.
-_FAR_START, _FAR_STOP, _FAR_SHARE = 2.0, 2.5, 0.49
-# Distances are measured from an estimate that is almost the median, so that a large cartel cannot drag it.
-_PRELIMINARY_SHARE = 0.48
-# The rest of a minority is multiplied by at least this, so that a large one counts in full.
-_RECOVERY_SLOPE = 2
 # With a larger share of the contributors at an outermost knot, the mean could be anywhere beyond it.
 MAX_OUTERMOST_SHARE = 0.6
-# Equal weights are added until the total is this share of the intended one, which limits a liar's part of it.
-_MIN_WEIGHT_SHARE = 0.6
+# Equal weights are added until the mean weight is this share of the cap, so a liar counts at most twice.
+_MIN_MEAN_WEIGHT = 0.5
 # The minimum magnitude that a grid gives a lane, in interquartile ranges. That is about an ordinary cost.
 _MAGNITUDE_PER_SPREAD = 4
 # A member that moves a grid's mean to another group also changes whose weights decide the shift. That adds up
@@ -55,7 +43,7 @@ class ClassSums:
     their products. `tiers` is empty unless it is a grid. On a grid, `lane_class` has the minimum magnitudes
     that the spread of the costs gives, and `encoded_class` those that the members used. After
     `remove_members`, these can be anywhere within `magnitude_bounds`, and `is_lowest` says which extreme
-    `winsorized` takes.
+    the figures take.
     """
 
     lane_class: LaneClass
@@ -67,6 +55,8 @@ class ClassSums:
     encoded_class: LaneClass
     magnitude_bounds: tuple[FloatArray, ...] = ()
     is_lowest: bool = False
+    removed_counts: FloatArray | float = 0.0
+    """The members that `remove_members` has removed. `weights` still has them."""
     tail_counts: tuple[FloatArray, ...] = ()
     """The members beyond each tail distance, on either side."""
     original_means: FloatArray | None = None
@@ -158,18 +148,26 @@ class ClassSums:
     @cached_property
     def winsorized(self) -> FloatArray:
         """`segments` after moving the outlying members inward."""
-        lane_class, counts, core = self.lane_class, self.counts, self.lane_class.format.core
-        removed_counts = np.tile(_PRELIMINARY_SHARE * counts, (len(self.segments), 1))
-        segments = _winsorize_segments(counts, self.segments, removed_counts, core.start, core.stop)
-        centers = lane_class.integrate_shares(segments / counts)
-        half_widths, variants = compute_half_widths(counts), []
-        for magnitudes in self.magnitude_bounds or [lane_class.min_magnitudes]:
-            removed_counts = _compute_removed_counts(
-                lane_class.knots, magnitudes, centers, half_widths, counts
-            )
-            variants.append(_winsorize_segments(counts, self.segments, removed_counts, core.start, core.stop))
+        counts, segments, cancelled_counts = self.counts, self.segments, np.zeros_like(self.counts)
+        if np.any(self.cancelled_counts):  # At the median level, they would all follow one more member.
+            cancelled_counts = np.clip(self.ambiguous_counts, 0, counts - 1)
+            segments = remove_cancelled_members(counts, segments, cancelled_counts)
+        variants = (
+            winsorize_segments(self.lane_class, counts, cancelled_counts, segments, magnitudes)
+            for magnitudes in self.magnitude_bounds or [self.lane_class.min_magnitudes]
+        )
         winsorized: FloatArray = reduce(np.minimum if self.is_lowest else np.maximum, variants)
         return winsorized
+
+    @cached_property
+    def limited_segments(self) -> FloatArray:
+        """`winsorized` outside a band around the mean, and `segments` within it. Ranks use these."""
+        lane_class = self.lane_class
+        if lane_class.format.core:
+            return self.winsorized
+        lower, upper = lane_class.compute_band_ends(self.means, self.counts)
+        midpoints = lane_class.knots[:-1] + lane_class.widths / 2
+        return np.where((lower <= midpoints) & (midpoints <= upper), self.segments, self.winsorized)
 
     @cached_property
     def means(self) -> FloatArray:
@@ -183,20 +181,20 @@ class ClassSums:
         """Return the divisor of `compute_weighted_shares`, in caps or in members."""
         if not self.has_weighted_core(name):
             return self.counts
-        min_weights = _MIN_WEIGHT_SHARE * self.counts * compute_target_fills(self.counts)
-        weights: FloatArray = np.maximum(self.weights[name][0, 0], min_weights)
+        weights: FloatArray = np.maximum(self.weights[name][0, 0], _MIN_MEAN_WEIGHT * self.counts)
         return weights
 
     def compute_weighted_shares(self, name: WeightName) -> FloatArray:
         """Return the mean share of each segment. Only the core is weighted."""
         shares = self.winsorized / self.counts
         if self.has_weighted_core(name):
-            core, (rows,), totals = (
-                self.lane_class.core_rows,
-                self.weights[name],
-                self.compute_total_weights(name),
-            )
-            shares[core] = (rows[1:] + (totals - rows[0]) * shares[core]) / totals
+            core, (rows,) = self.lane_class.core_rows, self.weights[name]
+            # Each segment loses the most weight that the removed members can have on their side of it.
+            side_weights = rows[1:] if self.is_lowest else rows[0] - rows[1:]
+            removed_weights = np.minimum(side_weights, self.removed_counts)
+            weights, products = rows[0] - removed_weights, rows[1:] - self.is_lowest * removed_weights
+            totals = np.maximum(weights, _MIN_MEAN_WEIGHT * self.counts)
+            shares[core] = (products + (totals - weights) * shares[core]) / totals
         return shares
 
     def get_contributed_weights(self, name: WeightName) -> FloatArray:
@@ -239,16 +237,14 @@ class ClassSums:
         """Return the lowest sums (or else the highest) without up to `member_count` contributors."""
         removed = np.minimum(member_count, self.counts - 1)
         signed = removed if are_highest else -removed
-        weights = {name: np.maximum(rows - removed, 0) for name, rows in self.weights.items()}
-        if not are_highest:
-            weights = {name: np.minimum(rows, weights[name][:, :1]) for name, rows in self.weights.items()}
         tiers = {
             name: replace(item, shifts=item.shifts - signed * item.influences)
             for name, item in self.tiers.items()
         }
         sums = replace(
             self._remove_levels(removed, are_highest),
-            weights=weights,
+            removed_counts=removed,
+            is_lowest=are_highest,
             tiers=tiers,
             original_means=self.means if tiers else None,
         )
@@ -256,12 +252,27 @@ class ClassSums:
             return sums
         opposite = self._remove_levels(removed, not are_highest)
         bounds = _compute_min_magnitudes(sums, opposite), _compute_min_magnitudes(opposite, sums)
-        return replace(sums, magnitude_bounds=bounds, is_lowest=are_highest)
+        return replace(sums, magnitude_bounds=bounds)
+
+    def bound_weighted_means_without_one(self) -> Interval:
+        """The core's unweighted sum also changes the winsorized segments, so both of its extremes count."""
+        lowest, highest = (self.remove_members(1, are_highest) for are_highest in (True, False))
+        core, ends = self.lane_class.core_rows, []
+        for sums, other, select in ((lowest, highest, np.minimum), (highest, lowest, np.maximum)):
+            means = sums.weighted_means
+            if self.has_weighted_core("volume"):
+                segments = sums.segments.copy()
+                segments[core] = other.segments[core]
+                shares = replace(sums, segments=segments).winsorized / sums.counts
+                shares[core] = sums.weighted_shares[core]
+                means = select(means, self.lane_class.integrate_shares(shares))
+            ends.append(means)
+        return ends[0], ends[1]
 
     def _remove_levels(self, removed: FloatArray, are_highest: bool) -> Self:
         counts, (lower, upper) = self.counts - removed, self.segment_bounds
         segments = np.maximum(lower - removed, 0) if are_highest else np.minimum(upper, counts)
-        return replace(self, counts=counts, segments=segments)
+        return replace(self, counts=counts, segments=segments, ambiguous_counts=0 * counts)
 
 
 def read_field_rows(fields: dict[FieldName, IntegerArray], is_read: BooleanArray, kind: str) -> FloatArray:
@@ -276,48 +287,3 @@ def _compute_min_magnitudes(lower: ClassSums, upper: ClassSums) -> FloatArray:
     first = lane_class.estimate_quantiles(lower.segments / lower.counts, 0.75)
     third = lane_class.estimate_quantiles(upper.segments / upper.counts, 0.25)
     return np.clip(_MAGNITUDE_PER_SPREAD * (third - first), MIN_MAGNITUDE, lane_class.min_magnitudes)
-
-
-@compile_kernel(INPUT_FLOATS, INPUT_FLOAT_MATRIX, INPUT_FLOAT_MATRIX, INTEGER, INTEGER)
-def _winsorize_segments(
-    counts: FloatArray, segments: FloatArray, removed_counts: FloatArray, core_start: int, core_stop: int
-) -> FloatArray:
-    winsorized = np.empty(segments.shape)
-    for row in range(len(segments)):
-        is_outer = not core_start <= row < core_stop
-        for lane in range(len(counts)):
-            count, total, removed_count = counts[lane], segments[row, lane], removed_counts[row, lane]
-            minority = min(total, count - total)
-            slope = max(_RECOVERY_SLOPE, count / (count - 2 * removed_count))
-            moved = max(minority - max(slope * (minority - removed_count), 0.0), 0.0)
-            winsorized[row, lane] = total + np.copysign(moved * is_outer, total - count / 2)
-    return winsorized
-
-
-@compile_inline
-def _compute_ramp(value: float, start: float, stop: float) -> float:
-    return clip_value((value - start) / (stop - start), 0.0, 1.0)
-
-
-@compile_kernel(INPUT_FLOAT_MATRIX, INPUT_FLOATS, INPUT_FLOATS, INPUT_FLOATS, INPUT_FLOATS)
-def _compute_removed_counts(
-    knots: FloatArray,
-    min_magnitudes: FloatArray,
-    centers: FloatArray,
-    half_widths: FloatArray,
-    counts: FloatArray,
-) -> FloatArray:
-    """Return how many members each segment loses, given its distance from the lane's center."""
-    removed_counts = np.empty((len(knots) - 1, len(counts)))
-    for row in range(len(removed_counts)):
-        for lane in range(len(counts)):
-            center, half_width, min_magnitude = centers[lane], half_widths[lane], min_magnitudes[lane]
-            midpoint = knots[row, lane] + (knots[row + 1, lane] - knots[row, lane]) / 2
-            # The difference over the sum approximates half of the logarithm of the ratio.
-            magnitude = max(abs(midpoint), min_magnitude) + max(abs(center), min_magnitude)
-            distance = abs(midpoint - center) / magnitude * ((2 + half_width) / half_width)
-            near_count = min(_NEAR_COUNT, _NEAR_SHARE * counts[lane])
-            near = near_count * _compute_ramp(distance, _NEAR_START, _NEAR_STOP)
-            far = (_FAR_SHARE * counts[lane] - near_count) * _compute_ramp(distance, _FAR_START, _FAR_STOP)
-            removed_counts[row, lane] = near + far
-    return removed_counts

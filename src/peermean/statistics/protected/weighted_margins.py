@@ -68,23 +68,30 @@ def _add_volume_errors(item: OpenedClass, margins: FloatArray) -> FloatArray:
         return distances + biases
     min_distances = add_worst_shifts(np.where(item.heavy_shifts == 0, _UNMEASURED_SHARE, _INHERITED_SHARE))
     min_distances = np.maximum(min_distances, _estimate_distant_shifts(item, volumes))
+    # After volumes have fallen far below the cap, they round to 0, and equal weights replace them.
+    added_shares = 1 - sums.get_contributed_weights("volume") / sums.total_weights
+    min_distances = np.maximum(min_distances, margins + added_shares * _estimate_extreme_distances(sums))
     return np.maximum(distances + _INHERITED_BIAS_SHARE * biases, min_distances)
 
 
 def _estimate_distant_shifts(item: OpenedClass, volumes: CappedWeights) -> FloatArray:
     """Return the shifts down and up if all volume far from the band's center is at an extreme cost."""
-    weights, costs = volumes.weights, _estimate_costs(item.sums)
+    weights = volumes.weights
     # The first sum stands for the step below it too. A `max_volume` of up to 3 has no such sum.
     steps = np.diff(np.vstack([weights.locations[:1], weights.locations[2:]]), axis=0)
     if not len(steps):
         return np.zeros((2, len(item.lanes)))
     distant_volumes = add_rows(item.read_sums("distant volume knot") * steps)
     shares = np.minimum(distant_volumes / add_rows(weights.counts * weights.locations), 1)
-    offsets = np.where(costs.counts > 0, costs.locations - item.sums.weighted_means, 0)
-    shifts: FloatArray = (
-        _DISTANT_VOLUME_FACTOR * shares * np.stack([-offsets.min(axis=0), offsets.max(axis=0)])
-    )
+    shifts: FloatArray = _DISTANT_VOLUME_FACTOR * shares * _estimate_extreme_distances(item.sums)
     return shifts
+
+
+def _estimate_extreme_distances(sums: ClassSums) -> FloatArray:
+    """Return how far the lowest cost is below the weighted mean, and the highest above it."""
+    costs = _estimate_costs(sums)
+    offsets = np.where(costs.counts > 0, costs.locations - sums.weighted_means, 0)
+    return np.stack([-offsets.min(axis=0), offsets.max(axis=0)])
 
 
 def _estimate_worst_shifts(sums: ClassSums, volumes: CappedWeights) -> tuple[FloatArray, FloatArray]:

@@ -12,13 +12,13 @@ from typing import Self
 import numpy as np
 
 from peermean.crypto.modular import INPUT_FLOAT_MATRIX, INPUT_FLOATS, INTEGER, compile_inline, compile_kernel
+from peermean.frozen.statistics.protected.folding import bound_band_segments, unfold_band, unfold_grid
 from peermean.statistics.protected.bands import (
     MIN_MAGNITUDE,
     WeightName,
     compute_half_widths,
     compute_target_fills,
 )
-from peermean.statistics.protected.folding import bound_band_segments, unfold_band, unfold_grid
 from peermean.statistics.protected.geometry import clip_value
 from peermean.statistics.protected.knots import LaneClass
 from peermean.statistics.protected.packing import FieldName

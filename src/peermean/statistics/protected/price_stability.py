@@ -1,0 +1,58 @@
+"""Finds the prices that one or two members may have steered.
+
+A root of summed slopes has no bound on one member's effect: between two groups, or beyond the last corner of
+very asymmetric curves, the sum is flat. So the price is computed again without the members that matter most.
+"""
+
+from dataclasses import replace
+from functools import reduce
+
+import numpy as np
+
+from peermean.statistics.price_table.axis import convert_to_prices
+from peermean.statistics.price_table.opened import OpenedTable
+from peermean.statistics.protected.bands import compute_half_widths
+from peermean.statistics.spec import BooleanArray
+from peermean.statistics.vector.columns import LIAR_BOUND_COUNT
+
+_MAX_SHIFT_FACTOR = 2
+# Withholding a linked lane can drop its constraints, which moves all their prices. So each member may shift
+# such a lane's own minimizer by this share, if that is more.
+_MAX_LINKED_SHIFT = 0.2
+# The window follows the quartiles and the median. Members at these quantiles change them most.
+_REMOVED_QUANTILES: dict[int, list[tuple[float, ...]]] = {
+    1: [(0,), (0.5,), (1,)],
+    2: [(0, 0), (0.5, 0.5), (1, 1), (0, 1)],
+}
+
+
+def find_unstable_lanes(table: OpenedTable, is_linked: BooleanArray) -> BooleanArray:
+    """Return the lanes whose price differs by over `2 * k * range / count` without `k` members, 1 or 2.
+
+    The range is the least that the other members' minimizers can have. It counts as at least a band's
+    half-width, or parabolas with nearly equal minimizers would never get a price.
+    """
+    survey, is_unstable = table.survey, np.zeros(len(table.prices), np.bool_)
+    magnitudes = np.maximum(np.abs(table.prices), table.min_magnitudes)
+    min_ranges = compute_half_widths(survey.counts) * magnitudes
+    extremes = np.stack([survey.locate_extremes(count) for count in range(LIAR_BOUND_COUNT + 1)], axis=1)
+    lowest, highest = convert_to_prices(extremes, table.min_magnitudes)
+    for count, removals in _REMOVED_QUANTILES.items():
+        ranges = np.maximum((highest[count::-1] - lowest[: count + 1]).min(axis=0), min_ranges)
+        max_shifts = _MAX_SHIFT_FACTOR * count * ranges / np.maximum(survey.counts - count, 1)
+        max_shifts = np.maximum(max_shifts, is_linked * count * _MAX_LINKED_SHIFT * magnitudes)
+        for quantiles in removals:
+            reduced = reduce(_remove_minimizer, quantiles, table)
+            for slope in (-count, count):
+                prices = replace(reduced, slopes=table.slopes - slope).prices
+                is_unstable |= np.abs(prices - table.prices) > max_shifts
+    return is_unstable
+
+
+def _remove_minimizer(table: OpenedTable, quantile: float) -> OpenedTable:
+    minimizers = table.survey.minimizers
+    removed_counts = np.minimum(1, minimizers.totals - 1)
+    first_ranks = np.floor(quantile * (minimizers.totals - removed_counts))
+    removed_below = np.clip(np.cumsum(minimizers.counts, axis=0) - first_ranks, 0, removed_counts)
+    minimizers = replace(minimizers, counts=minimizers.counts - np.diff(removed_below, axis=0, prepend=0))
+    return replace(table, survey=replace(table.survey, minimizers=minimizers))

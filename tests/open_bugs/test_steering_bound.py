@@ -1,0 +1,27 @@
+"""Where a member moves a figure by over twice the honest range over the count; see journal/steering.md."""
+
+import numpy as np
+import pytest
+
+from tests.open_bugs.test_statistics import expect_failure
+from tests.statistics.steering import search_shifts
+
+
+def find_max_ratio(*arguments):
+    return max(np.nanmax(item.compute_ratios()) for item in search_shifts(*arguments, seed=100))
+
+
+@expect_failure("a band's sum hides a claim at its edge, which is far from nearly equal costs")
+@pytest.mark.parametrize("kind", ["mean", "weighted price"])
+def test_bound_holds_on_a_band(kind):
+    assert find_max_ratio(kind, "wide", 500, True) <= 2
+
+
+@expect_failure("the mean of a folded grid lacks the members that cancel, so each other one weighs more")
+def test_bound_holds_on_a_folded_grid():
+    assert find_max_ratio("mean", "narrow", 1500, False) <= 2
+
+
+@expect_failure("a price is published if the bound holds for a range of a band's half-width")
+def test_bound_holds_for_the_price_of_nearly_equal_costs():
+    assert find_max_ratio("penalty price", "wide", 500, False) <= 2
