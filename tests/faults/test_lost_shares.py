@@ -14,7 +14,8 @@ from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD, ROW_COUNT
 from peermean.crypto.sharing.shamir import interpolate_rows
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.chain.refusals import LOST_SESSION_REASON
-from peermean.protocol.repair.blinded_shares import BlindedShares, RecoverySubject
+from peermean.protocol.entry.header import SharingId
+from peermean.protocol.repair.blinded_shares import BlindedShares, RecoveryHelper, RecoverySubject
 from peermean.protocol.repair.exchange import Exchange, FetchReply, Kind
 from peermean.protocol.repair.lost_shares import LostShareRecovery
 from peermean.store_keys import EPHEMERAL_SEGMENT, RESTORED_KEY
@@ -317,3 +318,16 @@ def test_helper_serves_nothing_before_the_opening_is_overdue():
         session_id, shares.origins[sharing_id].shard_index, sharing_id, 1, (2, 3, 4, 5), b""
     )
     assert collect_blinded_shares(network, subject, [0]) == {}
+
+
+def test_no_blinding_is_dealt_before_the_opening_is_overdue():
+    network = CheckedNetwork(9, 1)
+    session_id = bytes.fromhex(network.open_session())
+    holders = tuple(network.roster.shard_assignment.shards[0].share_indexes)
+    dealer, target = holders[:2]
+    subject = RecoverySubject(session_id, 0, SharingId(bytes(32), Role.INPUT), target, holders, bytes(32))
+    (key,) = subject.create_keys(Kind.BLINDING, [dealer])
+    provider = network.get_engine(dealer).chain.pipeline.repair.exchange.providers[Kind.BLINDING]
+    assert provider.serve_value(target, key, msgspec.msgpack.encode(subject)) is None
+    with patch.object(RecoveryHelper, "is_opening_overdue", lambda *_: True):
+        assert isinstance(provider.serve_value(target, key, msgspec.msgpack.encode(subject)), Blinding)

@@ -157,6 +157,8 @@ class RecoveryHelper:
 
     def _serve_blinding(self, peer: int, key: FetchKey, argument: bytes) -> Blinding | None:
         subject = self._decode_subject(peer, key, argument)
+        if not self.is_opening_overdue(key.session_id):
+            return None
         if self._dealt_digests.get((peer, subject.target)) == key.digest:
             return None  # The first copy may still be in the uplink's queue.
         self._dealt_digests[peer, subject.target] = key.digest
