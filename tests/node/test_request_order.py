@@ -5,13 +5,14 @@ import http.client
 import json
 import os
 import signal
+import socket
 import ssl
 import subprocess
 import sys
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing
 from pathlib import Path
 from types import SimpleNamespace
 from urllib.parse import urlsplit
@@ -166,12 +167,81 @@ def test_large_uploads_that_alternate_between_connections_are_all_applied(cluste
 def test_request_of_an_earlier_command_does_not_undo_a_withdrawal(cluster, client):
     session_id = create_session(client, "earlier command")
     with Client.connect_for_command(cluster.nodes[0].config_file) as command:
-        time.sleep(1)  # The age omits the time to connect.
+        time.sleep(1)
         client.withdraw_input(session_id)
         with pytest.raises(ConflictError, match="a later request"):
             command.submit_file(session_id, create_file(1000))
         with pytest.raises(SubmissionsError, match="a later request"):
             command.submit_files({session_id: create_file(1000)})
+
+
+def test_slow_upload_to_a_paused_node_does_not_undo_a_withdrawal(cluster, client):
+    node, session_id = cluster.nodes[0], create_session(client, "slow upload")
+    path, body = f"/v1/sessions/{session_id}/input", create_file(5800) + PADDING_LINE * 2**5
+    headers = {"Authorization": f"Bearer {node.token}", "Content-Length": str(len(body))}
+    with closing(open_connection(node)) as upload, closing(open_connection(node)) as withdrawal:
+        os.kill(node.pid, signal.SIGSTOP)
+        try:
+            upload.request("PUT", path, body[:10_000], headers)
+            time.sleep(0.5)
+            send_request(withdrawal, node, "DELETE", path)
+            time.sleep(0.5)
+            upload.send(body[10_000:])
+            time.sleep(0.5)
+        finally:
+            os.kill(node.pid, signal.SIGCONT)
+        statuses = upload.getresponse().status, withdrawal.getresponse().status
+    assert statuses in ((409, 200), (200, 409))
+    assert client.get_session(session_id).has_input == (statuses[0] == 200)
+
+
+def test_command_with_a_large_file_follows_a_withdrawal(cluster, client):
+    session_id = create_session(client, "slow file")
+    client.withdraw_input(session_id)
+    time.sleep(0.5)
+    with Client.connect_for_command(cluster.nodes[0].config_file) as command:
+        command.get_session(session_id)
+        time.sleep(3)
+        command.submit_file(session_id, create_file(1000) + PADDING_LINE * 2**5)
+
+
+def test_large_upload_follows_a_request_without_an_answer(cluster, client):
+    node, session_id = cluster.nodes[0], create_session(client, "unanswered")
+    path = f"/v1/sessions/{session_id}/input"
+    with closing(open_connection(node)) as kept, ExitStack() as resources:
+        establish_connection(kept, node)
+        for other in cluster.nodes[1:]:
+            os.kill(other.pid, signal.SIGSTOP)
+            resources.callback(os.kill, other.pid, signal.SIGCONT)
+        with closing(open_connection(node)) as abandoned:
+            send_request(abandoned, node, "PUT", path, create_file(1100))
+            wait_until(lambda: client.get_session(session_id).input_state == "pending")
+        resources.close()
+        send_request(kept, node, "PUT", path, create_file(1000) + PADDING_LINE * 2**5)
+        assert kept.getresponse().status == 200
+
+
+def test_age_includes_the_time_to_connect(cluster, client, monkeypatch):
+    session_id, create_connection = create_session(client, "slow connect"), socket.create_connection
+
+    def connect_after_withdrawal(*arguments, **options):
+        monkeypatch.undo()
+        time.sleep(0.5)
+        client.withdraw_input(session_id)
+        return create_connection(*arguments, **options)
+
+    with Client.connect_for_command(cluster.nodes[0].config_file) as command:
+        monkeypatch.setattr(socket, "create_connection", connect_after_withdrawal)
+        with pytest.raises(ConflictError, match="a later request"):
+            command.submit_file(session_id, create_file(1000))
+
+
+def test_request_that_precedes_the_start_of_the_node_is_refused(cluster, client):
+    node, session_id = cluster.nodes[0], create_session(client, "before the start")
+    headers = {"Authorization": f"Bearer {node.token}", REQUEST_AGE_HEADER: str(86_400_000)}
+    url = f"{node.api_url}/v1/sessions/{session_id}/input"
+    response = httpx.put(url, content=create_file(1000), headers=headers, trust_env=False)
+    assert (response.status_code, client.get_session(session_id).has_input) == (503, False)
 
 
 def test_invalid_request_age_is_an_error(cluster, client):

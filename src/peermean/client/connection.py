@@ -22,7 +22,7 @@ from peermean.api.documents import (
     SessionInfo,
 )
 from peermean.api.interruption import run_on_thread
-from peermean.api.request_age import REQUEST_AGE_HEADER
+from peermean.api.request_age import REQUEST_AGE_HEADER, RequestAgeTracer, format_request_age
 from peermean.errors import (
     ForbiddenError,
     InvalidInputError,
@@ -119,6 +119,7 @@ class Connection:
         start_seconds = time.monotonic()
         connection = cls.from_config(path)
         connection._command_start_seconds = start_seconds
+        connection._http.headers["Connection"] = "close"  # A node dates only a first request precisely.
         return connection
 
     def __enter__(self) -> Self:
@@ -165,7 +166,7 @@ class Connection:
     def _build_age_header(self) -> dict[str, str]:
         if self._command_start_seconds is None:
             return {}
-        return {REQUEST_AGE_HEADER: str(int(1000 * (time.monotonic() - self._command_start_seconds)))}
+        return {REQUEST_AGE_HEADER: format_request_age(self._command_start_seconds)}
 
     def _put_concurrently(
         self, bodies: Mapping[str, bytes], query: Mapping[str, Any], document_type: type[T]
@@ -176,9 +177,11 @@ class Connection:
         async def put_body(http: httpx.AsyncClient, slots: asyncio.Semaphore, path: str) -> T | PeermeanError:
             try:
                 async with slots:
-                    response = await http.send(
-                        self._build_request("PUT", path, bodies[path], _BINARY_MEDIA_TYPE, query)
-                    )
+                    request = self._build_request("PUT", path, bodies[path], _BINARY_MEDIA_TYPE, query)
+                    if self._command_start_seconds is not None:
+                        tracer = RequestAgeTracer(self._command_start_seconds)
+                        request.extensions["trace"] = tracer.handle_async_event
+                    response = await http.send(request)
                 return msgspec.json.decode(_read_content(response), type=document_type)
             except httpx.TransportError as error:
                 return self._create_transport_error(error)
@@ -201,6 +204,8 @@ class Connection:
         remaining_seconds = max(0.0, _request_deadline.get() - time.monotonic()) + _RESPONSE_TIMEOUT_SECONDS
         if remaining_seconds < self._timeout_seconds:
             request.extensions["timeout"] = httpx.Timeout(remaining_seconds).as_dict()
+        if self._command_start_seconds is not None:
+            request.extensions["trace"] = RequestAgeTracer(self._command_start_seconds).handle_event
         try:
             return self._http.send(request)
         except httpx.TransportError as error:

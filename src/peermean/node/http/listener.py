@@ -44,7 +44,7 @@ async def accept_connections(
         task.add_done_callback(tasks.discard)
 
     with contextlib.closing(
-        await loop.create_server(partial(_Handover, add_connection), host, port, backlog=128)
+        await loop.create_server(partial(_Handover, add_connection), host, port, backlog=socket.SOMAXCONN)
     ):
         try:
             yield
