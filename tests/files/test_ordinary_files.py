@@ -1,11 +1,9 @@
 """The checks for stray delimiters, totals and currencies accept ordinary files, and catch their variants."""
 
-import numpy as np
 import pytest
 
 from peermean.errors import InvalidInputError
 from peermean.files.costs.submissions import parse_file
-from peermean.files.costs.unit_rates import select_rate_ranges
 from peermean.files.options import ReadOptions
 from peermean.statistics.catalog import LaneSpec
 from tests.files.support import build_workbook, create_spec, read_costs, save_workbook
@@ -40,11 +38,6 @@ def test_volume_at_one_rate_is_a_load_in_a_full_row_and_ambiguous_in_another():
     assert read_volumes("W4") == [8]
     with pytest.raises(InvalidInputError, match="may be a subtotal"):
         read_volumes("")
-
-
-def test_one_changed_range_affects_the_rates_of_every_lane_alike():
-    first_ranges = np.array([[400.0, 400], [6000, 6000]])
-    assert np.isinf(select_rate_ranges(first_ranges, first_ranges * [1, 100])).all()
 
 
 def test_header_row_in_the_corner_is_no_mark_of_the_rows():

@@ -45,13 +45,8 @@ class LaneAggregator:
         options: ReadOptions,
         findings: Findings,
         limits: SessionSpec,
-        has_raised_minimum: bool,
     ) -> None:
-        """The ranges of `spec` interpret the rows. Only a value beyond `limits` is out of range.
-
-        With `has_raised_minimum`, a much lower row is rejected even within its range; see `parse_file`.
-        """
-        self._has_raised_minimum = has_raised_minimum
+        """The ranges of `spec` interpret the rows. Only a value beyond `limits` is out of range."""
         self._spec = spec
         self._limits = limits
         self._options = options
@@ -151,10 +146,8 @@ class LaneAggregator:
             entry = f"{self._options.cost_columns[0]}:{lowest.cost:f}=skip"
             hint = f"set value_meaning as in {entry!r}, {PARTIAL_COST_HINT}"
             raise _LaneError([lowest], f"{self._cost_name} 0 {problem}; {hint}")
-        is_below_range = float(lowest.cost) < self._spec.lanes[index].min
-        if (is_below_range or self._has_raised_minimum) and lowest.cost * OUTLIER_RATIO < highest.cost:
-            problem = "is below the lane's range" if is_below_range else "may be a part of a cost"
-            problem += f", and {describe_rows([highest])} has {highest.cost:f}"
+        if float(lowest.cost) < self._spec.lanes[index].min and lowest.cost * OUTLIER_RATIO < highest.cost:
+            problem = f"is below the lane's range, and {describe_rows([highest])} has {highest.cost:f}"
             raise _LaneError([lowest], f"{self._cost_name} {lowest.cost:f} {problem}; {PARTIAL_COST_HINT}")
 
     def _apply_outlier_rule(self, index: int, records: list[Record]) -> list[Record]:

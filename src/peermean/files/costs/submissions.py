@@ -22,7 +22,7 @@ from peermean.files.costs.plain import read_plain_submission
 from peermean.files.costs.records import RecordReader
 from peermean.files.costs.saved_options import SavedOptions, create_saved_options, describe_selection
 from peermean.files.costs.totals import remove_subtotals
-from peermean.files.costs.unit_rates import convert_unit_rates, select_rate_ranges
+from peermean.files.costs.unit_rates import convert_unit_rates
 from peermean.files.costs.unread_rows import check_rows_above_header, check_unread_worksheet
 from peermean.files.options import DEFAULT_OPTIONS, DecimalSeparator, ReadOptions, parse_read_options
 from peermean.files.previews import ReadReport, SubmissionPreview, SubmittedLane
@@ -30,7 +30,7 @@ from peermean.files.readers.cells import Record, describe_rows
 from peermean.files.readers.grids import TableNotFoundError
 from peermean.files.readers.numbers import NumberParser
 from peermean.statistics.spec import FloatArray, SessionSpec, decode_encoded_spec
-from peermean.statistics.submission import Submission, remove_limits, replace_ranges, validate_submission
+from peermean.statistics.submission import Submission, remove_limits, validate_submission
 
 
 @dataclass(frozen=True)
@@ -54,9 +54,7 @@ def parse_plain_file(
     """Return what `parse_file` would, or None if the fast path declines `data`."""
     if spec.needs_fleet or (saved and saved.is_from_template and saved.select_options(options)):
         return None
-    submission = read_plain_submission(
-        data, spec if ranges is None else replace_ranges(spec, ranges), options
-    )
+    submission = read_plain_submission(data, spec, options)
     if submission is None:
         return None
     return ParsedFile(submission, ReadReport(row_count=int(submission.present.sum())))
@@ -68,23 +66,17 @@ def parse_file(
     options: ReadOptions = DEFAULT_OPTIONS,
     saved: SavedOptions | None = None,
     ranges: FloatArray | None = None,
-    has_raised_minimum: bool = False,
 ) -> ParsedFile:
     """Raise InvalidInputError or LimitExceededError unless `data` has a cost and no unacceptable row.
 
-    With `ranges`, the rows mean what they would if the lanes had those, and no value is out of range.
-    `has_raised_minimum` says that they are another topic's, and too low to recognize a part of a cost. The
-    minimums of `spec` cannot decide that either, because an organizer would bisect the row with them.
+    With `ranges`, which are those of `spec`, no value is out of range.
     """
     if parsed := parse_plain_file(data, spec, options, saved, ranges):
         return parsed
     if spec.needs_fleet:
         fleet, report = read_fleet(data, spec, options, checks_ranges=ranges is None)
         return ParsedFile(fleet.create_submission(spec), report)
-    limits = rate_spec = spec
-    if ranges is not None:
-        rate_spec = replace_ranges(spec, select_rate_ranges(ranges, spec.catalog.bounds))
-        spec, limits = replace_ranges(spec, ranges), remove_limits(spec)
+    limits = spec if ranges is None else remove_limits(spec)
     file, options, applied_options = _open_file(data, spec, options, saved)
     if options.load_amounts in ("add", "add-related", "repeated") and not options.load_column:
         raise InvalidInputError(f"load_amounts {options.load_amounts} needs load_column")
@@ -100,11 +92,9 @@ def parse_file(
         submission = _build_curve_submission(limits, records)
     else:
         apply_labels(records, spec, options, findings)
-        convert_unit_rates(records, rate_spec, options, findings)
+        convert_unit_rates(records, spec, options, findings)
         combine_charges(records, spec, options, findings)
-        submission = LaneAggregator(spec, options, findings, limits, has_raised_minimum).build_submission(
-            records
-        )
+        submission = LaneAggregator(spec, options, findings, limits).build_submission(records)
         findings.raise_errors()
     if not records:
         raise findings.create_empty_file_error()
@@ -123,10 +113,9 @@ def parse_file_for_encoded_spec(
     options: ReadOptions,
     saved: SavedOptions | None,
     ranges: FloatArray | None = None,
-    has_raised_minimum: bool = False,
 ) -> ParsedFile:
     """`parse_file` with arguments that can be pickled."""
-    return parse_file(data, decode_encoded_spec(encoded_spec), options, saved, ranges, has_raised_minimum)
+    return parse_file(data, decode_encoded_spec(encoded_spec), options, saved, ranges)
 
 
 def read_submission(data: bytes, spec: SessionSpec, options: ReadOptions = DEFAULT_OPTIONS) -> Submission:

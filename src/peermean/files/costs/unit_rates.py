@@ -9,14 +9,12 @@ from decimal import Decimal
 from itertools import compress
 from statistics import median_low
 
-import numpy as np
-
 from peermean.files.costs.charge_columns import is_unit_rate
 from peermean.files.costs.findings import Findings
 from peermean.files.costs.labels import request_meanings
 from peermean.files.options import ReadOptions
 from peermean.files.readers.cells import Record
-from peermean.statistics.spec import FloatArray, SessionSpec
+from peermean.statistics.spec import SessionSpec
 
 _MIN_RANGE_TO_RATE_RATIO = 100
 """A marked amount above this fraction of its lane's maximum is already in the session's unit."""
@@ -27,16 +25,6 @@ _MAX_SURCHARGE_RATE, _MAX_PERCENTAGE = 2, 100
 _SURCHARGE_COLUMN = re.compile(
     r"(?:\b(?:fuel|fsc|surcharge|tax|vat|discount)[ _-]?)+(?P<rate>rate|factor)?", re.I
 )
-
-
-def select_rate_ranges(first_ranges: FloatArray, own_ranges: FloatArray) -> FloatArray:
-    """Return `first_ranges`, or unbounded ones if any may have another unit, so that an option must decide.
-
-    A decision for each lane would show an organizer which lanes the file has.
-    """
-    magnitudes = np.abs([first_ranges, own_ranges]).max(axis=1)
-    has_other_unit = magnitudes.max(axis=0) > _MIN_FLAT_TO_RATE_RATIO * magnitudes.min(axis=0)
-    return np.where(has_other_unit.any(), [[-np.inf], [np.inf]], first_ranges)
 
 
 def convert_unit_rates(
