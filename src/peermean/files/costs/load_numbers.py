@@ -2,7 +2,8 @@
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from itertools import islice
 from typing import cast
 
@@ -37,15 +38,16 @@ _REVERSAL_WORD = re.compile(rf"{VOID_WORD.pattern}|^revers", re.I)
 _DOCUMENT_COLUMN = re.compile(
     rf"(?:inv(?:oice)?|doc(?:ument)?|bill|voucher|transaction|beleg|num){_NUMBER_SUFFIX}"
 )
+_TYPE_KINDS = CHARGE_KINDS | {"invoice"}
 _LOAD_PREFIXES = ("", "INV", "L", "LD", "LOAD")
-_MAX_SERIES_COUNT = 8
+_MAX_SERIES_COUNT, _MAX_EXAMPLE_COUNT = 8, 1000
 _MIN_UNNAMED_CODE_LENGTH = 5
 """A shorter number under an unknown name is more likely an amount."""
 
 
 def split_number(number: str) -> tuple[str, str]:
     """Return the digits without leading zeros, and the suffix. Up to three digits keep their prefix."""
-    if number.isdigit():
+    if not number or number.isdigit():
         return number.lstrip("0"), ""
     match = _NUMBER_PARTS.fullmatch(number[:40].replace(",", ""))
     if match is None:
@@ -88,91 +90,90 @@ def _find_code_columns(table: Table, indexes: list[int]) -> list[int]:
     return code_indexes
 
 
+@dataclass
+class _Series:
+    """The rows whose numbers have one prefix. `examples` has the first that nothing else explains."""
+
+    row_count: int = 0
+    lane_indexes: set[int] = field(default_factory=set)
+    examples: dict[str, tuple[int, Record]] = field(default_factory=dict)
+
+
 class NumberSeriesChecker:
     """Detects a prefix, as in `CM-0012` among `INV-0011`, that may be the only mark of a row's type."""
 
     def __init__(
         self, table: Table, number_index: int | None, options: ReadOptions, meanings: ValueMeanings
     ) -> None:
-        self._names, self._meanings = table.names, meanings
-        self._rows: dict[int, dict[str, tuple[int, Record]]] = {
-            index: {}
-            for index, name in enumerate(table.names if options.has_loads else ())
+        self._names = [name or f"column {index + 1}" for index, name in enumerate(table.names)]
+        self._meanings, self._number_index = meanings, number_index
+        self._columns: dict[int, dict[str, _Series]] = {
+            index: defaultdict(_Series)
+            for index in range(len(table.names) if options.has_loads else 0)
             if index == number_index or _DOCUMENT_COLUMN.fullmatch(split_column_name(table, index))
         }
-        """By column and number, the catalog index and the record of its first row."""
-        self._number_index = number_index
         self._void_rows: dict[str, int] = {}
 
     def add_empty_row(self, row_number: int, texts: Sequence[str]) -> None:
         """A row without an amount may cancel another row with its number."""
-        if (
-            self._number_index is not None
-            and texts[self._number_index]
-            and any(map(_REVERSAL_WORD.search, texts))
-        ):
-            self._void_rows.setdefault(texts[self._number_index], row_number)
+        number = "" if self._number_index is None else texts[self._number_index]
+        if number and any(map(_REVERSAL_WORD.search, texts)):
+            self._void_rows.setdefault(number, row_number)
 
     def add_record(self, lane_index: int, record: Record, texts: Sequence[str]) -> None:
-        for index, rows in self._rows.items():
-            rows.setdefault(texts[index], (lane_index, record))
+        for index, column in self._columns.items():
+            if len(column) <= _MAX_SERIES_COUNT and (match := _SERIES.match(texts[index][:40])):
+                series = column[(match[1] + (match[2] or "")).upper().strip(" #-")]
+                series.row_count += 1
+                series.lane_indexes.add(lane_index)
+                if (
+                    len(series.examples) < _MAX_EXAMPLE_COUNT
+                    and self._is_undeclared(index, texts[index], record)
+                    and record.marks.kinds.isdisjoint(_TYPE_KINDS)
+                ):
+                    series.examples.setdefault(texts[index], (lane_index, record))
 
-    def report_suspects(self, findings: Findings) -> None:
-        for index, rows in self._rows.items():
-            series: dict[str, list[str]] = defaultdict(list)
-            for number in rows:
-                if match := _SERIES.match(number[:40]):
-                    series[(match[1] + (match[2] or "")).upper().strip(" #-")].append(number)
-            if not 1 < len(series) <= _MAX_SERIES_COUNT:
-                continue
-            stem_counts = Counter(split_number(number)[0] for number in rows if index == self._number_index)
-            usual_prefixes = series.keys() & _LOAD_PREFIXES or {
-                max(series, key=lambda item: len(series[item]))
-            }
-            lane_counts = Counter(
-                lane for numbers in series.values() for lane in {rows[item][0] for item in numbers}
-            )
-            for prefix, numbers in series.items():
-                # A single letter may be a branch's, which has lanes of its own. `loads` checks shared stems.
-                numbers = [
-                    number
-                    for number in (() if prefix in usual_prefixes else numbers)
-                    if (len(prefix) > 1 or lane_counts[rows[number][0]] > 1)
-                    and stem_counts[split_number(number)[0]] < 2
-                ]
-                self._request_meaning(index, numbers, findings)
-        for number, row_number in self._void_rows.items():
-            index = cast(int, self._number_index)
-            _, record = self._rows.get(index, {}).get(number, (0, None))
-            column = self._names[index] or f"column {index + 1}"
-            if (
-                record
-                and record.cost
-                and "skip" not in record.marks.kinds
-                and not self._meanings.find_column_meaning(column, number)
-            ):
+    def report_suspects(self, lanes: Mapping[int, list[Record]], findings: Findings) -> None:
+        records = [record for items in lanes.values() for record in items]
+        for index, column in self._columns.items():
+            if 1 < len(column) <= _MAX_SERIES_COUNT:
+                self._report_prefixes(index, records, findings)
+        for record in records if self._void_rows else ():
+            index, number = cast(int, self._number_index), record.number
+            if number in self._void_rows and self._is_undeclared(index, number, record):
+                key = f"{self._names[index]}:{number[:40]}"
                 findings.add_error(
-                    f"row {row_number} has no amount, and may cancel {describe_rows([record])}; set "
-                    f"value_meaning to {f'{column}:{number[:40]}=skip'!r} or "
-                    f"{f'{column}:{number[:40]}=count'!r}"
+                    f"row {self._void_rows[number]} has no amount, and may cancel {describe_rows([record])}; "
+                    f"set value_meaning to {f'{key}=skip'!r} or {f'{key}=count'!r}"
                 )
 
-    def _request_meaning(self, index: int, numbers: list[str], findings: Findings) -> None:
-        column = self._names[index] or f"column {index + 1}"
-        records = {
-            number: record
-            for number in numbers
-            if (record := self._rows[index][number][1]).cost > 0
-            and not record.marks.kinds & {*CHARGE_KINDS, "invoice", "skip"}
-            and not self._meanings.find_column_meaning(column, number)
+    def _is_undeclared(self, index: int, number: str, record: Record) -> bool:
+        is_counted = record.cost > 0 and "skip" not in record.marks.kinds
+        return is_counted and not self._meanings.find_column_meaning(self._names[index], number)
+
+    def _report_prefixes(self, index: int, records: list[Record], findings: Findings) -> None:
+        column, name = self._columns[index], self._names[index]
+        usual_prefixes = column.keys() & _LOAD_PREFIXES or {
+            max(column, key=lambda key: column[key].row_count)
         }
-        if number := next(iter(records), "")[:40]:
-            entry = f"{column}:{NUMBER_AFTER_PREFIX.sub('*', number)}=MEANING"
-            findings.add_error(
-                f"{describe_rows(list(records.values()))}: the prefix of {number!r} in column {column!r} may "
-                f"mark a credit or a quote; set value_meaning as in {entry!r} to count, subtract or skip, or "
-                f"to {f'{column}:*=count'!r} if prefixes do not affect costs"
-            )
+        lane_counts = Counter(lane for series in column.values() for lane in series.lane_indexes)
+        numbers = {record.number for record in records} if index == self._number_index else ()
+        stem_counts = Counter(split_number(number)[0] for number in numbers)
+        for prefix in sorted(column.keys() - usual_prefixes):
+            # A single letter may be a branch's, which has lanes of its own. `loads` checks shared stems.
+            suspects = {
+                number[:40]: record
+                for number, (lane_index, record) in column[prefix].examples.items()
+                if (len(prefix) > 1 or lane_counts[lane_index] > 1)
+                and stem_counts[split_number(number)[0]] < 2
+            }
+            if number := next(iter(suspects), ""):
+                entry = f"{name}:{NUMBER_AFTER_PREFIX.sub('*', number)}=MEANING"
+                findings.add_error(
+                    f"{describe_rows([suspects[number]])}: the prefix of {number!r} in column {name!r} may "
+                    f"mark a credit or a quote; set value_meaning as in {entry!r} to count, subtract or "
+                    f"skip, or to {f'{name}:*=count'!r} if prefixes do not affect costs"
+                )
 
 
 class LineNumberChecker:

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from decimal import Decimal
 from itertools import pairwise
 
+import numpy as np
 from msgspec.structs import replace
 
 from peermean.files.costs.additivity import (
@@ -253,17 +254,24 @@ def _repeats_row(previous: Record, record: Record) -> bool:
 
 def _find_related_rows(lanes: dict[int, list[Record]]) -> Iterator[tuple[int, Record, str]]:
     """Yield the catalog index, the record, and the number of the load to which it may belong."""
+    # Hashes select the candidates, because the stems of a large file would double its memory.
+    hashes = np.fromiter(
+        (hash(split_number(item.number)[0]) for rows in lanes.values() for item in rows), np.int64
+    )
+    _, inverse, counts = np.unique(hashes, return_inverse=True, return_counts=True)
+    are_shared = iter((counts[inverse] > 1).tolist())
     stems: dict[str, list[tuple[int, Record]]] = defaultdict(list)
     for index, records in lanes.items():
         number = ""
         for previous, record in pairwise([records[0], *records]):
             number = record.load_id or (number if _repeats_row(previous, record) else "")
+            is_shared = next(are_shared)
             if not record.load_id and number and is_load_number(number):
                 yield index, record, number
-            elif stem := split_number(record.number)[0]:
+            elif is_shared and (stem := split_number(record.number)[0]):
                 stems[stem].append((index, record))
     for stem, items in stems.items():
-        if len(items) == 1:
+        if all(record.number == items[0][1].number for _, record in items):
             continue
         # A date, or a contract with several lanes, has a suffix that counts its loads.
         is_batch = _DATE_STEM.fullmatch(stem) or len({index for index, _ in items}) > 1

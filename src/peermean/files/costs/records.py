@@ -126,7 +126,7 @@ class RecordReader:
         if not self._spec.needs_curves:
             self._amounts.report_suspects(self._findings)
             self._headings.report_suspects(self._findings)
-            self._series.report_suspects(self._findings)
+            self._series.report_suspects(self._records, self._findings)
             self._validity.report_suspects(self._findings)
         self._side_tables.report_suspects(self._records)
         self._alignment.report_suspects()
