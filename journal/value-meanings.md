@@ -58,7 +58,7 @@ Five other checks by size were disabled in turn, to see whether they had become 
 A month of charge lines on running nodes also found a refusal: in 2 of 40 valid exports, a linehaul equalled the sum of the rows above it. A row with a load number and a type of charge is no subtotal now.
 
 Of the four, a word that fills a whole lane under an unknown name looks like a region, and `CM-0012` like any invoice number. The others are the member's own choice of columns: one in cents within the range, and `Total` plus `Fuel`.
-`tests/files/test_ambiguous_files.py` pins the second meanings that no reader can know. Each has the bytes of a documented form: whole costs with volumes under 100, a matrix of whole costs, a column of small quantities, a free note, and
+All four are [errors now](whole-file-accounting.md). `tests/open_bugs/test_second_meanings.py` has the remaining second meanings that no reader can know. Each has the bytes of a documented form: whole costs with volumes under 100, a matrix of whole costs, a column of small quantities, a free note, and
 loads at one contract rate. Refusing it would refuse that form.
 
 ## Cost

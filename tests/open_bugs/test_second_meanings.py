@@ -1,14 +1,15 @@
 """A file whose bytes are also those of a documented form is not read with the wrong one of its meanings."""
 
 from peermean.errors import InvalidInputError
-from tests.files.support import read_costs
+from peermean.statistics.markets import Market
+from tests.files.support import create_spec, read_costs
 from tests.open_bugs.support import parametrize_trigger
 
 
-def read_first_cost(text):
+def read_first_cost(text, *arguments):
     """Return None if the file is rejected."""
     try:
-        return read_costs(text, duplicates="mean")["SEA-PDX"]
+        return read_costs(text, *arguments, duplicates="mean")["SEA-PDX"]
     except InvalidInputError:
         return None
 
@@ -27,3 +28,10 @@ def test_load_that_a_note_cancels_does_not_count(note):
 def test_repeated_total_counts_once(number):
     text = f"load,lane,cost\n{number},SEA-PDX,1800\n{number},SEA-PDX,1800\n,SEA-PDX,2100\n"
     assert read_first_cost(text) in (None, 1950)
+
+
+@parametrize_trigger("country", "MX", "", "a postal code without its country has the form of a ZIP code")
+def test_mexican_postal_code_matches_no_market(country):
+    spec = create_spec("SEA-PDX", markets=(Market("SEA", ("981",)), Market("PDX", ("972",))))
+    text = f"origin,origin country,destination,cost\n98100,{country},97201,1800\n"
+    assert read_first_cost(text, spec) is None
