@@ -42,9 +42,20 @@ and limited its costs under later ones. That failed in four ways:
 
 The input is read with the changed limits rounded inward and outward, because a wide range can also make a row ambiguous. The accepted values always come from the true limits.
 
-Costs are recognized by the file's digest, or by a logarithm in steps of 10% per lane, which comes from a reading without range checks. The first draft recorded nothing when a limit had changed.
+Costs are recognized by the file's digest, or by their values within 20%, which come from a reading without range checks. The first draft recorded nothing when a limit had changed.
 An organizer could then change one limit for show, and vary another that the costs had never met. So every reading records its first limits, and leaves out the changed ones.
 The second draft identified a lane only by its normalized name, so an unserved twin such as `chi atl` hid the costs on `CHI-ATL`. Such lanes now go by their exact names.
+
+Unrelated topics share lanes, and some of their costs are similar by chance. These are the valid files refused over 40 generated markets per member, each with its own ranges:
+
+| Costs are similar if | 2,000 lanes, 1,000 members | 3 lanes, 12 members | 2 to 20 lanes, 100 members |
+|---|---|---|---|
+| Half of the shared lanes are within about 25%; every lane's limits then count | 34 of 960 | 1 of 480 | Not run |
+| Half of the smaller file is within 20%; only those lanes' limits count | 0 of 12,000 | 2 of 480 | 3 of 4,000 (20 lanes) |
+| **Three quarters of the shared lanes are within 20%, and those are half of the smaller file** | 0 of 8,000 | 0 of 480 | 12 of 16,000 |
+
+The first rule would have broken the burst benchmark. A file with skipped rows, or with exactly equal costs, needs no share of the smaller file, because an organizer can surround one lane with fresh ones.
+A program that itself drops the rows outside the catalog, and whose costs change each time, lacks that protection.
 
 The approval is the read option `approve_terms`, which every interface passes on already. Its value is the session's ID, so a flag left in a script approves no later session.
 
@@ -52,7 +63,7 @@ The approval is the read option `approve_terms`, which every interface passes on
 
 - **Without approval:** the power of two of a cost or volume, and its comparison with the first limits. Only the first costs under a topic's limits are recorded, so later ones answer once more.
   Readers also compare with multiples of a limit, such as half of `min`, which adds a few fixed cuts for rates and load exports.
-- **Again** after the costs have moved by about 25%, after a lost disk, and for each new file that fails even without range checks, as with a row far below `min`. The member sees each of those errors.
+- **Again** after the costs have moved by over 20%, after a lost disk, and for each new file that fails even without range checks, as with a row far below `min`. The member sees each of those errors.
   A curve's minimizer is limited to the range, so a much different range also makes a new file of curves look like other costs.
 - **From a member that approves everything:** all that 0.5.0 gave. Each approval is one comparison, now also for an unchanged file, so 20 give a cost to the cent. One approved table of markets gives a lone carrier's costs to 7%.
   The tests' positive controls show the first. An approval is only as good as the review behind it, and nobody reads 100,000 locations.
@@ -67,4 +78,4 @@ Milliseconds for a plain file with 2,000 lanes, in memory, one run on a shared 3
 |---|---|---|---|---|
 | 1.0 | 1.5 | 8 | 10 | 65 |
 
-Changed limits read the file three times, also for a large export, until they are approved. A store keeps 80 kB per catalog of that size, and 4 kB per topic, and deletes none.
+Changed limits read the file three times, also for a large export, until they are approved. A store keeps 80 kB per catalog of that size, and 8 kB per topic, and deletes none.

@@ -14,6 +14,7 @@ from peermean.files.options import parse_read_options
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.markets import Market
 from peermean.statistics.spec import Objective, SessionSpec
+from peermean.testing.freight import generate_market
 
 SESSION_ID = "5e" * 32
 LANE_NAMES = ("CHI-ATL", "CHI-HOU", "DAL-ATL", "DAL-HOU")
@@ -263,3 +264,29 @@ def test_second_spelling_of_a_lane_does_not_hide_its_costs():
         lanes = [{"lane": name, "min": 400, "max": maximum} for name in ("chi atl", "CHI-ATL")]
         answers.append(read_lanes(store, f"lane,cost\nCHI-ATL,{1450 + index}\n", create_spec(lanes=lanes)))
     assert answers == [[1], None, None, None]
+
+
+@pytest.mark.parametrize("skips_rows", [False, True])
+def test_catalogs_that_share_one_lane_do_not_hide_its_cost(skips_rows):
+    """An export skips the other lanes' rows. A program leaves them out, but repeats the cost exactly."""
+    store, answers = MemoryStore(), []
+    for index, maximum in enumerate((6000, 1800, 1600, 1400)):
+        names = ["CHI-ATL", *(f"{letter}{index}" for letter in "ABC")]
+        lanes = [{"lane": name, "min": 400, "max": maximum} for name in names]
+        text = f"lane,cost\nCHI-ATL,{1450 + index * skips_rows}\n" + "".join(
+            f"{name},900\n" for name in names[1:]
+        )
+        text += "SEA-PDX,700\n" * skips_rows
+        answers.append(read_lanes(store, text, create_spec(lanes=lanes), unknown_lanes="skip"))
+    assert answers == [[0, 1, 2, 3], None, None, None]
+
+
+def test_unrelated_topics_on_the_same_lanes_need_no_approval():
+    markets = [generate_market(1000, 2000, seed) for seed in range(20)]
+    specs = [
+        msgspec.convert(market.get_spec_document(str(market.seed), "1"), SessionSpec) for market in markets
+    ]
+    for member_index in range(10):
+        store = MemoryStore()
+        for market, spec in zip(markets, specs, strict=True):
+            assert read_lanes(store, market.get_csv(member_index).decode(), spec)

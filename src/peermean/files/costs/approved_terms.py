@@ -11,6 +11,7 @@ An organizer sees whether a member has an input, so each limit that can reject o
 journal/approved-terms.md has the alternatives.
 """
 
+import math
 from codecs import BOM_UTF8
 from collections.abc import Awaitable, Callable, Iterator
 from typing import NamedTuple
@@ -34,10 +35,8 @@ _MARKETS_PREFIX = "node/approved-markets/"
 _LIMITS_PREFIX = "node/approved-limits/"
 _READING_PREFIX = "node/limit-readings/"
 _DIGEST_SIZE = 16
-_LEVEL_STEP = 0.1
-"""A stored level is the logarithm of a cost in these steps."""
-_MAX_LEVEL_DISTANCE = 2
-"""Costs within 22% of each other are always similar, and costs over 35% apart never."""
+_MAX_LEVEL_DISTANCE = math.log(1.2)
+"""Between similar costs. A level is the signed logarithm of a cost."""
 _MAX_LISTED_CHANGE_COUNT = 3
 
 InputReader = Callable[[SessionSpec, ReadOptions, bool], Awaitable[ParsedFile]]
@@ -80,7 +79,7 @@ class _Reading(msgspec.Struct, array_like=True):
 
     @property
     def level_array(self) -> np.ndarray:
-        return np.frombuffer(self.levels, "<f2")
+        return np.frombuffer(self.levels, "<f4")
 
 
 class TermsStore:
@@ -121,8 +120,9 @@ class TermsStore:
         if error:
             costs = await _try_reader(read(spec, options, False))
         reading = _create_reading(spec, upload.data, costs)
-        approved_matrices = () if upload.approves_terms else self._list_approved_limits(spec, limits, reading)
-        changes = lane_limits.compare_limits(limits, approved_matrices)
+        is_partial = isinstance(costs, ParsedFile) and costs.report.skipped_row_count > 0
+        approved_matrices = self._list_approved_limits(spec, limits, reading, is_partial)
+        changes = lane_limits.compare_limits(limits, () if upload.approves_terms else approved_matrices)
         self._save_reading(spec, np.where(changes.is_changed, np.nan, limits), reading)
 
         if changes.is_changed[CURVE_ROW].any():
@@ -135,7 +135,7 @@ class TermsStore:
         return result
 
     def _list_approved_limits(
-        self, spec: SessionSpec, limits: FloatArray, reading: _Reading
+        self, spec: SessionSpec, limits: FloatArray, reading: _Reading, is_partial: bool
     ) -> Iterator[FloatArray]:
         """Yield the limits that the same file or similar costs have met, on the lanes of `spec`."""
         keys_by_digest: dict[str, list[str]] = {}
@@ -152,8 +152,9 @@ class TermsStore:
             readings = (
                 msgspec.msgpack.decode(data, type=_Reading) for data in map(self._store.read, keys) if data
             )
-            if any(_are_similar(reading, earlier, indexes) for earlier in readings):
-                yield np.where(indexes >= 0, rows[1:].view("<f8")[:, indexes], np.nan)
+            for earlier in readings:
+                if (is_similar := _find_similar_lanes(reading, earlier, indexes, is_partial)).any():
+                    yield np.where(is_similar, rows[1:].view("<f8")[:, indexes], np.nan)
 
     def _save_reading(self, spec: SessionSpec, limits: FloatArray, reading: _Reading) -> None:
         limits_key = _LIMITS_PREFIX + _compute_limits_digest(spec, limits)
@@ -175,20 +176,32 @@ async def _try_reader(call: Awaitable[ParsedFile]) -> ParsedFile | InvalidInputE
 
 
 def _create_reading(spec: SessionSpec, data: bytes, parsed: ParsedFile | InvalidInputError) -> _Reading:
-    levels = np.full(spec.lane_count, np.nan, "<f2")
+    levels = np.full(spec.lane_count, np.nan, "<f4")
     if isinstance(parsed, ParsedFile):
         present = parsed.submission.present
         costs = parsed.submission.unrounded_costs[present] / spec.scale
-        levels[present] = np.floor(np.arcsinh(costs * 1e9) / _LEVEL_STEP)  # A signed logarithm.
+        levels[present] = np.arcsinh(costs * 1e9)
     return _Reading(compute_digest("checked file", data)[:_DIGEST_SIZE], levels.tobytes())
 
 
-def _are_similar(reading: _Reading, earlier: _Reading, indexes: np.ndarray) -> bool:
-    """Return whether the files are equal, or half of the lanes that both serve have similar costs."""
-    distances = np.abs(reading.level_array - earlier.level_array[indexes])[indexes >= 0]
-    shared_count = np.count_nonzero(~np.isnan(distances))
-    similar_count = np.count_nonzero(distances <= _MAX_LEVEL_DISTANCE)
-    return reading.file_digest == earlier.file_digest or bool(0 < shared_count <= 2 * similar_count)
+def _find_similar_lanes(
+    reading: _Reading, earlier: _Reading, indexes: np.ndarray, is_partial: bool
+) -> BooleanArray:
+    """Return the lanes of `reading` on which `earlier` had the same data. `indexes` maps them to its lanes.
+
+    Unrelated files have a few similar costs by chance. So three quarters of the shared lanes must match, and
+    those must be half of the smaller file, unless the catalog has selected the rows or the costs are equal.
+    """
+    if reading.file_digest == earlier.file_digest:
+        return np.asarray(indexes >= 0)
+    distances = np.where(indexes >= 0, np.abs(reading.level_array - earlier.level_array[indexes]), np.nan)
+    is_similar: BooleanArray = distances <= _MAX_LEVEL_DISTANCE
+    shared_count, *served_counts = (
+        np.isfinite(values).sum() for values in (distances, reading.level_array, earlier.level_array)
+    )
+    is_selection = is_partial or 2 * (distances == 0).sum() >= shared_count
+    has_enough_lanes = is_selection or 2 * shared_count >= min(served_counts)
+    return is_similar & bool(has_enough_lanes and 4 * is_similar.sum() >= 3 * shared_count)
 
 
 def _describe_changes(spec: SessionSpec, is_changed: BooleanArray) -> str:
