@@ -41,7 +41,7 @@ def test_session_has_the_latest_state_that_three_neighbors_report(replies, expec
 COUNTED = PeriodSession(bytes(32), 1, "counted")
 
 
-def fetch_sessions(replies, earlier_names=(), knows_all_versions=False, summary=None):
+def fetch_sessions(replies, earlier_names=(), knows_all_versions=False, summary=None, **options):
     """Ask the neighbors `0` to `7` of version 2, in that order. A name without a reply does not answer."""
     engines, version = MagicMock(own_name="member"), MagicMock()
     engines.lineage.summaries = SummaryStore()
@@ -60,7 +60,7 @@ def fetch_sessions(replies, earlier_names=(), knows_all_versions=False, summary=
     lookup.earlier_versions._first_attempt_event.set()
     lookup.earlier_versions.list_neighbor_groups = lambda: {1: set(earlier_names)}
     lookup.earlier_versions._neighbor_names = {1: earlier_names} if knows_all_versions else {}
-    return asyncio.run(lookup._fetch_sessions(version, "van", "2027-01"))
+    return asyncio.run(lookup._fetch_sessions(version, "van", "2027-01", **options))
 
 
 def test_session_is_found_if_the_three_neighbors_that_know_it_answer_last():
@@ -98,6 +98,15 @@ def test_summary_replaces_the_earlier_neighbors_unless_the_period_is_pending(per
     summary = ChainSummary(1, 1, True, 1, compute_member_id("member"), (session,))
     with pytest.raises(UnavailableError, match="version 1") if expected is None else nullcontext():
         assert fetch_sessions(dict.fromkeys("01234", ()), "abcde", True, summary) == expected
+
+
+@pytest.mark.parametrize(("names", "expected_count"), [("abc", 1), ("", 0)])
+def test_earlier_neighbors_are_asked_but_not_required_for_a_refused_session(names, expected_count):
+    summary = ChainSummary(1, 1, True, 1, compute_member_id("member"), ())
+    refused = replace(COUNTED, state="refused")
+    replies = dict.fromkeys("01234", ()) | dict.fromkeys(names, (refused,))
+    sessions = fetch_sessions(replies, "abcde", True, summary, includes_refusals=True)
+    assert sessions == [refused] * expected_count
 
 
 @pytest.mark.parametrize("flag_count", [2, 3])

@@ -92,6 +92,7 @@ class PeriodLookup:
             record.period,
             verifies_reports=not is_correction,
             needs_replies=is_standing or not is_checked_by_chain,
+            includes_refusals=is_standing,
         )
         counting_ids = {item.session_id for item in sessions if item.state == "counted"}
         counting_ids.update(self._list_counting_ids(version, record))
@@ -178,7 +179,9 @@ class PeriodLookup:
     async def has_unfetched_session(self, topic: str, period: str) -> bool:
         """Return whether an earlier version has a session of the period, which this node may lack."""
         current = self._engines.current
-        return current is not None and bool(await self._fetch_sessions(current, topic, period))
+        return current is not None and bool(
+            await self._fetch_sessions(current, topic, period, includes_refusals=True)
+        )
 
     async def _fetch_sessions(
         self,
@@ -187,8 +190,13 @@ class PeriodLookup:
         period: str,
         verifies_reports: bool = False,
         needs_replies: bool = True,
+        includes_refusals: bool = False,
     ) -> list[PeriodSession]:
-        """Return the period's sessions in the other versions, or nothing if this node knows them all."""
+        """Return the period's sessions in the other versions, or nothing if this node knows them all.
+
+        Summaries omit refused sessions. `includes_refusals` also asks the remaining neighbors of summarized
+        versions without an engine, but needs no reply of theirs.
+        """
         normalized_name = normalize_session_name(topic, period)
         with suppress(*() if needs_replies else (UnavailableError,)):
             await self.earlier_versions.wait_for_first_attempt()
@@ -199,12 +207,11 @@ class PeriodLookup:
         if not (may_lack_sessions or self._may_lack_versions()):
             return []
         summarized_versions = self._list_summarized_versions(period_digest) - {version.roster.version}
+        former_groups = self.earlier_versions.list_neighbor_groups()
         earlier_groups = {
-            number: group
-            for number, group in self.earlier_versions.list_neighbor_groups().items()
-            if number not in summarized_versions
+            key: group for key, group in former_groups.items() if key not in summarized_versions
         }
-        groups = earlier_groups | {
+        groups = (former_groups if includes_refusals else earlier_groups) | {
             item.roster.version: item.list_live_neighbors()
             for item in self._engines.versions
             if item.roster.version not in summarized_versions
