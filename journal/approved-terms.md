@@ -24,7 +24,8 @@ and limited its costs under later ones. That failed in four ways:
 | `markets` | The lane of a row | Approval of each table |
 | `attributes`, `default_price`, `noise`, `trim_count`, `bucket_count`, the times, `cost_includes`, `later_pass`, and the objective's other numbers and links | Nothing in a reader | None needed. The policy bounds what they open |
 | `topic`, `period` | The saved options, and the rows' dates | The member picks the session. A standing rule needs an approved format |
-| Lane names, `currency`, `decimals`, `mode`, `statistics`, the objective's `type` | Whether the file has the right lanes, columns and format | **None.** They have no threshold on a value, but a missing lane shows that the member serves it |
+| Lane names with numbers, and all names in a session with markets | Whether a value looks like a misplaced lane | Approval of each set, except for plain files |
+| Other lane names, `currency`, `decimals`, `mode`, `statistics`, the objective's `type` | Whether the file has the right lanes, columns and format | **None.** They have no threshold on a value, but a missing lane shows that the member serves it |
 
 `tests/files/test_approved_terms.py` varies each field against six kinds of file, and compares what an organizer sees for three secret values. A new field fails it until it has probes.
 
@@ -46,6 +47,9 @@ Costs are recognized by the file's digest, or by their values within 20%, which 
 An organizer could then change one limit for show, and vary another that the costs had never met. So every reading records its first limits, and leaves out the changed ones.
 The second draft identified a lane only by its normalized name, so an unserved twin such as `chi atl` hid the costs on `CHI-ATL`. Such lanes now go by their exact names.
 
+The first version took names for harmless. A model that reviewed it added unserved lanes such as `CHI-1873`, and found a cost in a matrix or an export in 13 sessions.
+The readers match cells with lanes in about ten places, so the set of such names became a term, instead of a guard in each place.
+
 Unrelated topics share lanes, and some of their costs are similar by chance. These are the valid files refused over 40 generated markets per member, each with its own ranges:
 
 | Costs are similar if | 2,000 lanes, 1,000 members | 3 lanes, 12 members | 2 to 20 lanes, 100 members |
@@ -63,14 +67,14 @@ The approval is the read option `approve_terms`, which every interface passes on
 
 - **Without approval:** the power of two of a cost or volume, and its comparison with the first limits. Only the first costs under a topic's limits are recorded, so later ones answer once more.
   Readers also compare with multiples of a limit, such as half of `min`, which adds a few fixed cuts for rates and load exports.
-- **Again** after the costs have moved by over 20%, after a lost disk, and for each new file that fails even without range checks, as with a row far below `min`. The member sees each of those errors.
+- **Again** after the costs have moved by over 20%, after a lost disk, and for each new file that fails even without range checks, as with a row far below `min`, or a value that equals a lane's name. The member sees each of those errors.
   A curve's minimizer is limited to the range, so a much different range also makes a new file of curves look like other costs.
 - **From a member that approves everything:** all that 0.5.0 gave. Each approval is one comparison, now also for an unchanged file, so 20 give a cost to the cent. One approved table of markets gives a lone carrier's costs to 7%.
   The tests' positive controls show the first. An approval is only as good as the review behind it, and nobody reads 100,000 locations.
 
 ## Cost
 
-A session with markets needs one approval per member and table. So does a narrowed range near a member's costs, which includes most results of `propose-ranges`.
+A session with markets needs one approval per member and table. So does a changed catalog of ZIP codes or markets, for an export, and a narrowed range near a member's costs, which includes most results of `propose-ranges`.
 
 Milliseconds for a plain file with 2,000 lanes, in memory, one run on a shared 32-core machine. Parsing alone takes 0.8.
 

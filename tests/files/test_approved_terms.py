@@ -290,3 +290,41 @@ def test_unrelated_topics_on_the_same_lanes_need_no_approval():
         store = MemoryStore()
         for market, spec in zip(markets, specs, strict=True):
             assert read_lanes(store, market.get_csv(member_index).decode(), spec)
+
+
+NAME_PROBES = {
+    "matrix": ("Cost\nOrigin,ATL,HOU\nCHI,{},\nDAL,,2500\n", {}, "CHI-{}"),
+    "export": (
+        "Lane,Linehaul,Fuel,Total,Revenue\nCHI-ATL,1000,{1},{0},2200\nDAL-HOU,5000,900,5900.50,5990\n",
+        {"cost_column": ("Linehaul", "Fuel")},
+        "{}",
+    ),
+}
+
+
+def create_named_spec(names):
+    return create_spec(lanes=[{"lane": name, "min": 400, "max": 6000} for name in (*LANE_NAMES, *names)])
+
+
+@pytest.mark.parametrize("file_format", NAME_PROBES)
+@pytest.mark.parametrize("first_values", [(), THRESHOLDS])
+@pytest.mark.parametrize(("options", "expected_count"), [({}, 1), ({"approve_terms": SESSION_ID}, 3)])
+def test_lanes_named_after_values_distinguish_them_only_after_approvals(
+    file_format, first_values, options, expected_count
+):
+    template, file_options, pattern = NAME_PROBES[file_format]
+    value_sets = [first_values, *([value] for value in THRESHOLDS)]
+    specs = [create_named_spec(map(pattern.format, values)) for values in value_sets]
+    transcripts = set()
+    for secret in SECRETS:
+        store, text = MemoryStore(), template.format(secret, secret - 1000)
+        transcripts.add(str([read_lanes(store, text, spec, **file_options, **options) for spec in specs]))
+    assert len(transcripts) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("text", "name"), [("lane,cost\nCHI-ATL,1500\n", "606-303"), ("from,to,cost\nCHI,ATL,1500\n", "L0001")]
+)
+def test_new_lane_needs_no_approval_if_no_value_can_match_it(text, name):
+    store = MemoryStore()
+    assert [read_lanes(store, text, create_named_spec(names)) for names in ([], [name])] == [[0], [0]]

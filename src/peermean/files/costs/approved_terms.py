@@ -6,13 +6,14 @@ An organizer sees whether a member has an input, so each limit that can reject o
 - Similar costs, in any file and topic, meet another limit only after the option `approve_terms`. The input
   needs none if it is also valid with the changed limits rounded to powers of two, in both directions.
   Without approval, an organizer thus learns one comparison per limit, and a cost's power of two.
+- Changed lane names with numbers need that option too, unless the input is plain.
 - `markets` assign rows to lanes only after `approve_terms`.
 
 journal/approved-terms.md has the alternatives.
 """
 
 import math
-from codecs import BOM_UTF8
+import re
 from collections.abc import Awaitable, Callable, Iterator
 from typing import NamedTuple
 
@@ -23,7 +24,7 @@ from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError
 from peermean.files.costs import lane_limits
 from peermean.files.costs.file_records import RecordStore
-from peermean.files.costs.lane_limits import CURVE_ROW, LIMIT_NAMES
+from peermean.files.costs.lane_limits import CURVE_ROW, LIMIT_NAMES, NAMES_ROW
 from peermean.files.costs.submissions import ParsedFile
 from peermean.files.options import ReadOptions
 from peermean.statistics.markets import encode_markets
@@ -38,6 +39,7 @@ _DIGEST_SIZE = 16
 _MAX_LEVEL_DISTANCE = math.log(1.2)
 """Between similar costs. A level is the signed logarithm of a cost."""
 _MAX_LISTED_CHANGE_COUNT = 3
+_PLAIN_HEADER = re.compile(rb"(?:\xef\xbb\xbf)?lane(?:,(?:cost|volume|price|min|max))+\r?\n", re.I)
 
 InputReader = Callable[[SessionSpec, ReadOptions, bool], Awaitable[ParsedFile]]
 """It takes the terms, the options, and whether a value beyond a limit is an error."""
@@ -62,7 +64,7 @@ class Upload(NamedTuple):
 
     @property
     def has_plain_header(self) -> bool:
-        return self.data[:12].removeprefix(BOM_UTF8).lower().startswith(b"lane,cost")
+        return _PLAIN_HEADER.match(self.data) is not None
 
     def create_refusal(self, reason: str, error: InvalidInputError | None) -> InvalidInputError:
         return InvalidInputError(
@@ -125,7 +127,9 @@ class TermsStore:
         changes = lane_limits.compare_limits(limits, () if upload.approves_terms else approved_matrices)
         self._save_reading(spec, np.where(changes.is_changed, np.nan, limits), reading)
 
-        if changes.is_changed[CURVE_ROW].any():
+        if upload.is_encoded or spec.needs_fleet or (upload.has_plain_header and not is_partial):
+            changes.is_changed[NAMES_ROW] = False  # Only cells that name a lane are matched.
+        if changes.is_changed[CURVE_ROW:].any():
             raise upload.create_refusal(_describe_changes(spec, changes.is_changed), error)
         for coarse_spec in lane_limits.list_coarse_specs(spec, changes):
             if isinstance(await _try_reader(read(coarse_spec, options, True)), InvalidInputError):
@@ -205,12 +209,13 @@ def _find_similar_lanes(
 
 
 def _describe_changes(spec: SessionSpec, is_changed: BooleanArray) -> str:
-    positions = np.argwhere(is_changed.T)
+    positions = np.argwhere(is_changed[:NAMES_ROW].T)
     names = [
         f"{LIMIT_NAMES[row]} of lane {spec.lane_names[index]!r}"
         for index, row in positions[:_MAX_LISTED_CHANGE_COUNT]
     ]
     remainder = f" and {len(positions) - len(names):,} more" if len(positions) > len(names) else ""
+    names = [LIMIT_NAMES[NAMES_ROW]] * bool(is_changed[NAMES_ROW].any()) + names
     return (
         f"you have not approved limits that differ from those for your earlier, similar costs: "
         f"{', '.join(names)}{remainder}; by varying them, an organizer can find your costs"

@@ -1,5 +1,6 @@
 """The values of a session that the readers compare with a member's own, and their coarse replacements."""
 
+import re
 from collections import Counter
 from collections.abc import Iterable
 from functools import lru_cache
@@ -15,10 +16,18 @@ from peermean.statistics.names import normalize_name
 from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
 from peermean.statistics.submission import replace_ranges
 
-LIMIT_NAMES = ("min", "max", "max_volume", "the range or max_slope of the curve")
+LIMIT_NAMES = (
+    "min",
+    "max",
+    "max_volume",
+    "the range or max_slope of the curve",
+    "the lane names that a number can match",
+)
 """The rows of a matrix of limits, which has one column per lane, and NaN where nothing is compared."""
-MIN_ROW, MAX_ROW, VOLUME_ROW, CURVE_ROW = range(len(LIMIT_NAMES))
-"""The last row holds digests, because a curve is tabulated over its range, which thus cannot be rounded."""
+MIN_ROW, MAX_ROW, VOLUME_ROW, CURVE_ROW, NAMES_ROW = range(len(LIMIT_NAMES))
+"""The last two rows hold digests, because nothing can round them. A curve is tabulated over its range. The
+readers look for misplaced lanes in every cell, so a name with a number is compared with a file's values."""
+_NUMBER_IN_NAME = re.compile(r"(?<![^\W_])(?:[a-z]{3})?[0-9]")  # A currency code may precede an amount.
 
 LaneIds = NDArray[np.uint64]
 
@@ -43,6 +52,7 @@ def build_limits(spec: SessionSpec) -> FloatArray:
         limits[[MIN_ROW, MAX_ROW]] = spec.catalog.bounds
     if spec.needs_volumes and spec.mode == "exact":
         limits[VOLUME_ROW] = spec.max_volume
+    limits[NAMES_ROW] = _compute_names_digest(spec.catalog.shared_names, bool(spec.markets))
     return limits
 
 
@@ -90,6 +100,15 @@ def list_coarse_specs(spec: SessionSpec, changes: LimitChanges) -> list[SessionS
             coarse = msgspec.structs.replace(coarse, max_volume=max_volume)
         specs.append(coarse)
     return specs
+
+
+@lru_cache(maxsize=4)
+def _compute_names_digest(names: LaneNames, has_markets: bool) -> int:
+    """Identify the names that a number can match. Markets can turn a number into a part of any name."""
+    selected = sorted(
+        name for name in names.names if has_markets or _NUMBER_IN_NAME.search(normalize_name(name))
+    )
+    return int.from_bytes(compute_digest("numeric names", selected)[:6])
 
 
 def _round_down(values: FloatArray) -> FloatArray:
