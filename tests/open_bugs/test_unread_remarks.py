@@ -1,0 +1,77 @@
+"""Files whose remarks the reader misses, and ordinary files that it takes for ambiguous ones."""
+
+import pytest
+
+from peermean.errors import InvalidInputError
+from tests.files.support import build_workbook, create_spec, read_costs, save_workbook
+from tests.open_bugs.support import expect_failure
+
+SPEC, LOAD_OPTIONS = (
+    create_spec("CHI-ATL", "DAL-LAX", "MEM-IND"),
+    {"cost_column": "Amount", "volume_source": "rows"},
+)
+HEADER = "Load,Lane,Amount\n"
+ROWS = "48211,CHI-ATL,1800.00\n48215,CHI-ATL,2000.00\n48244,DAL-LAX,2400.00\n48263,MEM-IND,900.00\n"
+CANCELLED_ROW = "48301,CHI-ATL,2900.00\n"
+
+
+def add_columns(header, values):
+    return HEADER.replace("\n", f",{header}\n") + ROWS.replace("\n", f",{values}\n")
+
+
+def create_workbook_with_voided_sheet():
+    rows = [line.split(",") for line in (HEADER + ROWS + CANCELLED_ROW).splitlines()]
+    return save_workbook(build_workbook(Loads=rows, Voided=[["Load"], ["48301"]]))
+
+
+MISREAD_FILES = {
+    "total for trucks": (
+        "Lane,Trucks,Total Cost\nCHI-ATL,3,5700\nDAL-LAX,2,5000\n",
+        {"cost_column": "Total Cost"},
+    ),
+    "title with a load count": ("Weekly cost for 2 loads per lane\nLane,Cost\nCHI-ATL,3800\n", {}),
+    "footer": (
+        f"{HEADER}{ROWS}{CANCELLED_ROW}\nNote: load 48301 was not hauled and will be reversed\n",
+        LOAD_OPTIONS,
+    ),
+    "footnote": (f"{HEADER}{ROWS}48301*,CHI-ATL,2900.00\n\n* duplicate entry - do not pay\n", LOAD_OPTIONS),
+    "sheet of voided loads": (create_workbook_with_voided_sheet(), LOAD_OPTIONS),
+}
+ORDINARY_FILES = {
+    "fuel economy": (add_columns("Gallons,MPG", "110.25,6.49"), LOAD_OPTIONS),
+    "cost breakdown": (
+        add_columns("Driver Pay,Diesel,Maint,Ins", "601.20,410.55,101.15,55.10"),
+        LOAD_OPTIONS,
+    ),
+    "title": (f"Cancelled and void loads are excluded\n\n{HEADER}{ROWS}", LOAD_OPTIONS),
+    "customer headings": (f"{HEADER}Acme Foods,,\n{ROWS}Globex,,\n48310,DAL-LAX,2600.00\n", LOAD_OPTIONS),
+    "terminal prefixes": (
+        f"{HEADER}CHI-1001,CHI-ATL,1800\nCHI-1002,CHI-ATL,2000\nDAL-2001,DAL-LAX,2400\nDAL-2002,DAL-LAX,2600\n",
+        LOAD_OPTIONS,
+    ),
+    "matrix of whole dollars": ("Origin,ATL,LAX,IND\nCHI,1900,,\nDAL,,2500,\nMEM,,,1000\n", {}),
+}
+
+
+def read_first_cost(data, options):
+    """Return None if the file is rejected."""
+    try:
+        return read_costs(data, SPEC, **options)["CHI-ATL"]
+    except InvalidInputError:
+        return None
+
+
+def test_loads_without_remarks_are_read():
+    assert read_first_cost(HEADER + ROWS, LOAD_OPTIONS) == 1900
+
+
+@expect_failure("the reader knows only some phrases and names of counts")
+@pytest.mark.parametrize("name", MISREAD_FILES)
+def test_file_is_read_correctly_or_rejected(name):
+    assert read_first_cost(*MISREAD_FILES[name]) in (None, 1900)
+
+
+@expect_failure("the checks against misreads ask for an option")
+@pytest.mark.parametrize("name", ORDINARY_FILES)
+def test_ordinary_file_needs_no_further_option(name):
+    assert read_first_cost(*ORDINARY_FILES[name]) == 1900
