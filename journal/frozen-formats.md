@@ -84,7 +84,7 @@ Sessions that 0.5.0 has admitted have shared vectors, whose owners may stay off.
 |---|---|
 | Finish those sessions in format 6 | Rejected. Some members may have certified the result in format 5 already |
 | Another whole copy | Rejected: 9,000 lines, with a second encoder and circuit |
-| `frozen.version5` copies only the modules that derive figures, and subclasses the live layouts | Chosen: 2,700 lines. It reuses the constraints and the folding of format 4 |
+| `frozen.version5` copies only the modules that derive figures, and subclasses the live layouts | Chosen: 2,500 lines. It reuses the constraints and the folding of format 4 |
 
 The shared half is guarded by the fixtures alone. A test traces the derivations, and fails if format 5 runs a live module that it has replaced.
 

@@ -7,7 +7,6 @@ from typing import Self
 
 import numpy as np
 
-from peermean.frozen.version5.price_table.window import WindowRule
 from peermean.statistics.histogram.distribution import Distribution
 from peermean.statistics.price_table.axis import convert_to_locations, convert_to_prices
 from peermean.statistics.price_table.parameters import (
@@ -17,6 +16,7 @@ from peermean.statistics.price_table.parameters import (
     TableParameters,
 )
 from peermean.statistics.price_table.survey import QUARTILE_DISTANCE, Survey, compute_stretches
+from peermean.statistics.price_table.window import WindowRule
 from peermean.statistics.pricing.hidden_weights import CappedWeights
 from peermean.statistics.pricing.piecewise import find_crossings, get_rows
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
