@@ -53,6 +53,10 @@ A superseded entry names its replacement in its first line.
 | [amendments](amendments.md) | Linked chains, summaries of the counted members, offline amendments, replaced keys and retirement | |
 | [light-members](light-members.md) | Members without a node: gateways, what they verify, and their limits | |
 | [lost-sessions](lost-sessions.md) | A session in which too many holders abstain is refused and announced again, once every member has confirmed that it has no result | |
+| [slot-skips](slot-skips.md) | A chain whose voters have lost their disks skips to an unused slot, and renews the roster | |
+| [lost-shares](lost-shares.md) | A holder recovers a share from 36 others, under blindings | |
+| [version-floors](version-floors.md) | Holders delete versions below a signed floor, instead of counting them for a lifetime | |
+| [repeated-frames](repeated-frames.md) | A repeat waits for a receipt of the previous copy | |
 
 ## Statistics and privacy
 
@@ -75,6 +79,10 @@ A superseded entry names its replacement in its first line.
 | [light-threshold](light-threshold.md) | A lane needs enough full members, because a quarter of the light members may collude; how many lanes that withholds | |
 | [linked-costs](linked-costs.md) | Private costs that link a member's lanes take several passes, each an ordinary session | |
 | [price-targets](price-targets.md) | The price targets that were still missed: one liar on split lanes, margins of linked lanes, weighted prices, and lost profit with liars | |
+| [steering](steering.md) | Trims that depend only on the count bound one member's shift of a mean; unstable prices are withheld | |
+| [omitted-members](omitted-members.md) | The bounds for two liars allow for omitted members | |
+| [price-check](price-check.md) | Rounding counts against a coordinator's prices, and the tolerances follow the prices | |
+| [approved-terms](approved-terms.md) | Changed limits and markets read an input only after its owner has approved them | |
 
 ## Node and interfaces
 
@@ -98,6 +106,9 @@ A superseded entry names its replacement in its first line.
 | [input-state](input-state.md) | What a member sees of a shared input: the counted version, standing submissions, turnout and locks | |
 | [markets-and-periods](markets-and-periods.md) | The signed specification maps locations to markets; each node enforces the age of a period | |
 | [alerts](alerts.md) | Alerts as derived conditions, the survey of the alliance, and what counts as absent or slow | |
+| [request-order](request-order.md) | A request has an earliest and a latest start, and an unknown order gives 409 | |
+| [standing-provenance](standing-provenance.md) | A standing rule submits only a file whose period and rows it knows | |
+| [whole-file-accounting](whole-file-accounting.md) | Each part of a file is used, harmless, dismissed, or named in an error | |
 
 ## Speed
 
@@ -157,3 +168,4 @@ A superseded entry names its replacement in its first line.
 | [profit-review](profit-review.md) | A model attacked the profit sessions, and measured the price bounds on unused seeds and with lying light members | |
 | [release-review](release-review.md) | A model-made review of the last changes of 0.5.0: three fixed faults, closes without the certificate flood, and the changed tests | |
 | [sharded-cheaters](sharded-cheaters.md) | Each strategy against the sharded engine, its defense and its delay; what `observations` may name | |
+| [bug-hunt-after-0.5.0](bug-hunt-after-0.5.0.md) | Models tested 0.5.0 and its first fixes: 22 new faults, and a gap in every group of fixes | |

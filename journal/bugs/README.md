@@ -4,15 +4,20 @@
 |---|---|
 | [abandoned-announcement](abandoned-announcement.md) | An announcement took effect after its client had left |
 | [accumulated-witness-losses](accumulated-witness-losses.md) | An intact member discarded its inputs after three neighbors had lost their disks |
+| [alert-lost-after-restart](alert-lost-after-restart.md) | An alert that ended with a restart was never posted again |
 | [altered-export-verifies](altered-export-verifies.md) | `verify --result` accepted exports that show other figures |
 | [altered-first-roster](altered-first-roster.md) | A changed digit in a later member's first roster file isolates its node |
 | [ambiguous-cells](ambiguous-cells.md) | Empty filter cells, placeholders and mixed dates gave wrong values |
+| [amendment-after-moves](amendment-after-moves.md) | An amendment after several moves stopped the chain |
 | [announcement-after-unschedule](announcement-after-unschedule.md) | A topic was announced after its schedule was deleted |
 | [announcement-blocks-automation](announcement-blocks-automation.md) | A scheduled announcement held up standing submissions |
 | [announcement-form-sends-other-settings](announcement-form-sends-other-settings.md) | The announcement form sent other settings than it showed |
+| [announcement-queries](announcement-queries.md) | An organizer read costs through `markets` and `miles`, and a typo counted as the range's end |
 | [announcement-resends](announcement-resends.md) | Announcements were resent until they filled a slow uplink |
+| [archived-proposals](archived-proposals.md) | Archiving removed pending proposals |
 | [backup-skips-archive-check](backup-skips-archive-check.md) | `node backup` succeeded with a damaged or missing archive |
 | [bisection-over-exports](bisection-over-exports.md) | An organizer bisected a cost over fresh exports |
+| [blocked-standing-read](blocked-standing-read.md) | A blocked read of a standing file stopped the node |
 | [busy-uplink-excluded](busy-uplink-excluded.md) | One batch's upload excluded members from the next |
 | [cancellation-at-deadline](cancellation-at-deadline.md) | A cancellation at `closes_at` delayed another organizer's session |
 | [cancellation-in-minority](cancellation-in-minority.md) | An acknowledged cancellation lost after a partition |
@@ -38,6 +43,7 @@
 | [correction-awaits-silent-neighbor](correction-awaits-silent-neighbor.md) | One paused neighbor made a timely correction miss the close |
 | [cost-function-rounding](cost-function-rounding.md) | A cost function with rounding errors was submitted as 0 |
 | [costs-in-diagnostics](costs-in-diagnostics.md) | `doctor` and `node status` printed costs |
+| [counted-member-cannot-connect](counted-member-cannot-connect.md) | A member whose input counted could not connect |
 | [curve-points-as-text](curve-points-as-text.md) | Curve points given as strings were sorted as text |
 | [curve-price-rounding](curve-price-rounding.md) | A price from curves was rounding noise |
 | [curve-subtraction](curve-subtraction.md) | Subtraction revealed the minimizer of a curve |
@@ -47,17 +53,21 @@
 | [damaged-history-pointer](damaged-history-pointer.md) | A damaged pointer to a topic's newest history raised an error at each maintenance |
 | [damaged-roster-undoes-amendments](damaged-roster-undoes-amendments.md) | A damaged roster file undid amendments |
 | [damaged-session-row](damaged-session-row.md) | A flipped bit in the session table dropped a period from reports |
+| [damaged-share-resets-store](damaged-share-resets-store.md) | One damaged byte in a share deleted a roster version's state |
 | [dashboard-closes-other-session](dashboard-closes-other-session.md) | A late page change sent Close to another session |
 | [dashboard-history-of-old-session](dashboard-history-of-old-session.md) | An old session showed the history of other periods |
 | [dashboard-misreports-submission](dashboard-misreports-submission.md) | The dashboard confirmed a withdrawn or unsent file, or hid a rejection |
 | [dashboard-withdrawal-retry](dashboard-withdrawal-retry.md) | An unconfirmed withdrawal could not be retried in the dashboard |
 | [decision-before-announcement](decision-before-announcement.md) | A member with an empty disk accepted a second input to a period |
+| [delay-beyond-period](delay-beyond-period.md) | A recurring session with a long delay was never announced |
 | [discarded-input-locks-period](discarded-input-locks-period.md) | An input that a restore had discarded kept its period locked |
 | [disk-check-timeout](disk-check-timeout.md) | A timeout of the disk check stopped the chain for good |
 | [distant-corner](distant-corner.md) | A price from curves ignored a corner far from the minimizer |
 | [doctor-full-disk](doctor-full-disk.md) | `doctor` crashed on a full disk |
 | [doctor-outbound-neighbors](doctor-outbound-neighbors.md) | `doctor` counted outbound-only neighbors that were down |
 | [earlier-attempt-reveals-input](earlier-attempt-reveals-input.md) | An attempt without one neighbor reveals the input to the other seven |
+| [earlier-request-overrides](earlier-request-overrides.md) | An earlier or interrupted request overrode a later withdrawal |
+| [early-blinding-requests](early-blinding-requests.md) | Any holder could request blindings at any time |
 | [early-close-of-new-topic](early-close-of-new-topic.md) | An organizer closed a new topic after five inputs |
 | [early-installer-standing](early-installer-standing.md) | An early installer made no standing submissions |
 | [early-refusal](early-refusal.md) | A session was refused before its 60 s, or with enough inputs |
@@ -70,6 +80,7 @@
 | [exposure-of-moving-costs](exposure-of-moving-costs.md) | The exposure budget rejected honest, moving costs |
 | [exposure-reset](exposure-reset.md) | Corrections reset the exposure budget |
 | [failed-job-commits-half](failed-job-commits-half.md) | A job that raised committed its first half |
+| [failed-submission-lifts-withdrawal](failed-submission-lifts-withdrawal.md) | A failed submission lifted the withdrawal from its period |
 | [fast-clock-ends-min-period](fast-clock-ends-min-period.md) | One request under a fast clock ended `min_period_hours` |
 | [fast-clock-erases-exposure](fast-clock-erases-exposure.md) | A clock that was briefly a year fast erased exposure charges |
 | [feasibility-check-blocks-nodes](feasibility-check-blocks-nodes.md) | Validating constraints blocked every node |
@@ -79,12 +90,15 @@
 | [fetched-roster-approvals](fetched-roster-approvals.md) | `fetch-earlier` did not verify the approvals of later rosters |
 | [fetched-rosters-gap](fetched-rosters-gap.md) | `fetch-earlier --rosters` wrote a chain with gaps |
 | [forced-grid](forced-grid.md) | A changed range forces a grid (open) |
+| [forged-linked-prices](forged-linked-prices.md) | A coordinator or a wide range moved linked prices |
 | [fork-hides-session](fork-hides-session.md) | Forks hid a counted session from a member with an empty disk |
 | [forks-stall-other-organizers](forks-stall-other-organizers.md) | Forks stalled the sessions of other organizers |
+| [former-neighbors-required](former-neighbors-required.md) | A node depended for good on the neighbors of earlier versions |
 | [fresh-files-as-repeats](fresh-files-as-repeats.md) | Small exact sessions rejected fresh files as repeats |
 | [fresh-noise-between-knots](fresh-noise-between-knots.md) | Fresh noise was below its minimum between two steps |
 | [fresh-noise-floor](fresh-noise-floor.md) | Fresh noise was below its minimum on a grid |
 | [full-disk-prevents-start](full-disk-prevents-start.md) | On a full disk, a node with an archive could neither start nor be backed up |
+| [full-store-never-recovers](full-store-never-recovers.md) | A volume that shares had filled stayed full |
 | [gaps-in-partial-read-checks](gaps-in-partial-read-checks.md) | The checks for partial reads missed some files, and rejected valid ones |
 | [grace-period-exceptions](grace-period-exceptions.md) | Members were excluded within their grace period |
 | [grace-wait-doubles-view-timeout](grace-wait-doubles-view-timeout.md) | A wait for absent members lengthened the view timeout for other sessions |
@@ -99,8 +113,10 @@
 | [honest-proposer-blamed](honest-proposer-blamed.md) | An honest proposer was blamed for two compositions |
 | [identical-empty-replies](identical-empty-replies.md) | Three empty replies let a member be counted twice |
 | [ignored-attributes](ignored-attributes.md) | A removed column was published |
+| [ignored-file-parts](ignored-file-parts.md) | Headings, captions, formats and other columns changed a cost without an error |
 | [implied-statistic-not-offered](implied-statistic-not-offered.md) | A published mean or median was said not to be published |
 | [incomplete-backup-succeeds](incomplete-backup-succeeds.md) | `node backup` exited with 0 although its copy lacked a value |
+| [incomplete-subgroup-check](incomplete-subgroup-check.md) | An allowed PyNaCl accepted fraud proofs against honest dealers |
 | [incomplete-witnesses](incomplete-witnesses.md) | Every roster version inherited a witness's old loss |
 | [influence-exceeded](influence-exceeded.md) | One member changed figures by more than their influence |
 | [influence-omits-tier](influence-omits-tier.md) | The influence on a weighted figure omitted a change of the cap |
@@ -108,7 +124,9 @@
 | [invalid-configuration](invalid-configuration.md) | Invalid configurations crashed the node or were accepted |
 | [isolated-member-excluded](isolated-member-excluded.md) | A live member with 4 absent neighbors was excluded |
 | [joint-restore](joint-restore.md) | A joint restore revived withdrawn inputs |
+| [joint-restore-repeats-slots](joint-restore-repeats-slots.md) | A joint restore repeated slots, or stopped the chain |
 | [joint-start-absence](joint-start-absence.md) | After a joint start, only 15% may be absent |
+| [killed-backup-keeps-shares](killed-backup-keeps-shares.md) | A killed backup left a plaintext copy of the store |
 | [killed-solver](killed-solver.md) | A killed solver looked like a problem that is too hard |
 | [lane-shares-fill-uplink](lane-shares-fill-uplink.md) | The third batch of a burst excluded live members on supported uplinks |
 | [large-document-blocks-organizer](large-document-blocks-organizer.md) | The largest session document blocked its organizer for 5 s |
@@ -116,25 +134,32 @@
 | [late-session-without-quorum](late-session-without-quorum.md) | A session announced just before a removal never ended |
 | [later-history-for-removed-member](later-history-for-removed-member.md) | An expelled member read the means of a later result |
 | [liar-steers-curve-price](liar-steers-curve-price.md) | One liar moved a price from curves to the range's end |
+| [light-answers-differ](light-answers-differ.md) | Answers about an input were false, or differed between a node and a light member |
+| [light-request-to-finished-session](light-request-to-finished-session.md) | One `submit-many` made every later command of a light member crash |
 | [linked-curve-prices](linked-curve-prices.md) | A tight budget gave linked prices from curves that were 36% off |
 | [live-version1-store](live-version1-store.md) | The upgrade discarded the input of a live store of 0.1.0 |
 | [lone-shape](lone-shape.md) | The sums show the lanes of the only member with an unusual shape |
+| [long-entry-restarts](long-entry-restarts.md) | An entry that took over 20 s never completed |
 | [loose-price-checker](loose-price-checker.md) | The checker accepted a wrong price with a penalty |
 | [loss-unreported-without-verdict](loss-unreported-without-verdict.md) | A restore went unreported after three neighbors were suspended |
 | [lost-disks-stop-chain](lost-disks-stop-chain.md) | Disks lost at over 3/8 of the members stop the chain |
 | [lost-earlier-result](lost-earlier-result.md) | A damaged result from `fetch-earlier` was never fetched again |
 | [lost-newest-roster](lost-newest-roster.md) | A member that had lost its state and the newest roster was counted twice |
+| [lost-session-without-notice](lost-session-without-notice.md) | A lost session voided inputs without notice |
 | [lost-sqlite-lock](lost-sqlite-lock.md) | A backup deleted the live write-ahead log |
 | [low-turnout-freezes-history](low-turnout-freezes-history.md) | Sessions with a quarter to half of the members never updated the history |
 | [malformed-document-memory](malformed-document-memory.md) | A malformed announcement took 30 times its size in memory |
 | [margin-after-fall](margin-after-fall.md) | `margin` missed high outliers after a fall of the market |
+| [margin-after-volume-fall](margin-after-volume-fall.md) | The margin of a weighted price shrank after volumes fell |
 | [margin-misses-tail](margin-misses-tail.md) | `margin` missed costs far beyond the highest knot |
 | [margin-omits-noise-bias](margin-omits-noise-bias.md) | `margin` omitted the bias of cut noise |
 | [membership-check-timeout](membership-check-timeout.md) | A timeout made a member with a replaced key look new |
 | [min-period-after-amendment](min-period-after-amendment.md) | A new `min_period_hours` ignored earlier contributions |
 | [min-period-equals-interval](min-period-equals-interval.md) | `min_period_hours` equal to a topic's interval rejected the next period |
+| [misplaced-lane-masks](misplaced-lane-masks.md) | A false inventory got honest holders accused |
 | [misreported-limits](misreported-limits.md) | The contribution report misstated limited values |
 | [missing-cell-values](missing-cell-values.md) | Missing results and dashes counted as 0, and merged costs twice |
+| [moved-nodes-stall-opening](moved-nodes-stall-opening.md) | Moving nodes one at a time stalled a session for good |
 | [named-dates-unsorted](named-dates-unsorted.md) | Periods such as `15 Jan 2027` were sorted by arrival |
 | [negative-range](negative-range.md) | A negative `min` made small costs noise |
 | [nested-roster-file](nested-roster-file.md) | Deeply nested JSON in `rosters/` stopped the node |
@@ -142,13 +167,16 @@
 | [new-member-needs-five-neighbors](new-member-needs-five-neighbors.md) | A member that had joined later answered 503 with four neighbors down |
 | [new-neighbors-hide-period](new-neighbors-hide-period.md) | After the alliance had grown, a member with a replaced key was counted twice |
 | [no-forward-secrecy](no-forward-secrecy.md) | A key file that leaked later decrypted recorded shares |
+| [noise-biases-penalty](noise-biases-penalty.md) | Noise biased a penalized price beyond its margin |
 | [nonconvex-curve](nonconvex-curve.md) | A curve that is not convex was accepted |
 | [obsolete-solves](obsolete-solves.md) | Solves of finished sessions delayed later prices |
 | [old-contribution-reports](old-contribution-reports.md) | Old contribution reports answered 503 for good |
 | [old-outcome-bytes](old-outcome-bytes.md) | A stored outcome of 0.3.0 was served with a further byte |
 | [old-session-rejects-resubmission](old-session-rejects-resubmission.md) | After a lost disk, an open session of 0.1.0 rejected the resubmission |
 | [older-legacy-history](older-legacy-history.md) | After a lost disk, an older history of 0.3.0 outranked a newer one |
+| [omitted-outlier](omitted-outlier.md) | The bounds for two liars missed an omitted outlier |
 | [open-date-range](open-date-range.md) | One end of a date range read other periods' loads |
+| [operator-messages](operator-messages.md) | Commands omitted alerts and light members |
 | [outbound-only-guest-excluded](outbound-only-guest-excluded.md) | An outbound-only member with 4 absent neighbors was excluded |
 | [outbound-only-neighbors](outbound-only-neighbors.md) | Two outbound-only members became neighbors |
 | [outbound-only-poll](outbound-only-poll.md) | An outbound-only organizer could not end a session that an upgrade had interrupted |
@@ -201,12 +229,14 @@
 | [repeated-document](repeated-document.md) | The same document opened a second session, or got 400 |
 | [repeated-unschedule](repeated-unschedule.md) | A resent `unschedule` answered 404, and the schedule returned |
 | [repeats-after-lost-disk](repeats-after-lost-disk.md) | Repeats go unrecognized after a lost disk (open) |
+| [replaced-key-connects](replaced-key-connects.md) | A replaced key still connected |
 | [replaced-key-counted-twice](replaced-key-counted-twice.md) | A member with a replaced key was counted twice |
 | [replaced-key-open-session](replaced-key-open-session.md) | A member was counted twice while its replaced key was being installed |
 | [replaced-key-readmitted](replaced-key-readmitted.md) | A replaced key was admitted again |
 | [replaced-key-undoes-withdrawal](replaced-key-undoes-withdrawal.md) | The standing rule of a member with a replaced key undid its withdrawal |
 | [replaced-organizer-key](replaced-organizer-key.md) | An organizer with a replaced key could not close or cancel its earlier sessions |
 | [replaced-parent-blocks-start](replaced-parent-blocks-start.md) | Nodes did not start with a decision that 0.3.0 had stored |
+| [request-order-gaps](request-order-gaps.md) | Five gaps in the new order of requests |
 | [resend-during-adoption](resend-during-adoption.md) | A resent announcement opened a second session during an adoption |
 | [resent-announcement-after-amendment](resent-announcement-after-amendment.md) | An announcement resent after an amendment opened a second session |
 | [restart-gives-final-error](restart-gives-final-error.md) | A read error made a valid announcement answer 413 |
@@ -214,9 +244,11 @@
 | [restore-in-superseded-version](restore-in-superseded-version.md) | A restore during a roster change went unreported |
 | [restore-shows-withdrawn-input](restore-shows-withdrawn-input.md) | After a restore, a finished session showed a withdrawn input |
 | [restored-coordinator-named](restored-coordinator-named.md) | A coordinator that had lost its disk was named as a cheater |
+| [restored-node-answers-passes](restored-node-answers-passes.md) | A restored node answered passes after a withdrawal |
 | [restored-withdrawal](restored-withdrawal.md) | A restored node acknowledged the withdrawal of a counted input |
 | [results-after-departures](results-after-departures.md) | After a lost disk, the results of a version whose neighbors had left stayed missing |
 | [retries-never-lengthen-timeouts](retries-never-lengthen-timeouts.md) | Retries never lengthened the timeouts |
+| [retries-use-up-budget](retries-use-up-budget.md) | Retries and frequent corrections locked a member out of a session |
 | [roster-chain-repair](roster-chain-repair.md) | `roster install` could not replace a lost or damaged version |
 | [roster-file-time](roster-file-time.md) | An old modification time of a roster file made open sessions late |
 | [roster-gap-hides-sessions](roster-gap-hides-sessions.md) | A damaged roster file hid the sessions of earlier versions |
@@ -225,10 +257,12 @@
 | [rotation-answers-403](rotation-answers-403.md) | An announcement answered 403 during its organizer's key rotation |
 | [rotation-during-close](rotation-during-close.md) | A key rotation could exclude its running member from a session that closes meanwhile |
 | [rotation-with-suspension](rotation-with-suspension.md) | A rotation and a suspension in one amendment cut the member off |
+| [rounded-function-minimizer](rounded-function-minimizer.md) | An exact session misplaced the minimizer of a rounded function |
 | [running-copies](running-copies.md) | A running copy of a node can count a withdrawn input, and a clone can vote twice |
 | [running-session-reads-open](running-session-reads-open.md) | A running session reads `open` after a crash (open) |
 | [saved-options](saved-options.md) | Saved options read the wrong column, period or rows |
 | [schedule-of-version1-session](schedule-of-version1-session.md) | A schedule of a session of 0.1.0 announced sessions that took no input |
+| [second-pass-not-announced](second-pass-not-announced.md) | A killed organizer never announced the second pass |
 | [second-period-cap](second-period-cap.md) | The second period's cap was too low |
 | [second-session-after-upgrade](second-session-after-upgrade.md) | The second open session of a small price topic was refused after the upgrade |
 | [session-conflicts-with-itself](session-conflicts-with-itself.md) | A status said that a session conflicts with itself |
@@ -242,7 +276,10 @@
 | [slow-backfill](slow-backfill.md) | Old results arrived slowly after a cancellation |
 | [slow-member-excluded](slow-member-excluded.md) | Short timeouts excluded a member with a slow disk or a long round trip |
 | [slow-price-solver](slow-price-solver.md) | Joint prices never ended if the solver needed over 4 s |
+| [snapshot-offers-saturate-uplinks](snapshot-offers-saturate-uplinks.md) | Repeated snapshot offers saturated the uplinks for good |
+| [split-market-steering](split-market-steering.md) | One member steered the mean of two groups |
 | [sporadic-errors-lose-values](sporadic-errors-lose-values.md) | Sporadic read errors at a start marked intact values as lost |
+| [stale-kernel-cache](stale-kernel-cache.md) | An upgraded node could run the previous release's kernels |
 | [stale-upload](stale-upload.md) | An upload that timed out replaced a later acknowledged write |
 | [standing-after-lost-withdrawal](standing-after-lost-withdrawal.md) | After a loss of state, a standing rule submitted a withdrawn period |
 | [standing-after-withdrawal](standing-after-withdrawal.md) | A withdrawal made the standing rule submit to a second session |
@@ -250,11 +287,13 @@
 | [standing-retries](standing-retries.md) | Standing submissions stalled or stopped retrying |
 | [standing-status](standing-status.md) | `node status` omitted what standing submissions had done |
 | [standing-without-earlier-version](standing-without-earlier-version.md) | A standing rule submitted a period that was withdrawn under a version that the node does not run |
+| [standing-wrong-export](standing-wrong-export.md) | A standing rule counted the wrong export |
 | [status-regressions](status-regressions.md) | `delayed` returned to `running`, and `finished_at` moved back |
 | [stored-rows-after-a-restart](stored-rows-after-a-restart.md) | A start from another working directory discarded a waiting rule's rows |
 | [stored-rows-of-a-waiting-rule](stored-rows-of-a-waiting-rule.md) | A waiting rule submitted stale rows, or none |
 | [substitute-prices](substitute-prices.md) | A range lost a substitute price, and another organizer's constraint set it |
 | [subtotal-or-load](subtotal-or-load.md) | Subtotals counted as loads, and loads were skipped as totals |
+| [summary-hides-refused-session](summary-hides-refused-session.md) | After a replaced key, a standing rule overrode a withdrawal |
 | [summed-volume-message](summed-volume-message.md) | An error called a cost the sum of other rows, although only its volume was |
 | [surcharge-as-load](surcharge-as-load.md) | Surcharges and positive credits counted as loads |
 | [suspended-member-late-session](suspended-member-late-session.md) | A member that was suspended under 0.3.0 took late sessions as timely |
@@ -269,12 +308,15 @@
 | [unbounded-replies](unbounded-replies.md) | 18 KB of requests retained 337 MB |
 | [unchecked-second-column](unchecked-second-column.md) | A typo in a file's second cost column is limited, not rejected |
 | [unclosed-deadline-locks-period](unclosed-deadline-locks-period.md) | A scheduled session with too few clocks locked its period for members without an input |
+| [unconfirmed-formulas-and-matrices](unconfirmed-formulas-and-matrices.md) | Stale formula results and matrices of miles counted as costs |
 | [unconfirmed-role-backup](unconfirmed-role-backup.md) | A batch waited for a counted member and its holders |
 | [unconfirmed-withdrawal-frees-period](unconfirmed-withdrawal-frees-period.md) | A period was freed before its input was ruled out |
 | [undeliverable-announcement-readiness](undeliverable-announcement-readiness.md) | One undeliverable announcement kept restarted nodes `starting` |
 | [undetected-misreads](undetected-misreads.md) | Decimal commas, unknown surcharges, stale results and mileage matrices were misread |
+| [unfetched-results-conflict](unfetched-results-conflict.md) | A returning node refused its first submission as beyond the exposure budget |
 | [unfetched-session-answers-404](unfetched-session-answers-404.md) | A close, cancellation or withdrawal answered 404 after a lost disk |
 | [unfolded-band-subtraction](unfolded-band-subtraction.md) | Subtraction gained more from medians and curves than promised |
+| [unknown-organizer-table](unknown-organizer-table.md) | Unsigned announcements froze a cheater's neighbors |
 | [unknown-query-parameters](unknown-query-parameters.md) | Unknown query parameters were ignored |
 | [unlimited-handshakes](unlimited-handshakes.md) | Strangers' handshakes had no rate limit |
 | [unread-rows](unread-rows.md) | Rows on further sheets, above the header and between stray quotes vanished |
@@ -282,19 +324,27 @@
 | [unreadable-curve-submission](unreadable-curve-submission.md) | An acknowledged curve file stopped the chain |
 | [unrecorded-first-submission](unrecorded-first-submission.md) | A guest's replacement was acknowledged although its first submission counted |
 | [unreplicated-organizer-requests](unreplicated-organizer-requests.md) | A lost disk undid an acknowledged cancellation |
+| [unreported-commit-failures](unreported-commit-failures.md) | A node without commits stayed `ready` |
 | [unrequested-mean](unrequested-mean.md) | An unrequested mean looked withheld |
+| [unserved-merged-snapshot](unserved-merged-snapshot.md) | One cheater kept a closed session delayed |
 | [unserved-outcome-blocks-fetch](unserved-outcome-blocks-fetch.md) | One outcome that no neighbor could serve blocked `fetch-earlier` |
 | [unsettled-lock-gives-conflict](unsettled-lock-gives-conflict.md) | Right after a lost disk, a session that did not count the member causes a 409 |
+| [unstable-price](unstable-price.md) | One or two members steered a price from curves |
+| [upgrade-after-replaced-disks](upgrade-after-replaced-disks.md) | The upgrade from 0.4.0 stopped an alliance whose members had replaced disks |
 | [upgrade-drops-cancellation](upgrade-drops-cancellation.md) | The upgrade from 0.2.0 dropped an acknowledged cancellation |
 | [upgrade-forgets-recent-submissions](upgrade-forgets-recent-submissions.md) | The upgrade from 0.2.0 forgot the contributions that `min_period_hours` counts |
+| [upgrade-wait-from-admission](upgrade-wait-from-admission.md) | A closed session did not wait for a member that was upgrading |
 | [valid-files-need-an-option](valid-files-need-an-option.md) | Some valid files that 0.3.0 read need an option (open) |
 | [valid-files-refused](valid-files-refused.md) | Files in documented forms were refused |
 | [version1-backup](version1-backup.md) | A backup of 0.1.0 revived a corrected input at the upgrade |
 | [version2-backup](version2-backup.md) | A backup of 0.2.0 revived a withdrawn input at the upgrade |
+| [vetoed-proposal-applies](vetoed-proposal-applies.md) | Vetoed, ended and withdrawn proposals took effect |
 | [view-timeout-hardly-grows](view-timeout-hardly-grows.md) | The view timeout hardly grew |
 | [waiting-standing-rule](waiting-standing-rule.md) | A waiting standing rule counted as submitted, and lost its rows |
 | [webhook-common-backoff](webhook-common-backoff.md) | One rejected webhook event suppressed other events |
 | [webhook-replays-old-sessions](webhook-replays-old-sessions.md) | After downtime or a lost disk, webhooks got events of old sessions |
+| [webhook-retry-exits](webhook-retry-exits.md) | A retry of the webhook task ended the process |
 | [weight-rate-multiplied](weight-rate-multiplied.md) | A rate per weight, pallet or hour was multiplied by miles |
+| [weighted-influence-after-volume-fall](weighted-influence-after-volume-fall.md) | One member exceeded the influence on a weighted mean |
 | [withheld-prices-after-outage](withheld-prices-after-outage.md) | Prices could be withheld although no solver had failed |
 | [wrong-distance](wrong-distance.md) | A rate was multiplied by the wrong distance, or added to an amount |
