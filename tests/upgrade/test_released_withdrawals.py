@@ -42,4 +42,7 @@ def test_withdrawal_from_an_open_or_archived_session_covers_its_period(tmp_path)
             wait_until(lambda item=session_id: "you withdrew from" in rules.wait_for_rejection(member, item))
         member.submit_file(session_id, b"lane,cost\nA,2100\n")
         organizer.cancel_session(session_id)
-        assert rules.wait_for_input(member, announce_period("archived")) == [(2100, None)]
+        # The manual input has ended the withdrawal, and now pauses the rule itself.
+        session_id = announce_period("archived")
+        wait_until(lambda: "come from the file" in rules.wait_for_rejection(member, session_id))
+        assert "you withdrew from" not in rules.wait_for_rejection(member, session_id)
