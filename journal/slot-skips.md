@@ -30,7 +30,7 @@ They were compared by argument. Only the last was built.
 ## Checks
 
 `tests/model/engine/skip_model.py` has 3 honest members, a cheater that signs everything, and one restore of any members from backups of any age. It was written after the code, from the rules above.
-It holds for a session (72,304 states) and for an amendment (755), and each of its 8 rules has a counterexample. It omits the timeout, repeated skips and sessions without an admission.
+It holds for a session (314,018 states) and for an amendment (755), and each of its 9 rules has a counterexample. It omits the timeout, repeated skips and sessions without an admission.
 
 | Run | Result |
 |---|---|
@@ -47,6 +47,7 @@ It holds for a session (72,304 states) and for an amendment (755), and each of i
 - With empty disks and restarts added, 3 of 60 runs stalled in the new chain. Members that started just after the renewal had no genesis records, and two of them and the absent member blocked a neighbor's check.
   Such a member now counts as complete once a write quorum has seen no earlier epoch of it, and corrects its answers.
 - Seeing a slot's proposal and then its decision was taken as proof that the chain had moved after the restore. But a later backup can supply that decision. Only one that arrives through the slot's consensus counts now.
+- A confirmation first listed only the unconsumed sessions, so [forgotten results were refused](bugs/late-announcement-refused.md).
 - Taking the decisions from the installed rosters' proofs looked simpler than deciding those versions again. Their checkpoints name announcements that nobody has, for which every later manifest would wait.
 
 ## Costs and limits

@@ -177,8 +177,8 @@ def validate_structure(document: RosterDocument) -> None:
     if len(neighbors) != len(draft.members) or not is_regular_graph(neighbors, draft.policy.degree):
         raise InvalidInputError(f"neighbors is not a regular graph of degree {draft.policy.degree}")
     if draft.extension is UNSET:
-        if (document.shards, document.light_seeds, document.decision) != (UNSET,) * 3:
-            raise InvalidInputError("a roster of format 1 has no shards, light_seeds or decision")
+        if (document.shards, document.light_seeds) != (UNSET, UNSET):
+            raise InvalidInputError("a roster of format 1 has no shards or light_seeds")
     elif document.shards is UNSET or not _is_valid_assignment(document.shards, document):
         raise InvalidInputError("shards is missing or does not match neighbors")
     elif len(document.light_seeds or b"") != LIGHT_SEED_SIZE * len(draft.extension.light_members):

@@ -262,7 +262,10 @@ class _Supervisor:
                 logger.info("key file changed; restarting with the new keys")
                 return
             if node.engines.is_superseded:
-                logger.error("another node has run with this member's key; restarting to check the store")
+                logger.error(
+                    "a witness has a later record than this store: either the store was restored, "
+                    "or another node has run with this member's key; restarting to check the store"
+                )
                 return
             if node.engines.has_skipped_version:
                 logger.info("an earlier roster version is available now; restarting")

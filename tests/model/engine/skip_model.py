@@ -3,6 +3,7 @@
 Three honest members and one cheater have a quorum of 3, and a skip certificate needs 2 notices. The cheater
 signs everything. The skipped slot opens a session, or decides an amendment. One restore gives any members a
 backup of any age. No step is forced, so an intact member may start arbitrarily late.
+A backup can predate the announcement. A confirmed gap that omits the session refuses it on its arrival.
 
 If no honest disk keeps a decision that a restored member had, or a lock, no rule can protect it.
 """
@@ -22,6 +23,7 @@ class SkipRule(Enum):
     UNBOUNDED_MEMBER_WITHHOLDS_ITS_VOTE = auto()
     EVERY_MEMBER_CONFIRMS_THE_GAP = auto()
     MEMBER_WITH_A_DECISION_CONFIRMS_NOTHING = auto()
+    CONFIRMATION_COVERS_THE_ANNOUNCEMENT_COUNTS = auto()
     GAP_ACCEPTS_SKIPPED_DECISIONS = auto()
     CONFIRMED_MEMBER_REJECTS_SKIPPED_DECISIONS = auto()
     CERTIFICATE_ENDS_THE_VOTES_IN_SKIPPED_SLOTS = auto()
@@ -39,6 +41,7 @@ class Member(NamedTuple):
     must_abstain: bool = False
     has_certificate: bool = False
     has_confirmations: bool = False
+    has_announcement: bool = True
     signatures: frozenset[str] = frozenset()
     """They outlive the disk."""
 
@@ -100,12 +103,17 @@ class SkipModel(Model):
     def _iterate_restores(self, state):
         """Witnesses bound the loss of fewer than `NOTICE_THRESHOLD` disks."""
         choices = ([None, *Knowledge][: member.knowledge + 2] for member in state.members)
-        for backups in product(*choices):
+        announcement_choices = [True] if self._is_amendment else [True, False]
+        for *backups, is_announced in product(*choices, announcement_choices):
             is_joint = sum(item is not None for item in backups) >= NOTICE_THRESHOLD
             members = tuple(
                 member
                 if backup is None
-                else member._replace(knowledge=backup, must_abstain=is_joint or bool(member.signatures))
+                else member._replace(
+                    knowledge=backup,
+                    must_abstain=is_joint or bool(member.signatures),
+                    has_announcement=is_announced or bool(backup),
+                )
                 for member, backup in zip(state.members, backups, strict=True)
             )
             if self._is_amendment:
@@ -114,7 +122,9 @@ class SkipModel(Model):
             else:
                 has_decision = any(member.knowledge is Knowledge.DECISION for member in members)
                 is_forgotten = state.count_signatures("result") > 0 and not has_decision
-            yield Transition(("restore", backups), State(sort_members(members), True, is_forgotten), False)
+            yield Transition(
+                ("restore", *backups, is_announced), State(sort_members(members), True, is_forgotten), False
+            )
 
     def _iterate_steps(self, state, member):
         def sign(name, **changes):
@@ -124,7 +134,7 @@ class SkipModel(Model):
         is_head = self.allows(
             SkipRule.CERTIFICATE_ENDS_THE_VOTES_IN_SKIPPED_SLOTS, not member.has_certificate
         )
-        if may_vote and is_head and not member.knowledge:
+        if may_vote and is_head and member.has_announcement and not member.knowledge:
             yield sign("first", knowledge=Knowledge.LOCK)
             if member.must_abstain:
                 yield sign("other", knowledge=Knowledge.LOCK)
@@ -141,13 +151,25 @@ class SkipModel(Model):
             self.enforces(SkipRule.GAP_ACCEPTS_SKIPPED_DECISIONS)
             and self.allows(SkipRule.CONFIRMED_MEMBER_REJECTS_SKIPPED_DECISIONS, not member.has_confirmations)
         )
-        if state.has_quorum("first") and accepts_decision:
+        if not member.has_announcement:
+            has_honest_source = any(item.has_announcement for item in state.members)
+            yield "fetch announcement", member._replace(has_announcement=True), has_honest_source
+        elif state.has_quorum("first") and accepts_decision:
             yield "adopt", member._replace(knowledge=Knowledge.DECISION), True
         if member.knowledge is Knowledge.DECISION:
             yield sign("result")
-        is_undecided = member.knowledge is not Knowledge.DECISION
-        if has_gap and self.allows(SkipRule.MEMBER_WITH_A_DECISION_CONFIRMS_NOTHING, is_undecided):
-            yield sign("confirmation")
+        for statement in self._iterate_statements(member) if has_gap else ():
+            yield sign(statement)
             required_count = HONEST_COUNT - self.allows(SkipRule.EVERY_MEMBER_CONFIRMS_THE_GAP)
-            if state.count_signatures("confirmation") >= required_count:
+            if state.count_signatures(statement) >= required_count:
                 yield sign("confirmed gap", has_confirmations=True)
+
+    def _iterate_statements(self, member):
+        """A "confirmation" lists the session. An "omission" does not, and has the counts from before it."""
+        is_undecided = member.knowledge is not Knowledge.DECISION
+        if not member.has_announcement:
+            yield "omission"
+        elif self.allows(SkipRule.MEMBER_WITH_A_DECISION_CONFIRMS_NOTHING, is_undecided):
+            yield "confirmation"
+        elif not self.enforces(SkipRule.CONFIRMATION_COVERS_THE_ANNOUNCEMENT_COUNTS):
+            yield "omission"

@@ -4,13 +4,18 @@ import random
 from functools import partial
 
 import pytest
+from msgspec import UNSET
 
 from peermean.errors import UnavailableError
+from peermean.membership.roster import load_roster, save_roster, verify_succession
+from peermean.protocol.chain.loss_confirmations import LossConfirmations
 from peermean.protocol.chain.refusals import CANCELLATION_REASON, LOST_SESSION_REASON
 from peermean.protocol.chain.slot_skips import SlotSkips
 from peermean.protocol.core.slots import compute_consensus_id
 from peermean.protocol.engine.status import RECOVERY_MESSAGE
 from peermean.protocol.liveness.witness import COMPLETE_KEY
+from peermean.protocol.sessions.catch_up import CatchUp
+from peermean.protocol.sessions.outcome_exchange import OutcomeExchange
 from peermean.store_keys import OWN_KEY, RESTORED_KEY
 from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
 
@@ -147,6 +152,88 @@ def test_result_that_only_the_intact_node_has_reaches_the_others(new_period):
         assert [item.session_id.hex() for item in summary.sessions] == [forgotten_id]
 
 
+def test_returned_result_reaches_a_member_that_has_retired_the_chain_and_was_off():
+    network = Network()
+    backups = create_backups(network, RESTORED_MEMBERS)
+    forgotten_id = run_session(network, "forgotten")
+    restore_backups(network, backups)
+    network.run_for(60)
+    assert network.get_member(0).engines[0].is_retired
+    network.crash(0)
+    network.restart(INTACT_MEMBER)
+    network.run_for(60)
+    network.restart(0)
+    network.run_for(30)
+    assert collect_answers(network, forgotten_id) == {("done", None)}
+
+
+def test_result_is_not_refused_if_its_announcement_arrives_after_the_intact_members_confirmation(monkeypatch):
+    network = Network()
+    open_id = network.announce_session("open")
+    backups = create_backups(network, RESTORED_MEMBERS)
+    forgotten_id = run_session(network, "forgotten")
+    run_session(network, "latest")  # The intact member keeps only this decision.
+    restore_backups(network, backups)
+    wait_until_recovered(network)
+    build_reply = OutcomeExchange._build_reply
+
+    def withhold_forgotten_outcome(exchange, result_id):
+        return None if result_id.hex() == forgotten_id else build_reply(exchange, result_id)
+
+    with monkeypatch.context() as outcome_patch:
+        outcome_patch.setattr(OutcomeExchange, "_build_reply", withhold_forgotten_outcome)
+        with monkeypatch.context() as announcement_patch:
+            announcement_patch.setattr(CatchUp, "handle_announcement_reply", lambda *_: None)
+            network.restart(INTACT_MEMBER)
+            network.run_for(15)
+        network.run_for(30)
+    network.run_for(60)
+    assert collect_answers(network, forgotten_id) == {("done", None)}
+    assert collect_answers(network, open_id) == {("refused", LOST_SESSION_REASON)}
+
+
+def test_member_that_is_off_between_its_confirmation_and_the_refusal_reports_the_loss(monkeypatch):
+    """It is the organizer, and gets the outcome before it can confirm the session again."""
+    network = Network()
+    network.announce_session("January")
+    backups = create_backups(network, RESTORED_MEMBERS)
+    session_id = network.announce_session("February")
+    backups |= create_backups(network, RESTORED_MEMBERS[-1:])
+    network.submit_inputs(session_id)
+    restore_backups(network, backups)
+    network.run_for(30)
+    network.crash(0)
+    network.restart(INTACT_MEMBER)
+    network.wait_until_ended(session_id, MEMBERS[1:])
+    network.run_for(10)
+    monkeypatch.setattr(LossConfirmations, "handle_round", lambda _: None)
+    network.restart(0)
+    network.run_for(30)
+    record = network.get_member(0).engines[0].lifecycle.registry.get_record(bytes.fromhex(session_id))
+    assert record.may_have_lost_input
+    assert "February" in {status.period for status in list_open_sessions(network)}
+
+
+def test_lost_session_is_not_announced_again_if_its_replacement_has_a_result():
+    network = Network()
+    network.submit_inputs(lost_id := network.announce_session("first"))
+    backups = create_backups(network, MEMBERS)
+    restore_backups(network, backups)
+    network.run_for(30)
+    (replacement,) = list_open_sessions(network)
+    network.submit_inputs(replacement.id)
+    network.finish_session(replacement.id)
+    restore_backups(network, {member: backups[member] for member in RESTORED_MEMBERS})
+    wait_until_recovered(network)
+    network.restart(INTACT_MEMBER)
+    for _ in range(6):
+        network.run_for(10)
+        wait_until_recovered(network)
+    assert collect_answers(network, lost_id) == {("refused", LOST_SESSION_REASON)}
+    assert collect_answers(network, replacement.id) == {("done", None)}
+    assert not list_open_sessions(network)
+
+
 def test_open_session_that_only_the_intact_node_knows_is_refused_as_lost():
     network = Network()
     backups = create_backups(network, RESTORED_MEMBERS)
@@ -234,6 +321,18 @@ def test_members_that_start_after_the_renewal_are_witnesses_in_it():
     assert all(engine.services.host.read(COMPLETE_KEY) for engine in engines)
     assert all(engine.services.vote_witnesses.can_vote for engine in engines)
     run_session(network, "first")
+
+
+def test_renewal_of_a_format_1_roster_loads_from_its_export(tmp_path):
+    network = Network()
+    previous = network.get_roster()
+    assert previous.draft.extension is UNSET
+    restore_backups(network, create_backups(network, MEMBERS))
+    wait_until_recovered(network)
+    save_roster(network.get_roster(), tmp_path / "export.json")
+    renewal = load_roster(tmp_path / "export.json")
+    verify_succession(previous, renewal)
+    assert renewal.roster_id == network.get_roster().roster_id
 
 
 def test_repeated_restore_of_the_same_backups_gives_new_session_ids():

@@ -235,7 +235,7 @@ class Chain:
     def may_have_lost_input(self, record: SessionRecord) -> bool:
         """Return whether the lost session, which is ending, may have an input that this disk lacks."""
         session_id, entry = record.session_id, self.pipeline.entry
-        if session_id not in self.loss_confirmations.signed_ids:
+        if not self.loss_confirmations.has_signed(session_id):
             return False
         if entry.reader.is_register_known(session_id):
             return entry.reader.get_input_state(session_id) is not InputState.NONE
@@ -285,7 +285,7 @@ class Chain:
         self.sessions.schedule_deletion(session_id)
         for listener in self.finish_listeners:
             listener(session_id)
-        self.loss_confirmations.signed_ids.discard(session_id)
+        self.loss_confirmations.remove_session(session_id)
         self.queue_update()
 
     def request_admissions(self) -> None:
@@ -372,7 +372,8 @@ class Chain:
 
     def _find_undecided_sessions(self) -> UndecidedSessions:
         if gap := self.succession.unconfirmed_gap:
-            return UndecidedSessions(gap.slot_number, self.eligibility.list_pending_ids())
+            counts = tuple(sorted(self._registry.announcement_counts.items()))
+            return UndecidedSessions(gap.slot_number, self.eligibility.list_pending_ids(), counts)
         lost_ids = (
             session_id
             for session_id, admission in self.head.agreement.rules.admissions.items()

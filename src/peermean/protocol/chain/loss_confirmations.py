@@ -6,10 +6,12 @@ late member from a lost one, so none may be missing, unless a later roster versi
 
 A member signs the digest of all sessions that need a confirmation in its view: every unconsumed one after
 skipped slots, and otherwise the lost ones. A member that has a decision or a result offers it by the ordinary
-catch-up, and until then signs another digest than the others.
+catch-up, and until then signs another digest than the others. After skipped slots the digest also covers the
+announcement counts, because the others may not know that session at all, and would refuse it on its arrival.
 """
 
 from collections.abc import Callable
+from itertools import filterfalse
 from typing import NamedTuple
 
 from peermean.crypto.hashing import compute_digest
@@ -19,6 +21,8 @@ from peermean.protocol.core.step import Callback
 from peermean.protocol.services import Services
 
 NO_GAP = -1
+_SIGNED_PREFIX = "confirmed-session/"
+"""The ID of an unfinished session that this member has confirmed follows."""
 
 
 class LossSignatures(SignatureFrame, tag=236, frozen=True):
@@ -30,6 +34,8 @@ class UndecidedSessions(NamedTuple):
     """`Gap.slot_number` of the unconfirmed gap, or `NO_GAP` if the sessions are lost."""
     session_ids: tuple[bytes, ...]
     """Sorted."""
+    announcement_counts: tuple[tuple[int, int], ...] = ()
+    """Sorted by organizer. Empty for `NO_GAP`."""
 
 
 class LossConfirmations(SignatureFlood):
@@ -43,13 +49,19 @@ class LossConfirmations(SignatureFlood):
         on_confirmed: Callback,
     ) -> None:
         super().__init__(services)
-        self.signed_ids: set[bytes] = set()
-        """The unfinished sessions that this process has confirmed. No earlier disk has seen their end."""
         self._find_sessions = find_sessions
         self._find_expelled_mask = find_expelled_mask
         self._on_confirmed = on_confirmed
         self._is_complete = False
         self._sessions = UndecidedSessions(NO_GAP, ())
+
+    def has_signed(self, session_id: bytes) -> bool:
+        """Return whether this disk has confirmed the session, so that no earlier one has seen its end."""
+        return self.services.host.read(_SIGNED_PREFIX + session_id.hex()) is not None
+
+    def remove_session(self, session_id: bytes) -> None:
+        if self.has_signed(session_id):
+            self.services.host.delete_prefix(_SIGNED_PREFIX + session_id.hex())
 
     def list_confirmed_ids(self, gap_slot_number: int) -> tuple[bytes, ...]:
         """Return the sessions that every member has confirmed for that gap, or as lost for `NO_GAP`."""
@@ -83,7 +95,8 @@ class LossConfirmations(SignatureFlood):
             self._sessions, self._is_complete = sessions, False
         self._set_statement(compute_digest("lost sessions", self.services.roster.roster_id, sessions))
         if sessions.session_ids:
-            self.signed_ids.update(sessions.session_ids)
+            for session_id in filterfalse(self.has_signed, sessions.session_ids):
+                self.services.host.write(_SIGNED_PREFIX + session_id.hex(), b"")
             self._sign_statement()
             self._handle_new_signatures()  # A missing member may have been expelled.
 

@@ -115,6 +115,9 @@ class ChainLink(Component):
         mask = decode_bitmap(bitmap, self._roster.total_member_count) if bitmap else ()
         return frozenset(compress(self._roster.member_ids, mask))
 
+    def has_announced(self, spec: SessionSpec) -> bool:
+        return self._owner.has_announced(spec)
+
     def repeat_announcement(self, spec: SessionSpec) -> bool:
         self.request_renewal()
         if self.is_about_to_seal:
@@ -157,7 +160,7 @@ class ChainLink(Component):
         own_index = self.services.own_index
         return record.is_owner_announcement or (
             record.organizer == own_index
-            and record.session_id in self._chain.loss_confirmations.signed_ids
+            and self._chain.loss_confirmations.has_signed(record.session_id)
             and not self._lineage.list_later_keys(self._roster, own_index)
         )
 
@@ -202,7 +205,7 @@ class ChainLink(Component):
             self._overtaken_ids.append(record.session_id)
 
     def _repeat_announcements(self) -> None:
-        """A session that its organizer has closed or cancelled meanwhile is not announced again."""
+        """A session that its organizer has closed, cancelled or replaced meanwhile is not repeated."""
         host = self.services.host
         chains: list[LinkedChain] = [self] if self._chain.succession.seal is None else []
         chains += (chain for _, chain in self._lineage.iterate_later_chains(self._roster.version))
@@ -213,6 +216,8 @@ class ChainLink(Component):
                 or record.signed_cancellation
                 or record.is_past_deadline(host.get_unix_seconds())
             )
-            if has_ended or chains[-1].repeat_announcement(self._registry.get_spec(record)):
+            spec = self._registry.get_spec(record)
+            is_replaced = any(chain.has_announced(spec) for chain in chains)
+            if has_ended or is_replaced or chains[-1].repeat_announcement(spec):
                 host.write(_OVERTAKEN_PREFIX + session_id.hex(), b"1")
                 self._overtaken_ids.remove(session_id)

@@ -114,6 +114,8 @@ class Engine(Runtime):
         self.lifecycle.start()
         if self.is_retired:
             self._clock.suspend_rounds()
+            if self.chain.succession.gap:  # The neighbors answer with any result that has returned since.
+                self.lifecycle.inventory.publish_inventory()
         else:
             super().start()
 

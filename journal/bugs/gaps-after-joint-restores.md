@@ -1,0 +1,20 @@
+# Smaller faults of the recovery from a joint restore
+
+A model that tested [the slot skips](../slot-skips.md) before their release found VC1 to VC4. The test for the duplicate announcement exposed the third row.
+The tests of the first four rows are in `tests/protocol/amendments/test_joint_restores.py`.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A node that was off between its confirmation and the refusal raised no alert and repeated no announcement (VC1) | The confirmed IDs were only in memory | One key per session, until it ends |
+| Every reader rejected the export of a format 1 roster's renewal (VC2) | The renewal keeps its format, which forbade a `decision` | Format 1 may have one. It is no part of the ID, and is verified as in format 2 |
+| A restored node that was off when the intact one returned never got the forgotten results | It had retired the chain, and a retired engine starts silently | With a gap, it sends its inventory at each start, which dials that version's neighbors |
+| After a second restore, a lost session was announced again although its replacement had a result (VC4) | Only the newest chain was searched for the replacement | All later chains are searched |
+| The log blamed a second node with the member's key (VC4) | A late witness showed a record from before the restore | The message names both causes. The record does not tell them apart, and both need the restart |
+
+## Open
+
+- **VC3.** If 4 of 9 disks are restored just after a manifest, fewer than 36 indexes have its shares, and the session stays `delayed` (`tests/open_bugs/test_restores.py`).
+  No fix was built. A refusal after a manifest must exclude a result that a cheater completes from shares already sent, and must keep the period locked.
+- The search for a replacement sees only what the organizer's node has fetched. If the refusal arrives first, it still announces a duplicate, which the members' locks reject.
+- An admitted session needs one confirmation for the gap and another as lost, so a node that stops in between is awaited again.
+- A light member's status of such a session lacks the reason.
