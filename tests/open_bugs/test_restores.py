@@ -1,13 +1,15 @@
 """A quorum recovers from lost disks by itself, and every member follows it."""
 
+from peermean.protocol.sessions.catch_up import CatchUp
 from peermean.testing.checked_network import CheckedNetwork
 from tests.faults.test_slot_skips import ABSENT_MEMBER, lose_disks_in_undecided_slot
-from tests.open_bugs.support import MEMBER_COUNT, parametrize_trigger
-from tests.protocol.amendments.support import NEW_POLICY, Network
+from tests.open_bugs.support import MEMBER_COUNT, parametrize_trigger, require_condition
+from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
 from tests.protocol.amendments.test_joint_restores import (
     INTACT_MEMBER,
     RESTORED_MEMBERS,
     create_backups,
+    list_open_sessions,
     restore_backups,
     wait_until_recovered,
 )
@@ -59,3 +61,39 @@ def test_session_ends_although_backups_are_restored_just_after_its_manifest(rest
         network.restart(member)
     network.run_for(120)
     assert network.find_status(0, session_id).is_final, network.find_status(0, session_id).reason
+
+
+@parametrize_trigger("is_late", False, True, "the organizer gets the refusal before the replacement")
+def test_lost_session_with_a_finished_replacement_is_not_announced_again(is_late, monkeypatch):
+    network = Network()
+    network.submit_inputs(network.announce_session("first"))
+    backups = create_backups(network, MEMBERS)
+    restore_backups(network, backups)
+    network.run_for(30)
+    (replacement,) = list_open_sessions(network)
+    network.submit_inputs(replacement.id)
+    network.finish_session(replacement.id)
+    restore_backups(network, {member: backups[member] for member in RESTORED_MEMBERS})
+    wait_until_recovered(network)
+    network.restart(INTACT_MEMBER)
+    if is_late:
+        monkeypatch.setattr(CatchUp, "fetch_announcements", lambda *_: None)
+    for _ in range(3):
+        network.run_for(10)
+        wait_until_recovered(network)
+    assert not list_open_sessions(network)
+
+
+@parametrize_trigger("is_stopped", False, True, "an admitted session needs a second confirmation, as lost")
+def test_lost_session_ends_once_every_member_has_confirmed_the_gap(is_stopped):
+    network = Network()
+    network.submit_inputs(session_id := network.announce_session("first"))
+    restore_backups(network, create_backups(network, RESTORED_MEMBERS))
+    network.run_for(30)
+    if is_stopped:
+        network.crash(1)
+    network.restart(INTACT_MEMBER)
+    network.run_for(30)
+    chain = network.get_member(0).engines[0].chain
+    require_condition(chain.succession.gap.is_confirmed, "the gap is unconfirmed")
+    assert network.find_status(0, session_id).is_final
