@@ -17,19 +17,31 @@ Format 5 subtracted up to 49% of the count from a far segment, and multiplied th
 | Keep the distances from a center, and lower the share | The center's move adds up to 0.8 to the segments' own 1.6 (calculated) | Rejected |
 | Trim 2 members everywhere | 2 | Three liars steer a grid's mean to the end of the range |
 | Trim a quarter everywhere | 1.5 | About 30% more error on ordinary lanes (calculated) |
-| Trim 2, and limit the mean to intervals around the trims of 5, 12 and 28% | At most 1.90 on 36,000 lanes without folding | **Chosen** |
+| Trim 2, and limit the mean to intervals around the trims of 5, 12 and 28% | At most 1.90 on 36,000 lanes without folding, and 1.97 with the radius below | **Chosen** |
 
 No rule with a ratio of 2 resists much more than a third of a lane on both sides: a segment's share must get from 0 to 1 between those two thirds.
 
 | Median error in percent, large catalog | Format 5 | Format 6 |
 |---|---|---|
 | 10 to 30 carriers, calm; new topic | 1.20; 1.75 | 1.20; 1.92 |
-| 6 to 9 carriers, calm; new topic | 1.57; 2.41 | 1.54; **3.23** |
+| 6 to 9 carriers, calm; new topic | 1.57; 2.41 | 1.56; **2.95** |
 | The period of a move by -25%; +60% | 1.40; 2.36 | **1.74; 4.00** |
 | Twice the spread; two modes | 3.58; 9.53 | 2.91; 4.03 |
 
 The losses come from coarse segments, where the two outermost members are often just rounded outward. Two liars among 7 leave no alternative to trimming both.
-Letting the mean return toward the plain one by a grid step over the count would regain part of it, but breaks the bound on close costs.
+Letting the mean return toward the plain one by a grid step over the count would break the bound on close costs. So the radius of that return comes only from segments
+with more members on both sides than the trim: their widths, times up to 2 such members, times a slope, over the count. Its bound is searched, not proven.
+
+| Slope | First period, 6 to 9 carriers | Move by -25%; +60% | Largest ratio on a grid; band |
+|---|---|---|---|
+| 0 (two seeds, as in the next three rows) | 3.10 | 1.87; 3.73 | 1.86; 1.62 |
+| 0.25 | 2.73 | 1.84; 3.40 | 2.09; 1.72 |
+| 0.5 | 2.58 | 1.84; 3.12 | 2.32; 1.74 |
+| 2, for only 1 member | 2.23 | 1.84; 2.54 | 3.71; 2.31 |
+| **0.25 up to 8 contributors, and 0 from 11** (three seeds) | 2.95 instead of 3.23; in a small catalog 2.70 instead of 2.88 | As without it | 1.97 |
+
+Format 5 has 2.41 and 2.33 there, so thin first periods lose 22% and 16%. Any larger slope, or a trim below 1.25 at 6 contributors, reached the bound or broke it.
+No setting brought the period of a move within a fifth of format 5 without breaking it. A slope of 0.5 on bands alone would regain a sixth after +60%; its effect on liars was not measured.
 
 | Further cause that the search found | Ratio | Change |
 |---|---|---|

@@ -8,6 +8,6 @@
 
 **Fix.** In outcome format 6, the trims depend only on the count; see [steering](../steering.md), also for what remains.
 
-**Cost.** Five and ten liars gain more, and three can get a large catalog's first period withheld. First periods have 10% more error, and a third more on thin lanes.
+**Cost.** Five and ten liars gain more, and three can get a large catalog's first period withheld. First periods have 10% more error, and 16% to 22% more on thin lanes.
 
 **Tests.** `tests/statistics/test_steering.py`.

@@ -334,7 +334,7 @@ def test_the_owner_sees_which_values_are_limited():
     ("lane_count", "fields", "expected"),
     [
         (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "f3d81a046b75d6d3"),
-        (600, {"objective": Objective("quadratic")}, "ff8bf2a98125a99e"),
+        (600, {"objective": Objective("quadratic")}, "138b1868326657a3"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(lane_count, fields, expected):

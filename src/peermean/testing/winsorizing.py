@@ -33,8 +33,13 @@ class WinsorizedLane:
         half_width = max(
             min(0.3 * math.sqrt(self._count / 20), 0.7), np.interp(self._count, (8, 10), (0.41, 0.3))
         )
-        min_trim = max(min(2, (self._count - 3) / 2, (count - 1) / 2), 0)
-        shares = self._trim(min_trim)
+        min_trim = min(float(np.interp(self._count, (3, 5, 6, 7), (0, 1, 1.25, 2))), (count - 1) / 2)
+        shares, totals = self._trim(min_trim), self._located_fills.sum(axis=0)
+        inner_counts = np.clip(np.minimum(totals, count - totals) - min_trim, 0, 2)
+        inner_counts[core] = 0
+        radius = np.interp(count, (8, 11), (0.25, 0)) * (self._widths @ inner_counts) / count
+        distance = abs(self._integrate(totals / count) - self._integrate(shares))
+        shares += min(radius / max(distance, 1e-9), 1) * (totals / count - shares)
         for trim in (max(min(limit, 0.28 * count), min_trim) for limit in (5, 12, count)):
             trimmed = self._trim(trim)
             center = self._integrate(trimmed)
