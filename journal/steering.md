@@ -40,7 +40,7 @@ with more members on both sides than the trim: their widths, times up to 2 such 
 | 2, for only 1 member | 2.23 | 1.84; 2.54 | 3.71; 2.31 |
 | **0.25 up to 8 contributors, and 0 from 11** (three seeds) | 2.95 instead of 3.23; in a small catalog 2.70 instead of 2.88 | As without it | 1.97 |
 
-Format 5 has 2.41 and 2.33 there, so thin first periods lose 22% and 16%. Any larger slope, or a trim below 1.25 at 6 contributors, reached the bound or broke it.
+Format 5 has 2.41 and 2.33 there, so thin first periods lose 22% and 16%. With exactly 8 carriers the loss is larger; a review measured 65% before this radius. Any larger slope, or a trim below 1.25 at 6 contributors, reached the bound or broke it.
 No setting brought the period of a move within a fifth of format 5 without breaking it. A slope of 0.5 on bands alone would regain a sixth after +60%; its effect on liars was not measured.
 
 | Further cause that the search found | Ratio | Change |
@@ -67,7 +67,9 @@ A root has no such bound: the summed slope is flat between two groups, and beyon
 
 - The first version did not remove one low and one high member together. The search found that pair with a ratio of 4.8.
 - The middle of a fine step jumps by 1%, which is the whole bound at 200 carriers. Above 40, the price is interpolated.
-- Withholding a linked lane can drop its constraints, so one liar could move every linked price. Linked lanes are withheld only beyond 20% per member.
+- Withholding a linked lane can drop its constraints, so one liar could move every linked price. Withholding them only beyond 20% per member was not enough:
+  a model-made review had one member drop a budget that way, and all prices rose by 30%. Linked lanes are now never withheld as unstable, and so have no bound.
+  The next attempt would fix such a lane at its mean and keep its constraints.
 - The check takes about 0.15 s for 2,000 lanes on a busy machine, once per node and session.
 
 ## What remains
@@ -77,6 +79,8 @@ A root has no such bound: the summed slope is flat between two groups, and beyon
 | Close costs on a band | The band opens one sum. Nineteen costs at the center and a claim at the edge give the same sum as twenty costs slightly above the center, so no reading separates them | 7% to 10%; about 5 at the 99th percentile |
 | A folded grid with an honest pair that cancels | Each other member weighs more. Withholding every such lane would let one liar withhold thin lanes | Up to 1%; 3.5 |
 | Prices of close costs | One cap moves parabolas by 40% over the count, whatever their range. A first period's weights add about as much | Up to 20%; 3.5 if the range counts as at least a band's half-width |
+
+These shares are of a mixture of markets. A review found the first case on 55% to 90% of the lanes with a spread of 4%, and the second on 3% to 7% of thin lanes.
 
 A histogram in the band would remove the first, for 79% more elements ([histogram-means](histogram-means.md)). So might a band that narrows with the last grid's spread,
 but a grid's steps of 18% cannot tell close costs from ordinary ones on thin lanes.

@@ -31,7 +31,7 @@ def test_bound_holds_for_the_price_of_nearly_equal_costs():
     assert find_max_ratio("penalty price", "wide", 500, False) <= 2
 
 
-@expect_failure("a linked lane is withheld only for a large shift, because that can drop its constraints")
+@expect_failure("an unstable linked lane is not withheld, because that can drop its constraints")
 def test_bound_holds_for_linked_prices():
     budget = Constraint({f"L{index}": 1 for index in range(LANE_COUNT)}, max=10**6)
     spec, submissions = create_curve_spec(constraints=(budget,)), create_submissions((FLOOR, FLOOR, 0))

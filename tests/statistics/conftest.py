@@ -7,4 +7,4 @@ from peermean.statistics.protected import opening
 @pytest.fixture
 def publish_unstable_prices(monkeypatch):
     """Also test the prices that `unstable_price` withholds. `test_steering.py` covers that rule."""
-    monkeypatch.setattr(opening, "find_unstable_lanes", lambda _, is_linked: np.zeros_like(is_linked))
+    monkeypatch.setattr(opening, "find_unstable_lanes", lambda table: np.zeros_like(table.prices, bool))

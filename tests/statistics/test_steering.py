@@ -108,9 +108,11 @@ def test_unstable_price_keeps_its_mean_and_its_band():
     assert topic.create_plan(spec).layout.bands.has_band.all()
 
 
-def test_one_liar_cannot_drop_a_budget_by_making_an_ordinary_price_unstable():
+@pytest.mark.parametrize("member_count", [7, 20])
+@pytest.mark.parametrize("curve", [SYMMETRIC, FLOOR], ids=["V-shaped", "floors"])
+def test_unstable_lane_does_not_drop_its_budget(curve, member_count):
     budget = Constraint({f"L{index}": 1 for index in range(30)}, max=50_000)
-    spec, submissions = create_curve_spec(constraints=(budget,)), create_curves((SYMMETRIC, FLOOR, 10))
+    spec, submissions = create_curve_spec(constraints=(budget,)), create_curves((curve, FLOOR, 10))
     for liar in list_liars(190_000):
-        prices = Topic().run_session(spec, submissions, [liar]).get_column("price")
+        prices = Topic().run_session(spec, submissions[:member_count], [liar]).get_column("price")
         assert prices.sum() == pytest.approx(50_000)

@@ -111,9 +111,9 @@ class OpenedClass:
             self.withheld["conflicting_curves"] = self.is_published & self.table.has_conflict
             self.withheld["outside_table"] = self.is_published & self.table.is_outside
             if is_unstable is None:
-                is_unstable = find_unstable_lanes(
-                    self.table, PriceConstraints(encoding.spec).is_linked[self.lanes]
-                )
+                # Withholding a linked lane can drop its constraints, which moves all of their prices.
+                is_linked = PriceConstraints(encoding.spec).is_linked[self.lanes]
+                is_unstable = ~is_linked if is_linked.all() else ~is_linked & find_unstable_lanes(self.table)
             self.withheld["unstable_price"] = self.is_published & is_unstable
         self.has_price: BooleanArray = ~np.logical_or.reduce(list(self.withheld.values()))
 

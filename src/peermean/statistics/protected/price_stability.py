@@ -16,9 +16,6 @@ from peermean.statistics.spec import BooleanArray
 from peermean.statistics.vector.columns import LIAR_BOUND_COUNT
 
 _MAX_SHIFT_FACTOR = 2
-# Withholding a linked lane can drop its constraints, which moves all their prices. So each member may shift
-# such a lane's own minimizer by this share, if that is more.
-_MAX_LINKED_SHIFT = 0.2
 # The window follows the quartiles and the median. Members at these quantiles change them most.
 _REMOVED_QUANTILES: dict[int, list[tuple[float, ...]]] = {
     1: [(0,), (0.5,), (1,)],
@@ -26,7 +23,7 @@ _REMOVED_QUANTILES: dict[int, list[tuple[float, ...]]] = {
 }
 
 
-def find_unstable_lanes(table: OpenedTable, is_linked: BooleanArray) -> BooleanArray:
+def find_unstable_lanes(table: OpenedTable) -> BooleanArray:
     """Return the lanes whose price differs by over `2 * k * range / count` without `k` members, 1 or 2.
 
     The range is the least that the other members' minimizers can have. It counts as at least a band's
@@ -40,7 +37,6 @@ def find_unstable_lanes(table: OpenedTable, is_linked: BooleanArray) -> BooleanA
     for count, removals in _REMOVED_QUANTILES.items():
         ranges = np.maximum((highest[count::-1] - lowest[: count + 1]).min(axis=0), min_ranges)
         max_shifts = _MAX_SHIFT_FACTOR * count * ranges / np.maximum(survey.counts - count, 1)
-        max_shifts = np.maximum(max_shifts, is_linked * count * _MAX_LINKED_SHIFT * magnitudes)
         for quantiles in removals:
             reduced = reduce(_remove_minimizer, quantiles, table)
             for slope in (-count, count):
