@@ -14,4 +14,4 @@ So no bound can both cover it and stay as narrow as before.
 | A tail bound on the number of omitted members | About -50% and +120% in a range from 0.2 to 3.3 times the mean; before, -26% and +50% | **Chosen** |
 
 Members omit themselves independently. With a rate of 4% and 20 contributors, more than 13 do so with a probability below 10^-9, and those count at the end of the range.
-Members near a band's center have a higher rate but a known cost, so any number of them is covered. The bounds now widen with the range: at 0 to 100,000 the upper one is about 40,000.
+Members near a band's center have a higher rate but a known cost, so any number of them is covered. The bounds now widen with the range: at 0 to 100,000 the upper one is about 45,000.
