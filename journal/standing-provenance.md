@@ -36,6 +36,14 @@ announcement. This is the one assumption left: nobody writes two periods' export
 A window is recognized by fewer rows on the period's first day with loads. Treating every vanished day as a window was rejected: a small carrier's
 cancelled load often is a day's only one. So a window that selects by another date, and keeps that whole first day, reads as a deletion until it drops that too.
 
+A first export has no earlier one to compare with. At first it was refused only if it started inside the period and had rows after it, so December 25 to 31 counted as the month.
+
+| Option | Verdict |
+|---|---|
+| Compare the gap before the first row with the gaps between rows, or allow a weekend | Not built. It is another threshold, with a window on its wrong side |
+| Refuse every first export without a row on or before the first day | Exact, but a month-to-date export fails whenever the 1st has no load, with no lasting remedy in the rule. It failed 4 released tests |
+| **The same, unless `{period}` or `reuse_file` declares the file complete** | Chosen. `reuse_file` had no effect beside `date_column`. The earlier check still applies with it |
+
 ## Is it complete
 
 Text that is cut at a line break equals a shorter export, in bytes and metadata. A marker file or a rename would prove the end, but as a default they would stop every released
@@ -48,5 +56,6 @@ Requiring a final line break would replace all tests for a cut inside a row, and
 ## Cost
 
 - A rule without `{period}`, `date_column` or `reuse_file` stops at the topic's second period. So does one with a window shorter than its period. Both have an alert.
+- A month-to-date export under a fixed name needs `reuse_file` for a month whose first day has no load. It has an alert too.
 - A file whose unterminated last value is its shortest, or a correction that deletes the last row, needs a second save. Deleting a load of the first day needs a manual submission.
 - The store and backups no longer hold single loads. The record of an export that no result counts, with its last 4 lines, is kept for a replacing session.

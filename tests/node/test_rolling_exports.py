@@ -73,7 +73,24 @@ def test_early_row_does_not_make_a_window_complete(node, early_day):
     assert node.export_loads([(early_day, 400), (5, 700), (6, 600)]) == [500, None]
 
 
-def test_first_export_that_starts_inside_the_period_and_ends_after_it_does_not_count(node):
+@pytest.mark.parametrize("loads", [WEEK[1:], WEEK[-3:], WEEK[2:4]])
+def test_first_export_that_starts_inside_the_period_does_not_count(node, loads):
+    assert node.export_loads(loads) == [None]
+    assert node.has_alert()
+    assert all(remedy in node.get_warning() for remedy in ("earlier rows", "{period}", "reuse_file"))
+
+
+@pytest.mark.parametrize(("earlier_loads", "reuse_file"), [([(2, 500)], False), ([], True)])
+def test_late_first_load_counts_if_the_export_is_known_to_be_complete(node, earlier_loads, reuse_file):
+    node.export_loads(WEEK[-3:])
+    node.restart_automation(reuse_file=reuse_file)
+    assert node.export_loads(earlier_loads + WEEK[-3:]) == [None, 900]
+    assert not node.has_alert()
+
+
+@pytest.mark.parametrize("reuse_file", [False, True])
+def test_first_export_that_starts_inside_the_period_and_ends_after_it_does_not_count(node, reuse_file):
+    node.restart_automation(reuse_file=reuse_file)
     assert node.export_loads([*WEEK[3:], (11, 900)]) == [None]
     assert REMEDY in node.get_warning()
 

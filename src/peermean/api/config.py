@@ -66,7 +66,8 @@ class StandingSubmission(
     organizer cannot drain it. Raise it for a weekly topic (journal/exposure-budget.md)."""
     reuse_file: bool = False
     """An undated `file` holds for every period. Off, because a late export would then certify the previous
-    period's costs. Set it for a table that changes only with them (journal/standing-provenance.md)."""
+    period's costs. Set it for a table that changes only with them (journal/standing-provenance.md).
+    With `date_column`, it declares that an export which ends within a period has all its rows so far."""
 
     def __post_init__(self) -> None:
         if unknown_names := sorted(self.read_options.keys() - ReadOptions.__struct_fields__):

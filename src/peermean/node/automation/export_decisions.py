@@ -47,6 +47,8 @@ class SubmittedExport(msgspec.Struct, frozen=True):
     """That of the input on the session's lanes, which is undone unless it commits. Empty up to 0.4.0."""
     is_emptied: bool = False
     """An input without lanes has replaced it, because a later export had days that it lacks."""
+    is_overridden: bool = False
+    """The owner has submitted to the session since, possibly the same values."""
 
 
 def summarize_export(file: ExportFile, parsed: ParsedFile, first_selected_date: date) -> ExportSummary:
@@ -88,18 +90,24 @@ def check_undated_correction(
 
 
 def may_be_window(
-    earlier: ExportSummary | None, date_counts: dict[date, int], dates: tuple[date, date] | None
+    earlier: ExportSummary | None,
+    date_counts: dict[date, int],
+    dates: tuple[date, date] | None,
+    is_declared_complete: bool,
 ) -> bool:
     """Return whether an export with `date_counts` may be a rolling window that has left the period's start.
 
-    A correction that deletes rows of the first day looks the same. `dates` are the first and last selected
-    day, or None if the file's name states its period.
+    A correction that deletes rows of the first day looks the same, and so does a first export whose loads
+    start late. `dates` are the first and last selected day, or None if the file's name states its period.
+    With `is_declared_complete`, a late start is suspect only in an export that also has later rows.
     """
     if not date_counts:
         return False
     if earlier is not None:
         return date_counts.get(earlier.opening_date, 0) < earlier.opening_row_count
-    return dates is not None and dates[0] < min(date_counts) and dates[1] < max(date_counts)
+    if dates is None or min(date_counts) <= dates[0]:
+        return False
+    return not is_declared_complete or dates[1] < max(date_counts)
 
 
 def may_be_truncated(earlier: ExportSummary, summary: ExportSummary, file: ExportFile) -> bool:

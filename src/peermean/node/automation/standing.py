@@ -65,7 +65,8 @@ _SAFE_PERIOD = re.compile(r"\w[\w. -]*")
 _CONFIRMATION_HINT = "as after an incomplete transfer; if it is complete, save it again or submit it yourself"
 _WINDOW_MESSAGE = (
     "the file may lack the period's first rows, as a rolling export does; export the whole period, "
-    "or submit the file yourself if it is complete"
+    "or submit the file yourself if it is complete; if your loads can start after a period's first day, also "
+    "export earlier rows, put {period} in the rule's file name, or set reuse_file if no export omits a load"
 )
 
 
@@ -139,8 +140,18 @@ class _Follower:
             options.date_range[1] if options.date_to else last_date,
         )
 
+    @property
+    def needs_approved_period_format(self) -> bool:
+        """Whether the choice of the period can select another file, or test the dates of one file.
+
+        A calendar period is compared with columns such as `Expires`, but only once if it names the file.
+        """
+        is_calendar_period = parse_period(self.period) is not None
+        return self.selects_rows or self.selects_file != is_calendar_period
+
     def get_reading_terms(self, approved: SessionSpec) -> SessionSpec:
-        return replace(approved, period=self.period if self.selects_rows else "", closes_at=None)
+        affects_reading = self.selects_rows or parse_period(self.period) is not None
+        return replace(approved, period=self.period if affects_reading else "", closes_at=None)
 
     def needs_placeholder(self, file: ExportFile) -> bool:
         """Return whether a missing input would show the dates of loads, and not just a pending export."""
@@ -160,6 +171,7 @@ class StandingSubmitter:
         self._watcher = ExportWatcher()
         self._followers: dict[str, _Follower] = {}
         self._uncounted_ids: set[str] = set()
+        sessions.manual_input_listeners.append(exports.mark_overridden)
 
     def list_due_sessions(self) -> list[SessionInfo]:
         """Return the sessions that follow a file, and forget the state of all others."""
@@ -247,8 +259,7 @@ class StandingSubmitter:
 
     async def _select_terms(self, follower: _Follower) -> SessionSpec:
         await self._sessions.request_endorsement(follower.session_id)
-        may_select_other_file = follower.selects_file and parse_period(follower.period) is None
-        checks_period_format = follower.selects_rows or may_select_other_file
+        checks_period_format = follower.needs_approved_period_format
         return self._sessions.select_standing_terms(follower.session_id, checks_period_format)
 
     def _find_earlier_export(self, follower: _Follower) -> SubmittedExport | None:
@@ -264,10 +275,11 @@ class StandingSubmitter:
         for row in sorted(self._sessions.find_rows(SessionFilter(normalized_name=name))):
             other_export = self._exports.read_export(other_id := row.id.hex())
             submission = self._read_input(other_id)
+            is_automatic = other_export is not None and not other_export.is_overridden
             if (
                 submission is not None
                 and submission.present.any()
-                and not self._has_export(other_id, other_export)
+                and not (is_automatic and self._has_export(other_id, other_export))
             ):
                 raise ConflictError(
                     f"your input to session {other_id}, which has the same topic and period, is not known to "
@@ -301,7 +313,8 @@ class StandingSubmitter:
         """Give the input the values of `file`, or raise why they do not count."""
         parsed = await self._parse_file(follower, file, follower.get_reading_terms(approved))
         dates, previous = follower.selected_dates, earlier.summary if earlier else None
-        if may_be_window(previous, parsed.date_counts, None if follower.selects_file else dates):
+        unstated_dates = None if follower.selects_file else dates
+        if may_be_window(previous, parsed.date_counts, unstated_dates, follower.rule.reuse_file):
             last_date = previous.last_date if previous else date.max
             raise _WindowError(any(last_date < day <= dates[1] for day in parsed.date_counts))
         summary = summarize_export(file, parsed, dates[0])
@@ -382,7 +395,7 @@ class StandingSubmitter:
         if not self._exports.has_pending_rows(session_id):
             return
         approved = await self._select_terms(follower)
-        terms = follower.get_reading_terms(approved)
+        terms = replace(approved, period=follower.period if follower.selects_rows else "", closes_at=None)
         if parsed := self._exports.read_pending_rows(session_id, follower.rule, terms):
             first_date, last_date = follower.selected_dates
             summary = ExportSummary(b"", b"", parsed.report.row_count, [], first_date, 1, last_date)

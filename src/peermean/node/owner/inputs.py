@@ -82,6 +82,8 @@ class InputService(SessionQueries):
         self.periods = PeriodLookup(engines, self._index, self.earlier_results)
         self.uploads = UploadParser(store)
         self.standing_notices = NoticeStore(store)
+        self.manual_input_listeners: list[Callable[[str], None]] = []
+        """Each gets the session ID of a manual submission. Its writes commit atomically with that."""
         self._consent = ConsentStore(store, self._find_withdrawn_session)
         self._state_loss = StateLossTracker(store)
         self._endorsements = Endorsements(engines)
@@ -238,6 +240,8 @@ class InputService(SessionQueries):
     ) -> SubmissionReceipt:
         await self._prepare_locks(session_id, parsed.submission, allow_repeat, standing=None)
         receipt = self._store_input(session_id, parsed, allow_repeat, request, standing=None)
+        for listener in self.manual_input_listeners:
+            listener(session_id)
         spec = self.get_spec(session_id)
         self._consent.approve_terms(session_id, spec)
         self.record_catch_ups()
