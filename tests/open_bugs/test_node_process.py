@@ -15,13 +15,12 @@ from peermean.api.config import load_config
 from peermean.api.documents import AnnouncementQuery
 from peermean.client import Client
 from peermean.errors import InvalidInputError, PeermeanError, UnavailableError
-from peermean.files.options import ReadOptions
 from tests.alliance.support import create_document
 from tests.cli.support import run_command
 from tests.node.support import wait_until
 from tests.node.test_access_control import write_certificate
 from tests.node.test_recovery import stop_node
-from tests.open_bugs.clusters import announce_session, capture_output, run_members, run_node, update_config
+from tests.open_bugs.clusters import capture_output, run_members, run_node, update_config
 from tests.open_bugs.support import describe_error, expect_failure, parametrize_trigger
 
 IDLE_CONNECTION_COUNT = 500
@@ -97,17 +96,3 @@ def test_status_works_or_advises_a_restart_after_a_renewed_certificate(members, 
         write_certificate(tmp_path / "api")
         output = capture_output("node", "status", "--config", node.config_file)
     assert "Health:" in output or "restart" in output
-
-
-@expect_failure("the client sends no parameter for None or an empty tuple, so the saved option applies")
-@pytest.mark.parametrize("value", [(), None])
-def test_client_clears_a_saved_filter(members, value):
-    clients = members[1][:1]
-    session_id, data = (
-        announce_session(clients, f"filter {value}"),
-        b"lane,customer,cost\nA-B,X,1500\nA-B,Y,2500\n",
-    )
-    for column, expected_value in (("customer", "X"), (value, value)):
-        options = ReadOptions(filter_column=column, filter_value=expected_value, duplicates="mean")
-        clients[0].submit_file(session_id, data, options)
-    assert clients[0].get_input(session_id)[0].cost == 2000

@@ -116,7 +116,7 @@ class Client(Connection):
         allow_repeat: bool = False,
     ) -> SubmissionReceipt:
         """Submit or correct this member's CSV, TSV or xlsx file. It returns once the input holds."""
-        query = msgspec.to_builtins(options) | {"allow_repeat": allow_repeat}
+        query = options.query_parameters | {"allow_repeat": allow_repeat}
         return self._request_document(
             SubmissionReceipt, "PUT", f"/v1/sessions/{session_id}/input", _read_source(file), query=query
         )
@@ -144,7 +144,7 @@ class Client(Connection):
             )
         else:
             bodies = {f"/v1/sessions/{session_id}/input": data for session_id, data in contents.items()}
-            query = msgspec.to_builtins(options) | {"allow_repeat": allow_repeat}
+            query = options.query_parameters | {"allow_repeat": allow_repeat}
             results.update(
                 zip(contents, self._put_concurrently(bodies, query, SubmissionReceipt), strict=True)
             )
@@ -200,7 +200,7 @@ class Client(Connection):
         allow_repeat: bool = False,
     ) -> SubmissionPreview:
         """Return what `submit_file` would submit, or raise what it would raise. Nothing is stored."""
-        query = msgspec.to_builtins(options) | {"allow_repeat": allow_repeat}
+        query = options.query_parameters | {"allow_repeat": allow_repeat}
         return self._request_document(
             SubmissionPreview, "POST", f"/v1/sessions/{session_id}/preview", _read_source(file), query=query
         )

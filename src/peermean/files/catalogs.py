@@ -58,7 +58,7 @@ def read_catalog(
 
     def create_parser() -> NumberParser:
         cells = (row[index] for row in rows.values() for index in number_indexes)
-        return NumberParser(cells, options.decimal_separator, currency)
+        return NumberParser(cells, options.decimal_separator or None, currency)
 
     check_hidden_cells(table, [*number_indexes, *name_indexes], rows)
     parser = create_parser()

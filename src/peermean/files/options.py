@@ -56,6 +56,7 @@ class _Default(StrEnum):
     ERROR = "error"
     SKIP = "skip"
     USE = "use"
+    UNSET = ""
 
     def __repr__(self) -> str:
         return repr(self.value)
@@ -63,6 +64,10 @@ class _Default(StrEnum):
 
 def _mark_default(value: str) -> Any:
     return _Default(value)
+
+
+_UNSET = _mark_default("")
+"""The default of an option for which None clears the saved value. Both are false, so test only for that."""
 
 
 class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -84,27 +89,27 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     ] = _mark_default("cost")
     distance_column: Annotated[
         str | None, Meta(description="Column with the distance that multiplies a rate per mile or kilometer.")
-    ] = None
+    ] = _UNSET
     unit_rates: Annotated[
         Literal["convert", "keep"], Meta(description="With keep, a rate per mile or other unit is the cost.")
     ] = _mark_default("convert")
     load_column: Annotated[
         str | None, Meta(description="Column with the load number. The rows of one load are added up.")
-    ] = None
+    ] = _UNSET
     load_amounts: Annotated[
         Literal["add", "add-related", "repeated", "separate"] | None,
         Meta(
             description="Whether rows with one load number have charges to add, repeat the load's total, or "
             "are separate loads. add-related also adds 4821-1 and 4821-2. By default the file must show it."
         ),
-    ] = None
+    ] = _UNSET
     value_meaning: Annotated[
         Repeatable,
         Meta(
             description="What a type, status or unit means, as in Status:Void=skip. Meanings: count, add, "
             "subtract, skip, flat, per Miles, per 100 Weight, total of Loads, times 0.01. May be repeated."
         ),
-    ] = None
+    ] = _UNSET
     volume_column: Annotated[str, Meta(description="Column with the volume.")] = _mark_default("volume")
     volume_source: Annotated[
         Literal["column", "rows"],
@@ -113,21 +118,21 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     filter_column: Annotated[
         Repeatable,
         Meta(description="Read only the rows in which this column equals filter_value. May be repeated."),
-    ] = None
+    ] = _UNSET
     filter_value: Annotated[
         Repeatable, Meta(description="Value that filter_column must have; one for each filter_column.")
-    ] = None
+    ] = _UNSET
     date_column: Annotated[
         str | None, Meta(description="Read only the rows whose date in this column is in the date range.")
-    ] = None
+    ] = _UNSET
     date_from: Annotated[
         str | None,
         Meta(description="First day, as YYYY-MM-DD. Each end defaults to the session's period."),
-    ] = None
-    date_to: Annotated[str | None, Meta(description="Last day, as YYYY-MM-DD.")] = None
+    ] = _UNSET
+    date_to: Annotated[str | None, Meta(description="Last day, as YYYY-MM-DD.")] = _UNSET
     date_order: Annotated[
         DateOrder | None, Meta(description="Order in dates such as 01/02/2027; by default inferred.")
-    ] = None
+    ] = _UNSET
     duplicates: Annotated[DuplicateRule, Meta(description="Rule for several rows on one lane.")] = (
         _mark_default("error")
     )
@@ -155,13 +160,13 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     ] = _mark_default("error")
     decimal_separator: Annotated[
         DecimalSeparator | None, Meta(description="Decimal separator; by default inferred from the values.")
-    ] = None
+    ] = _UNSET
     delimiter: Annotated[
         str | None, Meta(description="Field delimiter; by default comma, semicolon, tab or vertical bar.")
-    ] = None
+    ] = _UNSET
     encoding: Annotated[
         str | None, Meta(description="Text encoding; by default UTF-8, UTF-16 or Windows-1252.")
-    ] = None
+    ] = _UNSET
     sheet: Annotated[
         Repeatable,
         Meta(description="Worksheet to read; by default the only one with the columns. May be repeated."),
@@ -188,7 +193,7 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         first_date, last_date = self.date_range
         if first_date > last_date:
             raise InvalidInputError(f"date_from {self.date_from} is after date_to {self.date_to}")
-        if self.delimiter is not None and (len(self.delimiter) != 1 or self.delimiter in '"\r\n'):
+        if self.delimiter and (len(self.delimiter) != 1 or self.delimiter in '"\r\n'):
             raise InvalidInputError(
                 f"delimiter must be one character other than a quote or line break, not {self.delimiter!r}"
             )
@@ -202,6 +207,16 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         """The options that the caller has set, also to their default."""
         values: dict[str, Any] = msgspec.to_builtins(self)
         return values
+
+    @property
+    def cleared_names(self) -> set[str]:
+        """The options that the caller has set to None or to an empty tuple, which overrides a saved value."""
+        return {name for name in _CLEARABLE_OPTIONS if getattr(self, name) in (None, (), [])}
+
+    @property
+    def query_parameters(self) -> dict[str, Any]:
+        """The inverse of `parse_option_pairs`."""
+        return self.explicit_values | dict.fromkeys(self.cleared_names, "")
 
     @property
     def lane_layouts(self) -> list[tuple[tuple[str, ...], ...]]:
@@ -250,22 +265,25 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
 
 
 def _to_tuple(value: Repeatable) -> tuple[str, ...]:
-    return (value,) if isinstance(value, str) else tuple(value or ())
+    return (value,) if isinstance(value, str) and value is not _UNSET else tuple(value or ())
 
 
 def _parse_date(name: str, text: str | None, default: date) -> date:
     try:
-        return default if text is None else date.fromisoformat(text)
+        return date.fromisoformat(text) if text else default
     except ValueError:
         raise InvalidInputError(f"{name} {text!r} is not a date of the form YYYY-MM-DD") from None
 
 
+_CLEARABLE_OPTIONS = {field.name for field in msgspec.structs.fields(ReadOptions) if field.default is _UNSET}
 DEFAULT_OPTIONS = ReadOptions()
 
 
 def parse_read_options(parameters: Mapping[str, object]) -> ReadOptions:
-    """Build options from values by name. A value of None selects the default."""
-    specified = {name: value for name, value in parameters.items() if value is not None}
+    """Build options from values by name. None clears an option that has no default value."""
+    specified = {
+        name: value for name, value in parameters.items() if value is not None or name in _CLEARABLE_OPTIONS
+    }
     try:
         return msgspec.convert(specified, ReadOptions)
     except msgspec.ValidationError as error:
@@ -273,17 +291,22 @@ def parse_read_options(parameters: Mapping[str, object]) -> ReadOptions:
 
 
 def parse_option_pairs(pairs: Iterable[tuple[str, str]]) -> ReadOptions:
-    """Build options from query parameters or flags. A second value never replaces the first."""
+    """Build options from query parameters or flags. A second value never replaces the first.
+
+    An empty value clears the option, except that an empty `filter_value` of a column selects empty cells.
+    """
     values: dict[str, list[str]] = {}
     for name, value in pairs:
         values.setdefault(name, []).append(value)
         if value != values[name][0] and name not in REPEATABLE_OPTIONS:
             raise InvalidInputError(f"{name} is set twice, to {values[name][0]!r} and {value!r}")
+    parameters = {
+        name: items if len(items) > 1 and name in REPEATABLE_OPTIONS else items[0]
+        for name, items in values.items()
+    }
+    clearable_names = _CLEARABLE_OPTIONS - ({"filter_value"} if parameters.get("filter_column") else set())
     return parse_read_options(
-        {
-            name: items if len(items) > 1 and name in REPEATABLE_OPTIONS else items[0]
-            for name, items in values.items()
-        }
+        parameters | {name: None for name in clearable_names if values.get(name) == [""]}
     )
 
 

@@ -42,7 +42,7 @@ def read_fleet(
     data: bytes, spec: SessionSpec, options: ReadOptions, checks_ranges: bool = True
 ) -> tuple[Fleet, ReadReport]:
     """Raise InvalidInputError at the first unacceptable row."""
-    for name in sorted(options.explicit_values.keys() - _SUPPORTED_OPTIONS)[:1]:
+    for name in sorted(options.explicit_values.keys() - options.cleared_names - _SUPPORTED_OPTIONS)[:1]:
         raise InvalidInputError(f"{name} does not apply to the file of a profit session")
     rows = _read_rows(data, spec, options)
     builder = _FleetBuilder(spec, options, checks_ranges)
@@ -94,7 +94,7 @@ def _read_rows(
     check_hidden_cells(table, list(indexes.values()), rows)
     numbers = {name: indexes.pop(name) for name in (*_AMOUNT_COLUMNS, "miles") if name in indexes}
     all_cells = (cells[index] for cells in rows.values() for index in numbers.values())
-    parser = NumberParser(all_cells, options.decimal_separator, spec.currency)
+    parser = NumberParser(all_cells, options.decimal_separator or None, spec.currency)
     money_indexes = [numbers[name] for name in _MONEY_COLUMNS]
     CaptionChecker(table, money_indexes, spec.currency, options).check_titles()
     currencies = CurrencyColumns(table, money_indexes)

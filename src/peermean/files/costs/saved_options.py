@@ -31,6 +31,13 @@ _SAMPLED_COLUMN_COUNT = 500
 _SAMPLED_COST_COUNT = 32
 _COLUMN_OPTIONS = frozenset({"lane_column", "origin_column", "cost_column", "volume_column"})
 _DATE_OPTIONS = ("date_from", "date_to")
+_DEPENDENT_OPTIONS = {
+    "filter_column": ("filter_value",),
+    "filter_value": ("filter_column",),
+    "date_column": _DATE_OPTIONS,
+    "load_column": ("load_amounts",),
+}
+"""The saved options that are cleared together with each key."""
 _CALENDAR_COLUMN = re.compile(r"date|day|week|month|quarter|year|period|\b(?:qtr|wk|yr|fy|mo)\b")
 _PERIOD_NAME = re.compile(
     r"(?<![a-z])(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sept?(?:ember)?"
@@ -70,6 +77,8 @@ class SavedOptions(msgspec.Struct, frozen=True):
         replaced = {*explicit, *(_DATE_OPTIONS if requested.date_from or requested.date_to else ())}
         if requested.distance_column or requested.unit_rates == "keep":
             replaced |= {"distance_column", "unit_rates"}
+        for name in requested.cleared_names:
+            replaced.update(_DEPENDENT_OPTIONS.get(name, ()))
         selected = {name: value for name, value in self.options.items() if name not in replaced}
         if requested.value_meaning and "value_meaning" in self.options:
             saved_entries = parse_read_options(self.options).value_meanings
@@ -178,7 +187,12 @@ def create_saved_options(
     values = {name: value for name, value in options.explicit_values.items() if name not in omitted}
     if not values and _is_template(header):
         return None
-    values = {name: value for name, value in values.items() if value != getattr(DEFAULT_OPTIONS, name)}
+    default_names = options.cleared_names | {
+        name
+        for name, value in values.items()
+        if value == getattr(DEFAULT_OPTIONS, name) and not (name == "filter_value" and options.filters)
+    }
+    values = {name: value for name, value in values.items() if name not in default_names}
     return SavedOptions(values, header, period, selection)
 
 

@@ -31,7 +31,7 @@ def open_grids(data: bytes, options: ReadOptions) -> list[Grid]:
         from peermean.files.readers.worksheets import open_worksheets  # Loads openpyxl.
 
         return open_worksheets(data, options.sheets)
-    text = _decode_text(data, options.encoding)
+    text = _decode_text(data, options.encoding or None)
     if _MARKUP.match(text):
         raise InvalidInputError(
             "the file is HTML or XML, which some programs export with the extension .xls; open it in a "
