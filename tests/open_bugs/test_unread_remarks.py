@@ -3,7 +3,7 @@
 import pytest
 
 from peermean.errors import InvalidInputError
-from tests.files.support import build_workbook, create_spec, read_costs, save_workbook
+from tests.files.support import create_spec, read_costs
 from tests.open_bugs.support import expect_failure
 
 SPEC, LOAD_OPTIONS = (
@@ -12,16 +12,10 @@ SPEC, LOAD_OPTIONS = (
 )
 HEADER = "Load,Lane,Amount\n"
 ROWS = "48211,CHI-ATL,1800.00\n48215,CHI-ATL,2000.00\n48244,DAL-LAX,2400.00\n48263,MEM-IND,900.00\n"
-CANCELLED_ROW = "48301,CHI-ATL,2900.00\n"
 
 
 def add_columns(header, values):
     return HEADER.replace("\n", f",{header}\n") + ROWS.replace("\n", f",{values}\n")
-
-
-def create_workbook_with_voided_sheet():
-    rows = [line.split(",") for line in (HEADER + ROWS + CANCELLED_ROW).splitlines()]
-    return save_workbook(build_workbook(Loads=rows, Voided=[["Load"], ["48301"]]))
 
 
 MISREAD_FILES = {
@@ -30,12 +24,6 @@ MISREAD_FILES = {
         {"cost_column": "Total Cost"},
     ),
     "title with a load count": ("Weekly cost for 2 loads per lane\nLane,Cost\nCHI-ATL,3800\n", {}),
-    "footer": (
-        f"{HEADER}{ROWS}{CANCELLED_ROW}\nNote: load 48301 was not hauled and will be reversed\n",
-        LOAD_OPTIONS,
-    ),
-    "footnote": (f"{HEADER}{ROWS}48301*,CHI-ATL,2900.00\n\n* duplicate entry - do not pay\n", LOAD_OPTIONS),
-    "sheet of voided loads": (create_workbook_with_voided_sheet(), LOAD_OPTIONS),
 }
 ORDINARY_FILES = {
     "fuel economy": (add_columns("Gallons,MPG", "110.25,6.49"), LOAD_OPTIONS),

@@ -4,8 +4,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from itertools import islice
-from typing import cast
+from itertools import chain, islice
 
 from peermean.files.costs.additivity import CHARGE_KINDS
 from peermean.files.costs.findings import Findings
@@ -14,7 +13,7 @@ from peermean.files.costs.matrices import COST_WORD, OTHER_QUANTITY
 from peermean.files.costs.vocabulary import QUANTITY_UNIT, VOID_WORD
 from peermean.files.meanings import NUMBER_AFTER_PREFIX, ValueMeanings
 from peermean.files.options import ReadOptions
-from peermean.files.readers.cells import Record, describe_rows
+from peermean.files.readers.cells import Grid, Record, describe_rows
 from peermean.files.readers.tables import Table
 
 _NUMBER_SUFFIX = r"[ -]?(?:id|key|n[or]\.?|nbr|num|number|nummer|ref|#)?"
@@ -38,6 +37,9 @@ _REVERSAL_WORD = re.compile(rf"{VOID_WORD.pattern}|^revers", re.I)
 _DOCUMENT_COLUMN = re.compile(
     rf"(?:inv(?:oice)?|doc(?:ument)?|bill|voucher|transaction|beleg|num){_NUMBER_SUFFIX}"
 )
+_CITED_NUMBER = re.compile(r"\w[\w/-]{4,}")
+"""A shorter number in a footer is more likely a year or an amount."""
+_FOOTNOTE_MARKS = "*\u2020\u2021"
 _TYPE_KINDS = CHARGE_KINDS | {"invoice"}
 _LOAD_PREFIXES = ("", "INV", "L", "LD", "LOAD")
 _MAX_SERIES_COUNT, _MAX_EXAMPLE_COUNT = 8, 1000
@@ -113,6 +115,8 @@ class NumberSeriesChecker:
             if index == number_index or _DOCUMENT_COLUMN.fullmatch(split_column_name(table, index))
         }
         self._void_rows: dict[str, int] = {}
+        self._footers: list[tuple[int, str]] = []
+        """The number and text of each remark since the latest record."""
 
     def add_empty_row(self, row_number: int, texts: Sequence[str]) -> None:
         """A row without an amount may cancel another row with its number."""
@@ -120,7 +124,23 @@ class NumberSeriesChecker:
         if number and any(map(_REVERSAL_WORD.search, texts)):
             self._void_rows.setdefault(number, row_number)
 
+    def add_remark(self, row_number: int, text: str) -> None:
+        """A footer may correct a load that it cites, by its number or by a footnote mark."""
+        if " " in text:  # A number alone continues its load.
+            self._footers.append((row_number, text))
+
+    def check_worksheet(self, grid: Grid, lanes: Mapping[int, list[Record]], findings: Findings) -> None:
+        """An unread sheet with a title such as `Voided` may cancel the loads that it lists."""
+        if _REVERSAL_WORD.search(grid.title or ""):
+            sources = {
+                str(cell).strip(): f"row {row_number} of sheet {grid.title!r} has a load's number"
+                for row_number, cells in grid.read_rows()
+                for cell in filter(None, cells)
+            }
+            self._report_cited_loads(sources, lanes, findings)
+
     def add_record(self, lane_index: int, record: Record, texts: Sequence[str]) -> None:
+        self._footers.clear()
         for index, column in self._columns.items():
             if len(column) <= _MAX_SERIES_COUNT and (match := _SERIES.match(texts[index][:40])):
                 series = column[(match[1] + (match[2] or "")).upper().strip(" #-")]
@@ -138,12 +158,26 @@ class NumberSeriesChecker:
         for index, column in self._columns.items():
             if 1 < len(column) <= _MAX_SERIES_COUNT:
                 self._report_prefixes(index, records, findings)
-        for record in records if self._void_rows else ():
-            index, number = cast(int, self._number_index), record.number
-            if number in self._void_rows and self._is_undeclared(index, number, record):
+        sources = {number: f"row {row} has no amount" for number, row in self._void_rows.items()}
+        for row_number, text in self._footers:
+            for key in (*_CITED_NUMBER.findall(text), *set(text[0]).intersection(_FOOTNOTE_MARKS)):
+                sources.setdefault(key, f"row {row_number} is a remark on a load")
+        self._report_cited_loads(sources, lanes, findings)
+
+    def _report_cited_loads(
+        self, sources: Mapping[str, str], lanes: Mapping[int, list[Record]], findings: Findings
+    ) -> None:
+        """`sources` describes the row that cites each load number or footnote mark."""
+        if (index := self._number_index) is None or not sources:
+            return
+        for record in chain.from_iterable(lanes.values()):
+            number = record.number
+            mark = number[len(number.rstrip(_FOOTNOTE_MARKS)) :][:1]
+            source = sources.get(number) or (mark and sources.get(mark))
+            if number and source and self._is_undeclared(index, number, record):
                 key = f"{self._names[index]}:{number[:40]}"
                 findings.add_error(
-                    f"row {self._void_rows[number]} has no amount, and may cancel {describe_rows([record])}; "
+                    f"{source}, and may cancel {describe_rows([record])}; "
                     f"set value_meaning to {f'{key}=skip'!r} or {f'{key}=count'!r}"
                 )
 

@@ -85,7 +85,7 @@ class RecordReader:
             if index not in table.indexes or index == self._charges.load_index
         ]
         meanings, number_index = ValueMeanings(options.value_meanings), self._charges.number_index
-        self._series = NumberSeriesChecker(table, number_index, options, meanings)
+        self.series = NumberSeriesChecker(table, number_index, options, meanings)
         self._currencies = CurrencyColumns(table, source.cost_indexes, meanings)
         self.captions = CaptionChecker(table, source.cost_indexes, spec.currency, options)
         self._headings = Headings(source, options, meanings)
@@ -126,7 +126,7 @@ class RecordReader:
         if not self._spec.needs_curves:
             self._amounts.report_suspects(self._findings)
             self._headings.report_suspects(self._findings)
-            self._series.report_suspects(self._records, self._findings)
+            self.series.report_suspects(self._records, self._findings)
             self._validity.report_suspects(self._findings)
         self._side_tables.report_suspects(self._records)
         self._alignment.report_suspects()
@@ -211,7 +211,7 @@ class RecordReader:
         elif cost_cell == "" and (lane_index is not None or not self._has_unassigned_value(cells)):
             if self._spec.needs_curves and lane_index is not None and cells[self._source.value_indexes[-1]]:
                 self._points_without_cost.setdefault(lane_index, row_number)
-            self._series.add_empty_row(row_number, texts)
+            self.series.add_empty_row(row_number, texts)
             self._findings.counts["empty_row_count"] += 1
         elif is_placeholder(cost_cell):
             if self._spec.needs_curves and lane_index is not None:
@@ -236,6 +236,7 @@ class RecordReader:
             self._headings.add_total_row(texts)
         elif not _REPORT_LINE.match(next(filter(None, texts))):
             self._headings.add_heading(texts)
+            self.series.add_remark(row_number, next(filter(None, texts)))
 
     def _add_row_outside_dates(
         self, row_number: int, lane_index: int | None, cells: Sequence[Cell], texts: list[str]
@@ -422,7 +423,7 @@ class RecordReader:
             is_merged_copy(cells[self._cost_indexes[0]]),
         )
         self._cost_sum += record.cost
-        self._series.add_record(lane_index, record, texts)
+        self.series.add_record(lane_index, record, texts)
         self._validity.add_record(lane_index, record, texts)
         self._line_numbers.add_record(lane_index, record, texts)
         self._records.setdefault(lane_index, []).append(record)

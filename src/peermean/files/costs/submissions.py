@@ -177,6 +177,7 @@ def _read_records(
     for grid in file.unread_worksheets:
         check_unread_worksheet(grid, file.tables[0], readers[0].named_lanes, records, findings)
         readers[0].captions.check_worksheet(grid)
+        readers[0].series.check_worksheet(grid, records, findings)
     if findings.counts["filtered_row_count"] and not any(reader.has_selected_row for reader in readers):
         findings.raise_errors()
         raise readers[0].filter.create_no_match_error()
