@@ -65,7 +65,7 @@ A root has no such bound: the summed slope is flat between two groups, and beyon
 | Withhold by bounds on the root and the window | 96% of floors, 45% of slopes of 10 to 1, a third of flat bottoms that meet | Rejected |
 | Compute the price without the 1 or 2 members that matter most | 80% to 88%, 28% to 40%, and 2%. Smooth curves: 0% to 4% | **Chosen** |
 
-- The first version did not remove one low and one high member together. The search found that pair with a ratio of 4.8.
+- The search found a pair with a ratio of 4.8. My guess, one low and one high member, was wrong: two corners at the price hid a split lane and so widened its window. Both are now tried.
 - The middle of a fine step jumps by 1%, which is the whole bound at 200 carriers. Above 40, the price is interpolated.
 - Withholding a linked lane can drop its constraints, so one liar could move every linked price. Withholding them only beyond 20% per member was not enough:
   a model-made review had one member drop a budget that way, and all prices rose by 30%. Linked lanes are now never withheld as unstable, and so have no bound.

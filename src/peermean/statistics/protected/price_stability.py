@@ -42,6 +42,10 @@ def find_unstable_lanes(table: OpenedTable) -> BooleanArray:
             for slope in (-count, count):
                 prices = replace(reduced, slopes=table.slopes - slope).prices
                 is_unstable |= np.abs(prices - table.prices) > max_shifts
+        # Members with a corner at the price make the sum steep there, which can hide that the lane is split.
+        slopes = table.slopes - count * np.sign(table.parameters.points - table.prices)
+        lower, upper = replace(table, slopes=np.maximum.accumulate(slopes)).window
+        is_unstable |= np.maximum(lower - table.prices, table.prices - upper) > max_shifts
     return is_unstable
 
 
