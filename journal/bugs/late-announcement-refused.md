@@ -8,4 +8,4 @@
 - **Rejected.** Never refusing a session that no confirmation has named needs a second round of confirmations after the first is decided.
 - **Tests.** `test_result_is_not_refused_if_its_announcement_arrives_after_the_intact_members_confirmation`, and the rule `CONFIRMATION_COVERS_THE_ANNOUNCEMENT_COUNTS` of `tests/model/engine/skip_model.py`.
   The first version of that test passed without the fix: the intact member still offered the decision of its only forgotten session.
-- **Cost.** The earlier sessions also wait for the forgotten announcements. The counts do not distinguish the sessions of a fork.
+- **Cost.** The earlier sessions also wait for the forgotten announcements. The counts do not distinguish the sessions of a fork, which [needed another fix](reused-sequence-refused.md).

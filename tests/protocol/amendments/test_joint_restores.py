@@ -8,6 +8,7 @@ from msgspec import UNSET
 
 from peermean.errors import UnavailableError
 from peermean.membership.roster import load_roster, save_roster, verify_succession
+from peermean.protocol.chain.chain import Chain
 from peermean.protocol.chain.loss_confirmations import LossConfirmations
 from peermean.protocol.chain.refusals import CANCELLATION_REASON, LOST_SESSION_REASON
 from peermean.protocol.chain.slot_skips import SlotSkips
@@ -190,6 +191,45 @@ def test_result_is_not_refused_if_its_announcement_arrives_after_the_intact_memb
     network.run_for(60)
     assert collect_answers(network, forgotten_id) == {("done", None)}
     assert collect_answers(network, open_id) == {("refused", LOST_SESSION_REASON)}
+
+
+@pytest.mark.parametrize("forgotten_index", [0, 1], ids=["without its decision", "with its decision"])
+def test_result_is_not_refused_if_its_sequence_number_was_reused(monkeypatch, forgotten_index):
+    """An organizer whose disk is a file copy accepts announcements until it has the skip certificate."""
+    network = Network()
+    backups = create_backups(network, RESTORED_MEMBERS)
+    # The intact member keeps only the latest decision.
+    forgotten_id = [run_session(network, period) for period in ("earlier", "latest")][forgotten_index]
+    with monkeypatch.context() as skip_patch:
+        skip_patch.setattr(SlotSkips, "_handle_new_signatures", lambda _: None)
+        skip_patch.setattr(Chain, "is_recovering", False)
+        restore_backups(network, backups)
+        reused_ids = [network.announce_session(period) for period in ("first", "second")]
+    for member in RESTORED_MEMBERS:
+        network.restart(member)
+    wait_until_recovered(network)
+    build_reply = OutcomeExchange._build_reply
+    build_fork_reply = CatchUp._build_fork_reply
+
+    def withhold_forgotten_outcome(exchange, result_id):
+        return None if result_id.hex() == forgotten_id else build_reply(exchange, result_id)
+
+    def serve_reused_sessions(catch_up, record):
+        return (
+            build_fork_reply(catch_up, record) if record and record.session_id.hex() in reused_ids else None
+        )
+
+    with monkeypatch.context() as outcome_patch:
+        outcome_patch.setattr(OutcomeExchange, "_build_reply", withhold_forgotten_outcome)
+        with monkeypatch.context() as announcement_patch:
+            announcement_patch.setattr(CatchUp, "_build_fork_reply", serve_reused_sessions)
+            network.restart(INTACT_MEMBER)
+            network.run_for(20)
+        network.run_for(90)
+    network.run_for(120)
+    assert collect_answers(network, forgotten_id) == {("done", None)}
+    assert bytes.fromhex(forgotten_id) in network.get_member(0).engines[0].lifecycle.registry.forked_ids
+    assert collect_answers(network, reused_ids[0]) == {("refused", LOST_SESSION_REASON)}
 
 
 def test_member_that_is_off_between_its_confirmation_and_the_refusal_reports_the_loss(monkeypatch):

@@ -373,7 +373,8 @@ class Chain:
     def _find_undecided_sessions(self) -> UndecidedSessions:
         if gap := self.succession.unconfirmed_gap:
             counts = tuple(sorted(self._registry.announcement_counts.items()))
-            return UndecidedSessions(gap.slot_number, self.eligibility.list_pending_ids(), counts)
+            forked_ids = tuple(sorted(self._registry.forked_ids))
+            return UndecidedSessions(gap.slot_number, self.eligibility.list_pending_ids(), counts, forked_ids)
         lost_ids = (
             session_id
             for session_id, admission in self.head.agreement.rules.admissions.items()

@@ -42,8 +42,10 @@ class Eligibility:
 
     def may_be_in_checkpoint(self, record: SessionRecord) -> bool:
         """A consumed sequence number stands for `record`, unless an outcome shows whom else it stands for."""
+        if self._has_skipped_decision(record.session_id):  # Also after the refusal of its fork.
+            return True
         if not self.checkpoint.has_sequence(record):
-            return self._has_skipped_decision(record.session_id)
+            return False
         forks = self.checkpoint.consumed_forks
         return record.session_id in forks or not any(
             other.slot_number is not None

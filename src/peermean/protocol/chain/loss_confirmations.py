@@ -7,7 +7,7 @@ late member from a lost one, so none may be missing, unless a later roster versi
 A member signs the digest of all sessions that need a confirmation in its view: every unconsumed one after
 skipped slots, and otherwise the lost ones. A member that has a decision or a result offers it by the ordinary
 catch-up, and until then signs another digest than the others. After skipped slots the digest also covers the
-announcement counts, because the others may not know that session at all, and would refuse it on its arrival.
+announcement counts and forks: the others may not know that session, and would refuse it on its arrival.
 """
 
 from collections.abc import Callable
@@ -36,6 +36,8 @@ class UndecidedSessions(NamedTuple):
     """Sorted."""
     announcement_counts: tuple[tuple[int, int], ...] = ()
     """Sorted by organizer. Empty for `NO_GAP`."""
+    forked_ids: tuple[bytes, ...] = ()
+    """Sorted. A restored organizer can reuse sequence numbers, so equal counts can hide a session."""
 
 
 class LossConfirmations(SignatureFlood):
