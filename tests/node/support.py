@@ -12,6 +12,7 @@ import pytest
 from peermean.cluster.plan import create_plan
 from peermean.cluster.processes import create_cluster
 from peermean.errors import UnavailableError
+from peermean.files.options import ReadOptions
 from peermean.node.archive.archiver import Archiver
 from peermean.node.runtime.roster_watcher import RosterWatcher
 from peermean.protocol.sessions.repeats import FILTER_PREFIX
@@ -75,7 +76,8 @@ def open_session(clients, seed, lane_count=20):
     session_id = clients[0].create_session(market.get_spec_document(f"topic-{seed}", "2027-01"))
     for index, client in zip(indexes, clients, strict=True):
         client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
-        client.submit_file(session_id, market.get_csv(index))
+        # Each market has other ranges, and its costs can resemble an earlier one's by chance.
+        client.submit_file(session_id, market.get_csv(index), ReadOptions(approve_terms=session_id))
     return session_id, market
 
 

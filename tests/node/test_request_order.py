@@ -175,11 +175,14 @@ def test_request_of_an_earlier_command_does_not_undo_a_withdrawal(cluster, clien
             command.submit_files({session_id: create_file(1000)})
 
 
-def test_slow_upload_to_a_paused_node_does_not_undo_a_withdrawal(cluster, client):
-    node, session_id = cluster.nodes[0], create_session(client, "slow upload")
-    path, body = f"/v1/sessions/{session_id}/input", create_file(5800) + PADDING_LINE * 2**5
+@pytest.mark.parametrize("is_established", [False, True])
+def test_slow_upload_to_a_paused_node_does_not_undo_a_withdrawal(cluster, client, is_established):
+    node, session_id = cluster.nodes[0], create_session(client, f"slow upload {is_established}")
+    path, body = f"/v1/sessions/{session_id}/input", create_file(5800) + PADDING_LINE * 12
     headers = {"Authorization": f"Bearer {node.token}", "Content-Length": str(len(body))}
     with closing(open_connection(node)) as upload, closing(open_connection(node)) as withdrawal:
+        if is_established:
+            establish_connection(upload, node)
         os.kill(node.pid, signal.SIGSTOP)
         try:
             upload.request("PUT", path, body[:10_000], headers)

@@ -6,7 +6,7 @@ data last arrived, which is the request's start unless the client had to wait fo
 | Request                                               | It began                                        |
 |-------------------------------------------------------|-------------------------------------------------|
 | The first of a connection that had data at its accept | Between the TCP handshake and that data         |
-| Otherwise, one that fits the receive buffer           | When its last data arrived                      |
+| Otherwise, one that fits a packet                     | When its last data arrived                      |
 | A larger one, or one behind a TLS handshake           | Between the connection's last response and that |
 
 The header `REQUEST_AGE_HEADER` moves both bounds back.
@@ -26,8 +26,8 @@ from peermean.api.request_age import REQUEST_AGE_HEADER, parse_request_age
 from peermean.errors import UnavailableError
 from peermean.node.http.requests import get_socket
 
-MAX_BUFFERED_BODY_BYTES = 2**14
-"""A body of this size fits the initial receive window of a connection, with its headers."""
+MAX_BUFFERED_BODY_BYTES = 2**10
+"""A body of this size fits one packet, so its parts cannot arrive at different times."""
 _LAST_DATA_SENT, _LAST_DATA_RECEIVED = struct.Struct("44xI"), struct.Struct("52xI")
 """Fields of Linux's `struct tcp_info`: the milliseconds since then, or since the handshake without data."""
 _SETTLING_POLL_COUNT = 16
