@@ -29,6 +29,8 @@
 | [checker-caps-revisions](checker-caps-revisions.md) | The burst benchmark reported a right mean as wrong |
 | [checker-concurrent-band](checker-concurrent-band.md) | The checker ignored concurrent histories as the origin of a band |
 | [checker-ignores-substitutes](checker-ignores-substitutes.md) | The fault checker reported a right price as wrong |
+| [cited-loads](cited-loads.md) | A load counted although a footer or another sheet cancelled it |
+| [cleared-read-option](cleared-read-option.md) | The Python client ignored a cleared option |
 | [client-casts-arrays](client-casts-arrays.md) | The Python client changed the arrays of a submission |
 | [client-waits](client-waits.md) | Waits failed at a restart, and ignored their timeout |
 | [clock-error-makes-session-late](clock-error-makes-session-late.md) | A temporary clock error blocked inputs for good |
@@ -99,6 +101,7 @@
 | [fresh-noise-floor](fresh-noise-floor.md) | Fresh noise was below its minimum on a grid |
 | [full-disk-prevents-start](full-disk-prevents-start.md) | On a full disk, a node with an archive could neither start nor be backed up |
 | [full-store-never-recovers](full-store-never-recovers.md) | A volume that shares had filled stayed full |
+| [gaps-after-joint-restores](gaps-after-joint-restores.md) | Smaller faults of the recovery from a joint restore |
 | [gaps-in-partial-read-checks](gaps-in-partial-read-checks.md) | The checks for partial reads missed some files, and rejected valid ones |
 | [grace-period-exceptions](grace-period-exceptions.md) | Members were excluded within their grace period |
 | [grace-wait-doubles-view-timeout](grace-wait-doubles-view-timeout.md) | A wait for absent members lengthened the view timeout for other sessions |
@@ -130,6 +133,7 @@
 | [killed-solver](killed-solver.md) | A killed solver looked like a problem that is too hard |
 | [lane-shares-fill-uplink](lane-shares-fill-uplink.md) | The third batch of a burst excluded live members on supported uplinks |
 | [large-document-blocks-organizer](large-document-blocks-organizer.md) | The largest session document blocked its organizer for 5 s |
+| [late-announcement-refused](late-announcement-refused.md) | A late intact node's results were refused |
 | [late-row-replaces-stored-rows](late-row-replaces-stored-rows.md) | One late row replaced a waiting rule's stored rows |
 | [late-session-without-quorum](late-session-without-quorum.md) | A session announced just before a removal never ended |
 | [later-history-for-removed-member](later-history-for-removed-member.md) | An expelled member read the means of a later result |
@@ -249,6 +253,7 @@
 | [results-after-departures](results-after-departures.md) | After a lost disk, the results of a version whose neighbors had left stayed missing |
 | [retries-never-lengthen-timeouts](retries-never-lengthen-timeouts.md) | Retries never lengthened the timeouts |
 | [retries-use-up-budget](retries-use-up-budget.md) | Retries and frequent corrections locked a member out of a session |
+| [reused-sequence-refused](reused-sequence-refused.md) | A result was refused after its sequence number had been reused |
 | [roster-chain-repair](roster-chain-repair.md) | `roster install` could not replace a lost or damaged version |
 | [roster-file-time](roster-file-time.md) | An old modification time of a roster file made open sessions late |
 | [roster-gap-hides-sessions](roster-gap-hides-sessions.md) | A damaged roster file hid the sessions of earlier versions |
@@ -281,8 +286,11 @@
 | [sporadic-errors-lose-values](sporadic-errors-lose-values.md) | Sporadic read errors at a start marked intact values as lost |
 | [stale-kernel-cache](stale-kernel-cache.md) | An upgraded node could run the previous release's kernels |
 | [stale-upload](stale-upload.md) | An upload that timed out replaced a later acknowledged write |
+| [standing-after-equal-manual-input](standing-after-equal-manual-input.md) | A rule overrode a manual submission in a replacing session |
 | [standing-after-lost-withdrawal](standing-after-lost-withdrawal.md) | After a loss of state, a standing rule submitted a withdrawn period |
 | [standing-after-withdrawal](standing-after-withdrawal.md) | A withdrawal made the standing rule submit to a second session |
+| [standing-expired-rates](standing-expired-rates.md) | A rule counted expired rates |
+| [standing-first-window](standing-first-window.md) | A period's last week counted as the period |
 | [standing-period-in-progress](standing-period-in-progress.md) | A standing submission had only the first rows of its period |
 | [standing-retries](standing-retries.md) | Standing submissions stalled or stopped retrying |
 | [standing-status](standing-status.md) | `node status` omitted what standing submissions had done |
