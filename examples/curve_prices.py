@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from local_alliance import announce_session, finish_session, start_alliance
+from local_alliance import announce_session, finish_session, format_price, start_alliance
 
 SESSION = {
     "topic": "dry-van",
@@ -26,5 +26,5 @@ with start_alliance() as clients:
     clients[0].submit_file(session_id, f"lane,price,cost\n{points}".encode())
     lane = finish_session(clients, session_id)["CHI-ATL"]
 
-print(f"price {lane.price:.2f}, within {lane.price_tolerance:.2f}")
+print(format_price(lane))
 print(f"pooled minimum {min(range(400, 6001), key=lambda price: sum(curve(price) for curve in curves))}")

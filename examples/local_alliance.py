@@ -32,3 +32,10 @@ def finish_session(clients, session_id):
     """Close the session and return its lanes by name."""
     clients[0].close_session(session_id)
     return {lane.lane: lane for lane in clients[0].wait_for_result(session_id, TIMEOUT_SECONDS).lanes}
+
+
+def format_price(lane):
+    """A price that one or two members could have steered is withheld. That depends on the noise."""
+    if lane.price is None:
+        return f"price withheld as {lane.withheld_reason}"
+    return f"price {lane.price:.2f}, within {lane.price_tolerance:.2f}"

@@ -1,6 +1,6 @@
 """Prices that minimize quadratic costs: with a penalty below cost, then with a coupling and a constraint."""
 
-from local_alliance import announce_session, finish_session, start_alliance
+from local_alliance import announce_session, finish_session, format_price, start_alliance
 
 LANES = [{"lane": "CHI-ATL", "min": 400, "max": 6000}, {"lane": "ATL-CHI", "min": 400, "max": 6000}]
 ASYMMETRIC_SESSION = {
@@ -32,7 +32,7 @@ with start_alliance() as clients:
         ]
         client.submit_file(session_id, "\n".join(rows).encode())
     for name, lane in finish_session(clients, session_id).items():
-        print(f"{name}: mean {lane.mean:.2f}, price {lane.price:.2f}, within {lane.price_tolerance:.2f}")
+        print(f"{name}: mean {lane.mean:.2f}, {format_price(lane)}")
 
     session_id = announce_session(clients, COUPLED_SESSION)
     for index, client in enumerate(clients):

@@ -32,7 +32,9 @@ Five further models each read a group of fixes for about 30 minutes, and tried t
 | Outcome format 6 | VE1: one member dropped a budget ([fixed](steering.md)). VE2 to VE5: lost accuracy, coverage and the remaining steering (open) | Two upgrades kept every figure. `liar_bound` and the honest bounds never missed |
 
 A sixth model retested those repairs. It found [two answers again](bugs/reused-sequence-refused.md) (VF2), a [small slow upload](bugs/request-order-gaps.md) that undid a withdrawal (VF3), and another way to drop a budget (VF1, open).
-For VF1, one member gets a linked lane withheld as `conflicting_curves`. Its published mean could be its substitute price; that was not tried. Nobody has retested the repairs of VF2 and VF3.
+For VF1, one member gets a linked lane withheld as `conflicting_curves`. Its published mean could be its substitute price; that was not tried.
+
+A seventh model retested VF2 and VF3. Both repairs hold for the reported cases. It found two open faults: a body of at most 1 KiB that stalls after its headers still undoes a withdrawal (VG1), and a member restored from a file copy is not told of its void input (VG2).
 
 ## What the fixes cost
 

@@ -77,6 +77,7 @@
 | [endorsed-session-lacks-witnesses](endorsed-session-lacks-witnesses.md) | A confirmed late session did not readmit removed members |
 | [endorsement-not-stored](endorsement-not-stored.md) | A restart forgot an organizer's confirmation of a session |
 | [exact-center](exact-center.md) | One liar in an exact period got the next period withheld |
+| [example-with-withheld-price](example-with-withheld-price.md) | An example crashed on a withheld price |
 | [expelled-organizer](expelled-organizer.md) | An expelled organizer kept collecting inputs |
 | [exposure-near-an-anchor](exposure-near-an-anchor.md) | One or two files renewed the exposure budget |
 | [exposure-of-moving-costs](exposure-of-moving-costs.md) | The exposure budget rejected honest, moving costs |
@@ -330,6 +331,7 @@
 | [unread-rows](unread-rows.md) | Rows on further sheets, above the header and between stray quotes vanished |
 | [unread-second-copy](unread-second-copy.md) | A read error in the log store never tried the second copy |
 | [unreadable-curve-submission](unreadable-curve-submission.md) | An acknowledged curve file stopped the chain |
+| [unready-after-rotation](unready-after-rotation.md) | A node stayed unready for 120 s after a key rotation |
 | [unrecorded-first-submission](unrecorded-first-submission.md) | A guest's replacement was acknowledged although its first submission counted |
 | [unreplicated-organizer-requests](unreplicated-organizer-requests.md) | A lost disk undid an acknowledged cancellation |
 | [unreported-commit-failures](unreported-commit-failures.md) | A node without commits stayed `ready` |

@@ -46,7 +46,11 @@ def install_roster(nodes, roster):
 def wait_for_version(nodes, version):
     for node in nodes:
         with node.create_client() as client:
-            wait_until(lambda: (info := client.get_node()).ready and info.rosters[-1].version == version)
+            try:
+                wait_until(lambda: (info := client.get_node()).ready and info.rosters[-1].version == version)
+            except AssertionError as error:
+                error.add_note(f"{node.name} is not ready in version {version}: {client.get_node()}")
+                raise
 
 
 def kill_nodes(nodes):

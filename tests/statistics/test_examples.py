@@ -8,6 +8,8 @@ from pathlib import Path
 import pytest
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples"
+# Each run draws new noise, which withholds a price of `quadratic_prices` in about 0.4% of the runs.
+MAX_RUN_COUNT = 3
 # The figure after each label, and its relative tolerance: four standard deviations of the noise.
 EXPECTED_FIGURES = {
     "means": {
@@ -33,6 +35,9 @@ EXPECTED_FIGURES = {
 
 @pytest.mark.parametrize("name", EXPECTED_FIGURES)
 def test_example_prints_its_statistics(name):
-    output = subprocess.check_output([sys.executable, EXAMPLE_DIRECTORY / f"{name}.py"], text=True)
+    for _ in range(MAX_RUN_COUNT):
+        output = subprocess.check_output([sys.executable, EXAMPLE_DIRECTORY / f"{name}.py"], text=True)
+        if "withheld as unstable_price" not in output:
+            break
     for label, (expected, tolerance) in EXPECTED_FIGURES[name].items():
         assert float(re.search(rf"{label} ([\d.]+)", output)[1]) == pytest.approx(expected, rel=tolerance)

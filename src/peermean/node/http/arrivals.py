@@ -27,7 +27,7 @@ from peermean.errors import UnavailableError
 from peermean.node.http.requests import get_socket
 
 MAX_BUFFERED_BODY_BYTES = 2**10
-"""A body of this size fits one packet, so its parts cannot arrive at different times."""
+"""A body of this size fits one packet. It is assumed to arrive together with its headers."""
 _LAST_DATA_SENT, _LAST_DATA_RECEIVED = struct.Struct("44xI"), struct.Struct("52xI")
 """Fields of Linux's `struct tcp_info`: the milliseconds since then, or since the handshake without data."""
 _SETTLING_POLL_COUNT = 16
