@@ -1,4 +1,5 @@
 import os
+import shutil
 
 import pytest
 
@@ -12,6 +13,30 @@ def pytest_collection_modifyitems(items):
         fixtures = [definitions[-1] for definitions in item._fixtureinfo.name2fixturedefs.values()]
         if any(fixture.baseid and fixture.scope != "function" for fixture in fixtures):
             item.add_marker(pytest.mark.xdist_group(item.module.__name__))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_fixture_setup(fixturedef, request):
+    """Delete a fixture's temporary directories after its teardown, unless a test has failed meanwhile.
+
+    pytest keeps them until the end of the run, when they would need 15 GB.
+    """
+    if "tmp_path_factory" not in fixturedef.argnames:
+        return (yield)
+    root = request.getfixturevalue("tmp_path_factory").getbasetemp()
+    earlier_paths, created_paths = set(root.iterdir()), set()
+    failure_count = request.session.testsfailed
+
+    def delete_directories():
+        if request.session.testsfailed == failure_count:
+            for path in created_paths:
+                shutil.rmtree(path, ignore_errors=True)
+
+    fixturedef.addfinalizer(delete_directories)
+    try:
+        return (yield)
+    finally:
+        created_paths.update(set(root.iterdir()) - earlier_paths)
 
 
 def pytest_collection_finish():
