@@ -10,8 +10,8 @@
 | Sample the kernel's time at the first read | Too late: the read itself opens the window |
 | **Sample it at the accept, and otherwise use an interval** | Chosen |
 
-A request has an earliest and a latest start. It applies only if its earliest start is not before the latest start of the applied one, so an unknown order gives 409 and never a wrong input. Both are equal for a small request. The first request of a waiting connection began after its TCP handshake.
-Otherwise the earliest start is the connection's last response, or the latest request after which the sockets have been polled. Without the latter, large uploads that alternate between two connections would refuse each other.
+A request has an earliest and a latest start. It applies only if its earliest start is not before the latest start of the applied one, so an unknown order gives 409 and never a wrong input. Both are equal for a request without a body. The first request of a waiting connection began after its TCP handshake.
+Otherwise the earliest start is the connection's last response, or the latest request after which the sockets have been polled. Without the latter, uploads that alternate between two connections would refuse each other.
 
 A command with a session's prefix first waits in a `GET`, so its write really is sent late. It therefore sends its age, which needs no common clock. A light member stores the start of the latest command per session, and compares that under the lock.
 

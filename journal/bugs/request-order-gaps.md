@@ -9,7 +9,7 @@
   5. So did a large upload on an old connection after another request's 503. Only a success raised that bound.
 - **Fix.** The earliest start is the TCP handshake. A command measures its age after connecting, and uses one connection per request. A request from before the node's start gets 503.
   The bound rises once the sockets have been polled after any request. The accept queue has the system's maximum size.
-  A later model repeated the first fault with 10 KB on a reused connection (VF3). Only a body that fits one packet is now dated by its last data.
-  That is still wrong if the client stalls between the headers and such a body (VG1, open).
-- **Test.** `tests/node/test_request_order.py`. The five reported cases pass on node processes.
-- **Cost.** A command's requests each open a connection.
+  A later model repeated the first fault with 10 KB on a reused connection (VF3). A third did so with a small body that stalled after its headers (VG1).
+  So no request with a body is dated by its last data. A response also waits for the polls that raise the bound, so that a client's next request is never taken to overlap it.
+- **Test.** `tests/node/test_request_order.py`. The reported cases pass on node processes.
+- **Cost.** A command's requests each open a connection. Of two submissions to one session that wait for a paused node on reused connections, the later one can get 409.

@@ -175,21 +175,24 @@ def test_request_of_an_earlier_command_does_not_undo_a_withdrawal(cluster, clien
             command.submit_files({session_id: create_file(1000)})
 
 
+@pytest.mark.parametrize(("padding_count", "sent_bytes"), [(12, 10_000), (0, 0), (0, 5)])
 @pytest.mark.parametrize("is_established", [False, True])
-def test_slow_upload_to_a_paused_node_does_not_undo_a_withdrawal(cluster, client, is_established):
-    node, session_id = cluster.nodes[0], create_session(client, f"slow upload {is_established}")
-    path, body = f"/v1/sessions/{session_id}/input", create_file(5800) + PADDING_LINE * 12
+def test_slow_upload_to_a_paused_node_does_not_undo_a_withdrawal(
+    cluster, client, is_established, padding_count, sent_bytes
+):
+    node, session_id = cluster.nodes[0], create_session(client, f"slow {is_established} {sent_bytes}")
+    path, body = f"/v1/sessions/{session_id}/input", create_file(5800) + PADDING_LINE * padding_count
     headers = {"Authorization": f"Bearer {node.token}", "Content-Length": str(len(body))}
     with closing(open_connection(node)) as upload, closing(open_connection(node)) as withdrawal:
         if is_established:
             establish_connection(upload, node)
         os.kill(node.pid, signal.SIGSTOP)
         try:
-            upload.request("PUT", path, body[:10_000], headers)
+            upload.request("PUT", path, body[:sent_bytes], headers)
             time.sleep(0.5)
             send_request(withdrawal, node, "DELETE", path)
             time.sleep(0.5)
-            upload.send(body[10_000:])
+            upload.send(body[sent_bytes:])
             time.sleep(0.5)
         finally:
             os.kill(node.pid, signal.SIGCONT)

@@ -1,13 +1,13 @@
 """Bounds the time at which a client began a request, also if the node was paused meanwhile.
 
 A paused node reads its sockets in no useful order, so the times come from the kernel. That tells only when
-data last arrived, which is the request's start unless the client had to wait for the node.
+data last arrived, which is the request's start only if the client has sent it at once.
 
 | Request                                               | It began                                        |
 |-------------------------------------------------------|-------------------------------------------------|
 | The first of a connection that had data at its accept | Between the TCP handshake and that data         |
-| Otherwise, one that fits a packet                     | When its last data arrived                      |
-| A larger one, or one behind a TLS handshake           | Between the connection's last response and that |
+| Otherwise, one without a body                         | When its last data arrived                      |
+| One with a body, or behind a TLS handshake            | Between the connection's last response and that |
 
 The header `REQUEST_AGE_HEADER` moves both bounds back.
 """
@@ -26,13 +26,12 @@ from peermean.api.request_age import REQUEST_AGE_HEADER, parse_request_age
 from peermean.errors import UnavailableError
 from peermean.node.http.requests import get_socket
 
-MAX_BUFFERED_BODY_BYTES = 2**10
-"""A body of this size fits one packet. It is assumed to arrive together with its headers."""
 _LAST_DATA_SENT, _LAST_DATA_RECEIVED = struct.Struct("44xI"), struct.Struct("52xI")
 """Fields of Linux's `struct tcp_info`: the milliseconds since then, or since the handshake without data."""
 _SETTLING_POLL_COUNT = 16
 """After this many polls of the sockets, each request that was waiting has reached its handler."""
 _MAX_KERNEL_TICK_MILLISECONDS = 20
+_LATEST_START_KEY = web.RequestKey("latest_start", int)
 
 
 @dataclass
@@ -65,6 +64,9 @@ class ArrivalTracker:
         )
 
     async def record_response(self, request: web.Request, response: web.StreamResponse) -> None:
+        """Delay a fast response until its request has settled, so that the client's next one is later."""
+        while self._settled_time < request.get(_LATEST_START_KEY, 0):
+            await asyncio.sleep(0)
         if request.transport is not None and not request.transport.is_closing():
             self._connections[get_socket(request).fileno()] = _Connection(time.monotonic_ns())
 
@@ -76,16 +78,13 @@ class ArrivalTracker:
         """
         connection = self._connections[get_socket(request).fileno()]
         latest = connection.first_data_time or _read_event_time(get_socket(request), _LAST_DATA_RECEIVED)
-        body_bytes = request.content_length if request.body_exists else 0
-        may_have_waited = (
-            body_bytes is None or body_bytes > MAX_BUFFERED_BODY_BYTES or "Expect" in request.headers
-        )
         if connection.first_data_time is not None:
             earliest = connection.handshake_time
         elif connection.awaits_handshake:
             earliest = connection.idle_since
         else:
-            earliest = max(connection.idle_since, self._settled_time) if may_have_waited else latest
+            earliest = max(connection.idle_since, self._settled_time) if request.body_exists else latest
+        request[_LATEST_START_KEY] = latest
         self._settle_after_polls(latest, _SETTLING_POLL_COUNT)
         age = parse_request_age(request.headers.get(REQUEST_AGE_HEADER))
         if latest - age < self._start_time:
