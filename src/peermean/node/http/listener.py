@@ -31,7 +31,7 @@ async def accept_connections(
 ) -> AsyncIterator[None]:
     """Serve the application of `runner`, whose `setup` has returned. It needs `add_arrival_tracker`."""
     loop, tasks = asyncio.get_running_loop(), set[asyncio.Task[None]]()
-    tracker = runner.app[TRACKER_KEY]
+    tracker, is_stopped = runner.app[TRACKER_KEY], False
 
     async def start_handler(connection: socket.socket) -> None:
         assert runner.server is not None
@@ -39,6 +39,9 @@ async def accept_connections(
             await loop.connect_accepted_socket(runner.server, connection, ssl=tls_context)
 
     def add_connection(connection: socket.socket) -> None:
+        if is_stopped:  # The cleanup of `runner` would miss it, and the stopped node would keep answering.
+            connection.close()
+            return
         tracker.record_connection(connection, has_tls=tls_context is not None)
         tasks.add(task := loop.create_task(start_handler(connection)))
         task.add_done_callback(tasks.discard)
@@ -49,5 +52,6 @@ async def accept_connections(
         try:
             yield
         finally:
+            is_stopped = True
             for task in tasks:
                 task.cancel()

@@ -1,0 +1,46 @@
+"""An API that has stopped serves no connection, whenever that was accepted."""
+
+import asyncio
+import socket
+
+import pytest
+import uvloop
+from aiohttp import web
+
+from peermean.node.http.arrivals import add_arrival_tracker
+from peermean.node.http.listener import accept_connections
+
+READ_TIMEOUT_SECONDS = 30
+REQUEST = b"GET / HTTP/1.1\r\nHost: node\r\n\r\n"
+
+
+async def connect_before_stop(iteration_count):
+    """Return the reply of the stopped API on a connection from `iteration_count` loop iterations earlier."""
+    loop, application = asyncio.get_running_loop(), web.Application()
+    add_arrival_tracker(application)
+    runner = web.AppRunner(application, shutdown_timeout=0.1)
+    await runner.setup()
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = probe.getsockname()
+    async with accept_connections(runner, *address, None):
+        # The cleanup waits for this idle connection, and runs the loop meanwhile.
+        reader, writer = await asyncio.open_connection(*address)
+        writer.write(REQUEST)
+        await reader.readline()
+        client = socket.create_connection(address)
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+    await runner.cleanup()
+    writer.close()
+    with client:
+        client.setblocking(False)
+        try:
+            await loop.sock_sendall(client, REQUEST)
+            return await asyncio.wait_for(loop.sock_recv(client, 2**10), READ_TIMEOUT_SECONDS)
+        except ConnectionError:
+            return b""
+
+
+@pytest.mark.parametrize("iteration_count", range(8))
+def test_connection_that_is_accepted_during_a_restart_is_closed(iteration_count):
+    assert uvloop.run(connect_before_stop(iteration_count)) == b""
