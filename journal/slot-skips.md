@@ -55,7 +55,9 @@ It holds for a session (314,018 states) and for an amendment (755), and each of 
 - After a gap, one absent or cheating member delays every earlier session, also an intact one. Only its return or its expulsion ends that. No rule can do better: that member looks the same with and without a result.
   Release 0.5.0 let the organizer cancel instead, which gave a session with such a result two answers, and released its locks.
 - A slot still waits if abstentions and absences block it only together.
-- The renewal's ID derives from its predecessor. If the roster directories are restored too, it can repeat a forgotten renewal, or fork from a forgotten amendment. Release 0.5.0 took that amendment from a late node, unless it had decided another one.
+- The renewal's ID derives from its predecessor. If the roster directories are restored too, it can repeat a forgotten renewal, or fork from a forgotten amendment. So it [waits for the first announcement](bugs/renewal-forks-roster.md).
+- A period whose result only absent members have can run again until one returns (K13). The restored members have the same state whether or not it has run, and a period is free text, so no date identifies it.
+  A rule that protects it must therefore delay every new session until all members have started. Even that fails if all were restored, because people have seen the result. `tests/open_bugs/test_restores.py` has the case.
 - A cheater that replays a slot's whole consensus to restored members, before they have a certificate, can end their notices.
 - File copies carry no mark, so their joint restore is still a restart.
 - A session whose manifest is decided is outside the gap. Lost disks can stall its opening or its prices for good, and a restored quorum agrees on those prices again.

@@ -11,6 +11,8 @@ The tests of the first four rows are in `tests/protocol/amendments/test_joint_re
 | After a second restore, a lost session was announced again although its replacement had a result (VC4) | Only the newest chain was searched for the replacement | All later chains are searched |
 | The log blamed a second node with the member's key (VC4) | A late witness showed a record from before the restore | The message names both causes. The record does not tell them apart, and both need the restart |
 
+**Cost.** One stored key per confirmed session, and one inventory per start of a retired chain with a gap. Release 0.5.0 rejects a format 1 roster file with a `decision`.
+
 ## Open
 
 - **VC3.** If 4 of 9 disks are restored just after a manifest, fewer than 36 indexes have its shares, and the session stays `delayed` (`tests/open_bugs/test_restores.py`).

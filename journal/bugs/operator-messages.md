@@ -9,3 +9,5 @@ All were found by models that tested 0.5.0. `tests/cli/test_operator_messages.py
 | U11 | `roster show` had no light member's name or fingerprint | It printed only their number | It lists them, and `light_liar_share` |
 | X11 | The container was `unhealthy` with TLS or another port | A fixed URL in its health check | The check uses the client and the node's configuration. Its command is tested, but no container was run |
 | U13 | `reports.md` said that only the mean has a margin | | The page names the price's |
+
+**Cost.** `node status` sends one more request to a node that is not ready, and the container's health check loads the client. No format changes.

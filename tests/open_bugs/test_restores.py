@@ -1,16 +1,21 @@
 """A quorum recovers from lost disks by itself, and every member follows it."""
 
+from contextlib import suppress
+
+from peermean.errors import ConflictError
 from peermean.protocol.sessions.catch_up import CatchUp
 from peermean.testing.checked_network import CheckedNetwork
 from tests.faults.test_slot_skips import ABSENT_MEMBER, lose_disks_in_undecided_slot
 from tests.open_bugs.support import MEMBER_COUNT, parametrize_trigger, require_condition
-from tests.protocol.amendments.support import MEMBERS, NEW_POLICY, Network
+from tests.protocol.amendments.support import MEMBERS, Network
 from tests.protocol.amendments.test_joint_restores import (
     INTACT_MEMBER,
     RESTORED_MEMBERS,
     create_backups,
+    forget_amendment,
     list_open_sessions,
     restore_backups,
+    run_session,
     wait_until_recovered,
 )
 
@@ -27,21 +32,34 @@ def test_slot_ends_although_disks_are_lost_in_it_and_a_member_is_absent(lost_dis
     assert network.get_engine(0).chain.next_slot_number > head_number
 
 
-@parametrize_trigger("roster_count", 2, 1, "the renewal takes the number of the forgotten version")
-def test_intact_member_follows_members_whose_roster_directories_were_restored(roster_count):
+@parametrize_trigger("is_announced", False, True, "the renewal takes the number of the forgotten version")
+def test_intact_member_follows_members_that_have_announced_without_its_roster_version(is_announced):
     network = Network()
-    backups = create_backups(network, RESTORED_MEMBERS)
-    network.amend_roster(policy=NEW_POLICY)
-    network.run_for(3)
-    for member in RESTORED_MEMBERS:
-        network.crash(member)
-        del network.roster_directories[member][roster_count:]
-    network.crash(INTACT_MEMBER)
-    restore_backups(network, backups)
-    wait_until_recovered(network)
+    forget_amendment(network)
+    if is_announced:
+        network.announce_session("new")
     network.restart(INTACT_MEMBER)
     network.run_for(30)
-    assert network.get_roster(INTACT_MEMBER).roster_id == network.get_roster(0).roster_id
+    assert len({network.get_member(member).lineage.rosters[2].roster_id for member in MEMBERS}) == 1
+
+
+@parametrize_trigger("is_intact_member_late", False, True, "no running member knows the period's result")
+def test_forgotten_period_does_not_count_its_members_again(is_intact_member_late):
+    network = Network()
+    backups = create_backups(network, RESTORED_MEMBERS)
+    run_session(network, "forgotten")
+    restore_backups(network, backups)
+    wait_until_recovered(network)
+    if not is_intact_member_late:
+        network.restart(INTACT_MEMBER)
+        network.run_for(30)
+        wait_until_recovered(network)
+    session_id = network.announce_session("forgotten")
+    with suppress(ConflictError):
+        network.submit_inputs(session_id, RESTORED_MEMBERS)
+    network.close_session(session_id)
+    network.run_for(30)
+    assert network.find_status(0, session_id).status != "done"
 
 
 @parametrize_trigger("restored_count", 1, 4, "the manifest is decided, and under 36 indexes have its shares")

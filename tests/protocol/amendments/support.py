@@ -120,8 +120,11 @@ class Network(AmendingSimulation):
         return session_ids
 
     def wait_for_renewal(self, organizer):
-        self.run_on_member(organizer, self.get_member(organizer).lineage.request_renewal)
-        self.run_until(lambda: not self.get_member(organizer).holds_announcements, step_seconds=0.002)
+        def has_renewed():
+            self.run_on_member(organizer, self.get_member(organizer).lineage.request_renewal)
+            return not self.get_member(organizer).holds_announcements
+
+        self.run_until(has_renewed, step_seconds=0.002)
 
     def announce_session(self, period, organizer=0, **fields):
         self.wait_for_renewal(organizer)

@@ -64,11 +64,21 @@ def restart_if_superseded(network, member):
 
 def wait_until_recovered(network):
     def is_ready(member):
-        restart_if_superseded(network, member)
         owner = network.get_member(member).current_engine.owner
         return owner.accepts_submissions and not describe_stall(network, member)
 
-    network.run_until(lambda: all(map(is_ready, network.list_live_members())))
+    def are_all_ready():
+        for member in network.list_live_members():
+            restart_if_superseded(network, member)
+        return all(map(is_ready, network.list_live_members()))
+
+    network.run_until(are_all_ready)
+
+
+def renew_roster(network):
+    """Request the renewal as an announcement does, once the chain has its gap."""
+    network.run_until(lambda: network.get_member(0).engines[0].chain.succession.gap, step_seconds=0.002)
+    network.wait_for_renewal(0)
 
 
 def run_session(network, period):
@@ -158,6 +168,7 @@ def test_returned_result_reaches_a_member_that_has_retired_the_chain_and_was_off
     backups = create_backups(network, RESTORED_MEMBERS)
     forgotten_id = run_session(network, "forgotten")
     restore_backups(network, backups)
+    renew_roster(network)
     network.run_for(60)
     assert network.get_member(0).engines[0].is_retired
     network.crash(0)
@@ -301,6 +312,50 @@ def test_chain_decides_an_installed_version_again(is_sealing):
     assert network.amend_roster(policy={"minimum_inputs": 4}).version == version + 1
 
 
+def forget_amendment(network):
+    """Restore the rosters too. Return the ID of a session that has run under the forgotten version."""
+    backups = create_backups(network, RESTORED_MEMBERS)
+    network.amend_roster(policy=NEW_POLICY)
+    session_id = run_session(network, "forgotten")
+    network.run_for(3)
+    stop_and_restore(network, backups)
+    for member in RESTORED_MEMBERS:
+        del network.roster_directories[member][1:]
+        network.restart(member)
+    wait_until_recovered(network)
+    return session_id
+
+
+def test_intact_member_supplies_a_version_that_the_restored_roster_directories_lack():
+    network = Network()
+    forgotten_id = forget_amendment(network)
+    network.run_for(60)
+    network.restart(INTACT_MEMBER)
+    network.wait_for_version(2)
+    roster_id = network.get_member(INTACT_MEMBER).lineage.rosters[2].roster_id
+    assert {network.get_member(member).lineage.rosters[2].roster_id for member in MEMBERS} == {roster_id}
+    # Their earlier disks have voted in that version, so they must not start it with genesis records.
+    detectors = [network.get_member(item).engines[1].services.rollback_detector for item in RESTORED_MEMBERS]
+    assert not any(detector.is_storage_intact for detector in detectors)
+    for _ in range(3):
+        network.run_for(10)
+        wait_until_recovered(network)
+    assert collect_answers(network, forgotten_id) == {("done", None)}
+    assert run_session(network, "new") != forgotten_id
+
+
+def test_member_with_a_file_copy_learns_that_a_joint_restore_has_voided_its_input():
+    network, member = Network(), 3
+    session_id = network.announce_session("January")
+    backups = create_backups(network, MEMBERS) | {member: dict(network.nodes[member].disk)}
+    network.submit_inputs(session_id)
+    restore_backups(network, backups)
+    network.run_for(60)
+    assert collect_answers(network, session_id) == {("refused", LOST_SESSION_REASON)}
+    record = network.get_member(member).engines[0].lifecycle.registry.get_record(bytes.fromhex(session_id))
+    assert record.may_have_lost_input
+
+
 def test_amendment_on_which_the_backups_are_locked_precedes_the_renewal():
     """Only the intact member has installed it, so another second version would split the alliance."""
     network = Network()
@@ -324,6 +379,7 @@ def test_amendment_on_which_the_backups_are_locked_precedes_the_renewal():
         network, {member: drop_proposals(disk) for member, disk in (earlier_backups | backups).items()}
     )
     wait_until_recovered(network)
+    run_session(network, "first")
     assert network.get_member(0).lineage.rosters[2].roster_id == amended_roster.roster_id
 
 
@@ -353,6 +409,7 @@ def test_members_that_start_after_the_renewal_are_witnesses_in_it():
     late_members = [member for member in network.roster.neighbors[0] if member != 15][:2]
     for member in set(members).difference(late_members):
         network.restart(member)
+    renew_roster(network)
     network.run_until(lambda: network.get_roster().version == 2, step_seconds=0.002)
     for member in late_members:
         network.restart(member)
@@ -368,6 +425,7 @@ def test_renewal_of_a_format_1_roster_loads_from_its_export(tmp_path):
     previous = network.get_roster()
     assert previous.draft.extension is UNSET
     restore_backups(network, create_backups(network, MEMBERS))
+    renew_roster(network)
     wait_until_recovered(network)
     save_roster(network.get_roster(), tmp_path / "export.json")
     renewal = load_roster(tmp_path / "export.json")

@@ -62,6 +62,7 @@ class SessionService(InputService):
         self._engines.lineage.request_renewal()
         while self._engines.holds_announcements:
             await asyncio.sleep(PERIOD_POLL_SECONDS)
+            self._engines.lineage.request_renewal()  # A recovery may have ended with a gap.
         self._check_storage()
         if self._engines.current is not version:
             return await self.announce_session(spec, check_current)

@@ -362,7 +362,7 @@ class AmendmentRules:
             return change if self.state.gap or is_forgotten else None
         change = next(self._iterate_file_changes(), None)
         if change is None and (latest := self._lineage.latest).version == self._version:
-            if (self._others.renewals.is_requested or self._has_renewable_gap()) and self.needs_renewal():
+            if self._others.renewals.is_requested and self.needs_renewal():
                 return RosterChange(apply_amendment(latest, RENEWAL), RENEWAL)
             for amendment in self._others.list_amendments():
                 with suppress(InvalidInputError):  # The proposals move to a new version in a later job.

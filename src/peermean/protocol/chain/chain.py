@@ -12,6 +12,7 @@ from functools import partial
 import msgspec
 
 from peermean.decoding import decode_peer_data
+from peermean.membership.roster import Roster
 from peermean.protocol.chain.abstentions import Abstentions
 from peermean.protocol.chain.admission import AdmissionRequests
 from peermean.protocol.chain.admitted_sessions import AdmittedSessions
@@ -185,9 +186,14 @@ class Chain:
 
     @property
     def is_recovering(self) -> bool:
-        """Whether lost disks keep this chain from running new sessions, or may do so."""
+        """Whether lost disks keep this chain from deciding a renewal or a session, or may do so."""
         is_resuming = self.skips.is_resuming or self.skips.is_vote_withheld(self.head.number)
-        return self._services.lineage.starts_engines and (is_resuming or self.succession.gap is not None)
+        return self._services.lineage.starts_engines and is_resuming
+
+    @property
+    def is_renewal_required(self) -> bool:
+        """Whether a new session of this chain could share its ID with a forgotten one."""
+        return self.is_recovering or (self._services.lineage.starts_engines and bool(self.succession.gap))
 
     @property
     def is_head_missing_own_vote(self) -> bool:
@@ -233,14 +239,19 @@ class Chain:
         )
 
     def may_have_lost_input(self, record: SessionRecord) -> bool:
-        """Return whether the lost session, which is ending, may have an input that this disk lacks."""
+        """Return whether the lost session, which is ending, may have an input that this disk lacks.
+
+        After a gap, restored witnesses may have taken a file copy for an intact disk.
+        """
         session_id, entry = record.session_id, self.pipeline.entry
         if not self.loss_confirmations.has_signed(session_id):
             return False
+        if self.succession.gap:
+            return True
         if entry.reader.is_register_known(session_id):
             return entry.reader.get_input_state(session_id) is not InputState.NONE
-        state, gap = self.sessions.states.get(session_id), self.succession.gap
-        slot_number = state.admission.slot_number if state else gap.first_skipped_number if gap else 0
+        state = self.sessions.states.get(session_id)
+        slot_number = state.admission.slot_number if state else 0
         return (
             self.inputs.is_input_unknown(record)
             or self._services.rollback_detector.is_state_lost(slot_number)
@@ -254,6 +265,12 @@ class Chain:
             is_counted = decode_bitmap(opening.counted, self._services.roster.total_member_count)
             if is_counted[self._services.own_index]:
                 self._submissions.locks.restore_lock(record)
+
+    def has_skipped_version(self, roster: Roster) -> bool:
+        """Return whether a slot before the gap has decided `roster`, which lost disks may then have run."""
+        decision, gap = roster.document.decision, self.succession.gap
+        number = find_slot_number(self._services.roster, decision.consensus_id) if decision else None
+        return gap is not None and number is not None and number < gap.slot_number
 
     def list_missing_sessions(self) -> list[bytes]:
         """Return the sessions of decided slots, cancelled ones too, whose announcements this member lacks."""

@@ -3,7 +3,7 @@
 A chain's sessions have the light members of its first version. Their changes continue the chain all the same,
 and the next announcement waits for one *renewal*: a version without changes, which seals it. So any number of
 joins and departures between two announcements costs one engine. A request needs no signature, since members
-ignore it unless the light members have changed.
+ignore it unless the light members have changed, or the chain has a gap (`slot_skips`).
 """
 
 from collections.abc import Callable

@@ -10,8 +10,9 @@ are no quorum. Cheaters cannot forge one, and need as many lost disks as it take
    decisions that only absent members know. So the chain starts and ends no session until every member has
    confirmed the unconsumed ones (`loss_confirmations`). Until then it accepts those decisions.
 3. A session without an admission may have had one, with inputs, in a skipped slot. It is lost.
-4. A chain with a gap takes no announcement, and its next slot decides a renewal. So new sessions need only a
-   quorum, and share no ID or sequence number with a forgotten one.
+4. A chain with a gap takes no announcement, so the next one requests a renewal. New sessions thus need only a
+   quorum, and share no ID or sequence number with a forgotten one. An earlier renewal would needlessly take
+   the number of a version that only absent members have.
 5. A member that was locked on an amendment in a skipped slot votes for no other next version.
 
 Members without a bound can form a quorum that has forgotten everything. They therefore withhold their votes

@@ -71,8 +71,8 @@ class ChainLink(Component):
     @property
     def is_about_to_seal(self) -> bool:
         chain = self._chain
-        if chain.is_recovering:
-            return not chain.others.has_known("recovery", SEAL_TIMEOUT_SECONDS)
+        if chain.is_renewal_required and not chain.others.has_known("recovery", SEAL_TIMEOUT_SECONDS):
+            return True
         return chain.head.agreement.rules.amendments.is_seal_imminent()
 
     def handle_round(self) -> None:

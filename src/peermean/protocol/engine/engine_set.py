@@ -102,7 +102,10 @@ class EngineSet(ABC):
 
     def _start_engine(self, roster: Roster, identity: Identity, is_new_member: bool) -> None:
         host, previous = self._create_host(roster), self.engines[-1] if self.engines else None
-        is_current = previous is not None and not previous.services.rollback_detector.may_hide_successor
+        is_current = previous is not None and not (
+            previous.services.rollback_detector.may_hide_successor
+            or previous.chain.has_skipped_version(roster)
+        )
         is_writer = roster.members[roster.get_index(identity.name)].signing_key != identity.signing_key
         has_started = host.read(STARTED_KEY) is not None
         is_first_run = (is_new_member or is_current) and not (is_writer or has_started)

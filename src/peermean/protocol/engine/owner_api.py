@@ -94,7 +94,7 @@ class OwnerApi(OwnerInputs):
     def _check_announcement_allowed(self, spec: SessionSpec) -> None:
         if not self.accepts_announcements:
             raise ConflictError(f"roster version {self._roster.version} is superseded")
-        if self._chain.is_recovering:
+        if self._chain.is_renewal_required:
             raise UnavailableError(f"{RECOVERY_MESSAGE}; retry")
         is_caught_up = self._lifecycle.catch_up.has_all_announcements(self._own_index)
         if not (self._is_exempt_from_checks or (self._services.rollback_detector.is_ready and is_caught_up)):

@@ -18,7 +18,7 @@ from peermean.protocol.status import InputStatus, SessionStatus, Status
 MAX_AWAITED_MEMBER_COUNT = 20
 _CANNOT_VOTE_REASON = "since its start, this node has reached too few members within two hops to vote"
 RECOVERY_MESSAGE = (
-    "many members have lost or restored their disks, so sessions wait until a quorum has renewed the roster"
+    "many members have lost or restored their disks, so sessions wait until a quorum has recovered"
 )
 MISSING_VOTE_MESSAGE = (
     "sessions wait for a quorum in which this node cannot vote, because it may have lost an earlier vote or "

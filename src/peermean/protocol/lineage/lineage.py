@@ -33,7 +33,7 @@ class LinkedChain(Protocol):
     def is_about_to_seal(self) -> bool: ...
 
     def request_renewal(self) -> None:
-        """Have the chain sealed if its light members have changed. Call it before an announcement."""
+        """Have the chain sealed after a gap or a change of light members. Call it before an announcement."""
 
     def queue_update(self) -> None: ...
 
