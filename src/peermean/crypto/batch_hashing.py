@@ -43,11 +43,11 @@ WordMatrix = NDArray[np.uint32]
 DIGEST_WORD_COUNT = 7
 BLOCK_WORD_COUNT = 16
 
-_CHUNK_WORD_COUNT = 256
+CHUNK_WORD_COUNT = 256
 _BLOCK_SIZE = 4 * BLOCK_WORD_COUNT
 KEY_WORD_COUNT = 8
 _WORD_TYPE = np.dtype("<u4")
-_CHUNK_START, _CHUNK_END, _ROOT, _KEYED_HASH = 1, 2, 8, 16
+CHUNK_START, CHUNK_END, ROOT, KEYED_HASH = 1, 2, 8, 16
 _INITIALIZATION_VECTOR = np.array(
     [0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19],
     np.uint32,
@@ -102,7 +102,7 @@ def _load_four_rows(state: WordMatrix, row: int) -> tuple[Words, Words, Words, W
 
 
 @compile_inline
-def _compress_blocks(state: WordMatrix, counters: Words, byte_counts: Words, flags: Words) -> None:
+def compress_blocks(state: WordMatrix, counters: Words, byte_counts: Words, flags: Words) -> None:
     """Compute the output words of `state` from its chaining value and its `byte_counts` message bytes."""
     for word in range(4):
         store_pack(state, (8 + word, 0), _INITIALIZATION_VECTOR[word])
@@ -137,10 +137,10 @@ def _absorb_pack(state: WordMatrix, words: WordMatrix, column: int, offset: int,
         for word in range(BLOCK_WORD_COUNT):
             pack = load_pack(words, (start + word, column)) if start + word < end else broadcast_word(0)
             store_pack(state, (BLOCK_WORD_COUNT + word, 0), pack)
-        flags = 0 if (offset + start) % _CHUNK_WORD_COUNT else _CHUNK_START
-        if offset + end == message_length or (offset + end) % _CHUNK_WORD_COUNT == 0:
-            flags |= _CHUNK_END | _ROOT
-        _compress_blocks(state, 0, 4 * (end - start), flags | _KEYED_HASH)
+        flags = 0 if (offset + start) % CHUNK_WORD_COUNT else CHUNK_START
+        if offset + end == message_length or (offset + end) % CHUNK_WORD_COUNT == 0:
+            flags |= CHUNK_END | ROOT
+        compress_blocks(state, 0, 4 * (end - start), flags | KEYED_HASH)
 
 
 @compile_kernel(MATRIX, INPUT_MATRIX, INTEGER, INTEGER)
@@ -195,34 +195,47 @@ def hash_rows(prefixes: WordMatrix, suffixes: WordMatrix, domain: int) -> WordMa
 
 def hash_names(names: Sequence[str]) -> NDArray[np.uint64]:
     """Return the first 8 bytes of the unkeyed BLAKE3 digest of each name. No name may contain NUL."""
-    text = np.frombuffer("\0".join([*names, ""]).encode(), np.uint8)
-    digests = _hash_short_strings(text, np.flatnonzero(text == 0))
+    digests = hash_strings("\0".join([*names, ""]).encode()).view("<u8")[:, 0]
     if len(digests) != len(names):
         raise ValueError("one of names contains NUL")
-    for index in np.flatnonzero(digests == 0).tolist():
-        digests[index] = int.from_bytes(blake3(names[index].encode()).digest(8), "little")
     return digests
 
 
-@compile_kernel(INPUT_BYTES, INPUT_INDEXES)
-def _hash_short_strings(text: NDArray[np.uint8], ends: NDArray[np.intp]) -> NDArray[np.uint64]:
-    """Hash the strings in `text`, whose separators are at `ends`. One longer than a block gets 0."""
-    string_count = len(ends)
-    state, digests = create_state(), np.zeros(string_count, np.uint64)
+def hash_strings(text: bytes, word_count: int = 2, key: bytes | None = None) -> WordMatrix:
+    """Return a row of `word_count` words of the BLAKE3 digest of each NUL-terminated string in `text`."""
+    data = np.frombuffer(text, np.uint8)
+    bounds = np.concatenate(([0], np.flatnonzero(data == 0) + 1))
+    key_words, flags = (_INITIALIZATION_VECTOR, 0) if key is None else (decode_key(key), KEYED_HASH)
+    digests = _hash_short_strings(data, bounds, word_count, key_words, flags)
+    for index in np.flatnonzero(np.diff(bounds) > _BLOCK_SIZE + 1).tolist():
+        string = text[bounds[index] : bounds[index + 1] - 1]
+        hasher = blake3(string) if key is None else blake3(string, key=key)
+        digests[index] = np.frombuffer(hasher.digest(4 * word_count), _WORD_TYPE)
+    return digests
+
+
+@compile_kernel(INPUT_BYTES, INPUT_INDEXES, INTEGER, INPUT_VECTOR, INTEGER)
+def _hash_short_strings(
+    text: NDArray[np.uint8], bounds: NDArray[np.intp], word_count: int, key: WordVector, flags: int
+) -> WordMatrix:
+    """Hash the strings that start at `bounds`. The digest of one that is longer than a block is invalid."""
+    string_count = len(bounds) - 1
+    state, digests = create_state(), np.empty((string_count, word_count), np.uint32)
     lengths = np.zeros(PACK_SIZE, np.uint32)
     for first in range(0, string_count, PACK_SIZE):
-        state[:] = 0
-        for word in range(KEY_WORD_COUNT):
-            store_pack(state, (word, 0), _INITIALIZATION_VECTOR[word])
+        for word in range(BLOCK_WORD_COUNT):
+            store_pack(state, (word, 0), key[word % KEY_WORD_COUNT])
+            store_pack(state, (BLOCK_WORD_COUNT + word, 0), 0)
         for column in range(min(PACK_SIZE, string_count - first)):
-            start = ends[first + column - 1] + 1 if first + column else 0
-            lengths[column] = ends[first + column] - start
-            for index, byte in enumerate(text[start : start + min(lengths[column], _BLOCK_SIZE)]):
+            start = bounds[first + column]
+            lengths[column] = min(bounds[first + column + 1] - start - 1, _BLOCK_SIZE)
+            for index in range(lengths[column]):
+                byte = text[np.uint64(start + index)]
                 state[BLOCK_WORD_COUNT + (index >> 2), column] |= np.uint32(byte << 8 * (index & 3))
-        _compress_blocks(state, 0, load_pack(lengths, 0), _CHUNK_START | _CHUNK_END | _ROOT)
+        compress_blocks(state, 0, load_pack(lengths, 0), CHUNK_START | CHUNK_END | ROOT | flags)
         for column in range(min(PACK_SIZE, string_count - first)):
-            if lengths[column] <= _BLOCK_SIZE:
-                digests[first + column] = np.uint64(state[1, column]) << np.uint64(32) | state[0, column]
+            for word in range(word_count):
+                digests[first + column, word] = state[word, column]
     return digests
 
 
@@ -234,7 +247,7 @@ def compute_stream_blocks(state: WordMatrix, key: WordVector, first_block: int) 
     for word in range(BLOCK_WORD_COUNT):
         store_pack(state, (BLOCK_WORD_COUNT + word, 0), 0)
     counters = add_words(load_pack(_COUNTER_OFFSETS, 0), first_block)
-    _compress_blocks(state, counters, 0, _CHUNK_START | _CHUNK_END | _ROOT | _KEYED_HASH)
+    compress_blocks(state, counters, 0, CHUNK_START | CHUNK_END | ROOT | KEYED_HASH)
 
 
 @compile_kernel(INPUT_VECTOR, INTEGER, INTEGER, INTEGER)

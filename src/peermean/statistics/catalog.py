@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from peermean.decoding import check_value_count
 from peermean.errors import LimitExceededError
+from peermean.statistics.names import normalize_names
 
 MAX_ATTRIBUTE_COUNT = 8
 MAX_ATTRIBUTE_BYTES = 4 * 2**20
@@ -60,6 +61,11 @@ class LaneNames:
     def indexes(self) -> dict[str, int]:
         """It has fewer entries than `names` if a name is repeated."""
         return dict(zip(self.names, range(len(self.names)), strict=True))
+
+    @cached_property
+    def normalized_text(self) -> bytes:
+        """See `normalize_names`."""
+        return normalize_names(self.names)
 
     @cached_property
     def max_length(self) -> int:

@@ -2,11 +2,23 @@
 
 import re
 import unicodedata
+from collections.abc import Sequence
 from functools import lru_cache
 
 _SEPARATORS = re.compile(r"[\s,/>\u2010-\u2015\u2192\u2212\u2794\u27f6-]+")
 _INVISIBLE = re.compile(r"[\u00ad\u200b-\u200f\u2060\ufeff]")
+_ASCII_FORMS = bytes(
+    ord(" " if _SEPARATORS.match(chr(code)) else chr(code).lower()) if code < 128 else code
+    for code in range(256)
+)
 _LEADING_ZEROS = re.compile(r"(?<![^ ])0+(?=[0-9]+(?![^ ]))")
+_JOINED_REPLACEMENTS = (
+    (re.compile(rb"  +"), b" "),
+    (re.compile(rb"\0[' ]+"), b"\0"),
+    (re.compile(rb" \0"), b"\0"),
+    (re.compile(rb"0(?<=[ \0]0)0*(?=[0-9]+[ \0])"), b""),
+)
+"""For names between NULs. Each pattern starts with a literal, which `re` finds without a match attempt."""
 _ZIP_CODE = re.compile(r"(?:(?P<code>[0-9]{4,5})(?:[ -][0-9]{4})?|(?P<joined>[0-9]{4,5})[0-9]{4})(?:\.0+)?")
 _ZIP_PREFIX = re.compile("[0-9]{3}")
 
@@ -15,6 +27,19 @@ def normalize_name(name: str) -> str:
     """Remove differences in case, Unicode form, separators, a leading apostrophe and leading zeros."""
     text = _INVISIBLE.sub("", unicodedata.normalize("NFKC", name).casefold())
     return _LEADING_ZEROS.sub("", _SEPARATORS.sub(" ", text).lstrip("' ").rstrip())
+
+
+def normalize_names(names: Sequence[str]) -> bytes:
+    """Return `normalize_name` of each name, in UTF-8 and followed by NUL. No name may contain NUL."""
+    text = "\0".join(["", *names, ""])
+    if text.count("\0") != len(names) + 1:
+        raise ValueError("one of names contains NUL")
+    if not text.isascii():
+        text = _SEPARATORS.sub(" ", _INVISIBLE.sub("", unicodedata.normalize("NFKC", text).casefold()))
+    data = text.encode().translate(_ASCII_FORMS)
+    for pattern, replacement in _JOINED_REPLACEMENTS:
+        data = pattern.sub(replacement, data)
+    return data[1:]
 
 
 @lru_cache(maxsize=1024)

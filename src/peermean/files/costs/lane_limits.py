@@ -1,7 +1,6 @@
 """The values of a session that the readers compare with a member's own, and their coarse replacements."""
 
 import re
-from collections import Counter
 from collections.abc import Iterable
 from functools import lru_cache
 from typing import NamedTuple
@@ -10,9 +9,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from peermean.crypto.batch_hashing import hash_names, hash_rows, hash_strings
 from peermean.crypto.hashing import compute_digest
 from peermean.statistics.catalog import LaneNames
-from peermean.statistics.names import normalize_name
 from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
 from peermean.statistics.submission import replace_ranges
 
@@ -27,9 +26,17 @@ LIMIT_NAMES = (
 MIN_ROW, MAX_ROW, VOLUME_ROW, CURVE_ROW, NAMES_ROW = range(len(LIMIT_NAMES))
 """The last two rows hold digests, because nothing can round them. A curve is tabulated over its range. The
 readers look for misplaced lanes in every cell, so a name with a number is compared with a file's values."""
-_NUMBER_IN_NAME = re.compile(r"(?<![^\W_])(?:[a-z]{3})?[0-9]")  # A currency code may precede an amount.
+_NUMBER_IN_NAME = re.compile(r"[0-9](?:(?<![^\W_].)|(?<=[a-z]{3}.)(?<![^\W_]....))[^\0]*\0")
+"""From a word's leading digit to the end of the normalized name. A currency code may precede an amount."""
 
 LaneIds = NDArray[np.uint64]
+
+
+class SortedLanes(NamedTuple):
+    """`ids` ascend, and `order` has the catalog index of each."""
+
+    ids: LaneIds
+    order: NDArray[np.intp]
 
 
 class LimitChanges(NamedTuple):
@@ -43,11 +50,10 @@ class LimitChanges(NamedTuple):
 def build_limits(spec: SessionSpec) -> FloatArray:
     limits = np.full((len(LIMIT_NAMES), spec.lane_count), np.nan)
     if spec.objective is not None and spec.needs_curves:
-        for index, bounds in enumerate(spec.catalog.bounds.T.tolist()):
-            digest = compute_digest(
-                "curve limits", msgspec.msgpack.encode((bounds, spec.objective.max_slope))
-            )
-            limits[CURVE_ROW, index] = int.from_bytes(digest[:6])  # A float holds 48 bits exactly.
+        bounds = np.ascontiguousarray(spec.catalog.bounds.T, "<f8").view("<u4")
+        slopes = np.full((spec.lane_count, 1), spec.objective.max_slope, "<f8").view("<u4")
+        digests = hash_rows(bounds, slopes, 0)
+        limits[CURVE_ROW] = digests[:, 0] * 2.0**16 + (digests[:, 1] >> 16)  # A float holds 48 bits exactly.
     else:
         limits[[MIN_ROW, MAX_ROW]] = spec.catalog.bounds
     if spec.needs_volumes and spec.mode == "exact":
@@ -57,35 +63,37 @@ def build_limits(spec: SessionSpec) -> FloatArray:
 
 
 @lru_cache(maxsize=4)
-def compute_lane_ids(names: LaneNames) -> LaneIds:
+def sort_lanes(names: LaneNames) -> SortedLanes:
     """Identify a lane by its normalized name, or as the readers do by its exact one if lanes share that."""
-    normalized_names = list(map(normalize_name, names.names))
-    counts = Counter(normalized_names)
-    digests = (
-        compute_digest("lane", normalized, name if counts[normalized] > 1 else "")[:8]
-        for name, normalized in zip(names.names, normalized_names, strict=True)
-    )
-    return np.frombuffer(b"".join(digests), "<u8")
+    ids = hash_strings(names.normalized_text).view("<u8")[:, 0]
+    order = np.argsort(ids)
+    if len(positions := np.flatnonzero(np.diff(ids[order]) == 0)):
+        indexes = np.union1d(order[positions], order[positions + 1])
+        # No normalized name has a slash.
+        ids[indexes] = hash_names([f"/{names.names[index]}" for index in indexes.tolist()])
+        order = np.argsort(ids)
+    return SortedLanes(ids[order], order)
 
 
-def find_lane_indexes(source_ids: LaneIds, target_ids: LaneIds) -> NDArray[np.int64]:
-    """Return for each of `target_ids` its index in `source_ids`, or -1."""
-    order = np.argsort(source_ids)
-    indexes = order[np.searchsorted(source_ids[order], target_ids) % len(order)]
-    return np.where(source_ids[indexes] == target_ids, indexes, -1)
+def find_lane_indexes(sorted_ids: LaneIds, target_ids: LaneIds) -> NDArray[np.int64]:
+    """Return for each of `target_ids` its index in `sorted_ids`, or -1."""
+    indexes = sorted_ids.searchsorted(target_ids)
+    return np.where(sorted_ids.take(indexes, mode="clip") == target_ids, indexes, -1)
 
 
 def compare_limits(limits: FloatArray, approved_matrices: Iterable[FloatArray]) -> LimitChanges:
     """A limit is changed if `approved_matrices` have values in its position, and none is equal."""
-    lower, upper = _round_down(limits), -_round_down(-limits)
-    is_compared, is_approved = np.zeros((2, *limits.shape), np.bool_)
+    is_approved = np.isnan(limits)
+    lower, upper = np.full((2, *limits.shape), np.nan)
     for approved in approved_matrices:
-        is_compared |= ~np.isnan(approved + limits)
         is_approved |= approved == limits
-        lower = np.where((lower < approved) & (approved < limits), approved, lower)
-        upper = np.where((limits < approved) & (approved < upper), approved, upper)
-    is_changed = is_compared & ~is_approved
-    return LimitChanges(is_changed, np.where(is_changed, lower, limits), np.where(is_changed, upper, limits))
+        np.fmax(lower, approved, out=lower, where=approved < limits)
+        np.fmin(upper, approved, out=upper, where=approved > limits)
+    is_changed = ~(is_approved | (np.isnan(lower) & np.isnan(upper)))
+    changes, changed_limits = LimitChanges(is_changed, limits.copy(), limits.copy()), limits[is_changed]
+    changes.lower[is_changed] = np.fmax(lower[is_changed], _round_down(changed_limits))
+    changes.upper[is_changed] = np.fmin(upper[is_changed], -_round_down(-changed_limits))
+    return changes
 
 
 def list_coarse_specs(spec: SessionSpec, changes: LimitChanges) -> list[SessionSpec]:
@@ -105,10 +113,10 @@ def list_coarse_specs(spec: SessionSpec, changes: LimitChanges) -> list[SessionS
 @lru_cache(maxsize=4)
 def _compute_names_digest(names: LaneNames, has_markets: bool) -> int:
     """Identify the names that a number can match. Markets can turn a number into a part of any name."""
-    selected = sorted(
-        name for name in names.names if has_markets or _NUMBER_IN_NAME.search(normalize_name(name))
-    )
-    return int.from_bytes(compute_digest("numeric names", selected)[:6])
+    marked = np.frombuffer(_NUMBER_IN_NAME.sub("\1", names.normalized_text.decode()).encode(), np.uint8)
+    has_number = marked[marked <= 1] == 1  # One terminator per name.
+    selected = np.sort(hash_names(names.names)[has_number | has_markets])
+    return int.from_bytes(compute_digest("numeric names", selected.tobytes())[:6])
 
 
 def _round_down(values: FloatArray) -> FloatArray:

@@ -63,16 +63,24 @@ def read_recent_earlier_rows(store: Store) -> list[SessionRow]:
     return rows
 
 
+def _get_live_status(version: RosterEngine, record: SessionRecord) -> str | None:
+    """Return None once the owner can see that the session is final."""
+    is_unreported = record.session_id in version.engine.lifecycle.unreported_ids
+    return version.engine.owner.get_status(record.session_id.hex()).status if is_unreported else None
+
+
 class SessionIndex:
     def __init__(self, engines: EngineGroup, store: Store) -> None:
         self._engines = engines
         self._store = store
         self._origins: dict[bytes, ResultOrigin] = {}
+        self._normalized_names: dict[str, str] = {}
+        """By the key of each record that was in the log at the last search."""
 
     def find_rows(self, query: SessionFilter) -> list[SessionRow]:
         """Return the matches, oldest first."""
         rows = {row.id: row for row in self._select_archived_rows(query)}
-        rows |= {row.id: row for row in self._list_recent_rows() if query.is_match(row)}
+        rows |= {row.id: row for row in self._list_recent_rows(query.normalized_name) if query.is_match(row)}
         matches = query.sort_and_limit(list(rows.values()))
         is_one_period = query.normalized_name and query == SessionFilter(
             normalized_name=query.normalized_name
@@ -129,16 +137,22 @@ class SessionIndex:
                         )
         return sort_by_announcement(rows, self._origins)
 
-    def _list_recent_rows(self) -> list[SessionRow]:
+    def _list_recent_rows(self, normalized_name: str | None = None) -> list[SessionRow]:
+        """Return at least the rows with `normalized_name`, or all."""
         rows = read_recent_earlier_rows(self._store)
+        names: dict[str, str] = {}
         for version in self._engines.versions:
-            statuses = {item.id: item.status for item in version.engine.owner.list_unfinished_sessions()}
-            rows += [
-                create_row(version.roster, record, statuses.get(record.session_id.hex()))
-                for state in ("finished", "unfinished")
-                for record in read_recent_records(self._store, version.roster, state)
-                if state == "finished" or not self._has_fetched_copy(version, record)
-            ]
+            for state in ("finished", "unfinished"):
+                for key in _list_record_keys(self._store, version.roster, state):
+                    if name := self._normalized_names.get(key):
+                        names[key] = name
+                        if normalized_name not in (None, name):
+                            continue
+                    record = _record_decoder.decode(self._store.read(key) or b"")
+                    names[key] = normalize_session_name(record.topic, record.period)
+                    if state == "finished" or not self._has_fetched_copy(version, record):
+                        rows.append(create_row(version.roster, record, _get_live_status(version, record)))
+        self._normalized_names = names
         return rows
 
     def _has_fetched_copy(self, version: RosterEngine, record: SessionRecord) -> bool:

@@ -41,6 +41,7 @@ class ConsentStore(TermsStore):
     def __init__(
         self, store: Store, find_withdrawn_session: Callable[[str], str | None] = lambda _: None
     ) -> None:
+        super().__init__(store)
         self._store: Store = store
         self._find_withdrawn_session = lru_cache(maxsize=1024)(find_withdrawn_session)
         self._withdrawal_counts: Counter[str] = Counter()

@@ -1,15 +1,12 @@
 """A member's secret random values, one per lane."""
 
-from functools import lru_cache
-
 import numpy as np
 from blake3 import blake3
 
+from peermean.crypto.batch_hashing import hash_strings
 from peermean.crypto.hashing import compute_digest
-from peermean.statistics.names import normalize_name
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 
-_CACHED_LANE_COUNT = 4096
 _PERSISTENT_ROW_COUNT = 3
 
 
@@ -56,18 +53,11 @@ def derive_persistent_offsets(
 
     The first array depends only on the member, and the columns of the second also on the lanes' names.
     """
-    key, names = compute_digest("persistent factor", member_secret), spec.lane_names
-    digests = [_hash_lane_name(key, names[index]) for index in np.flatnonzero(present).tolist()]
-    offsets = np.zeros((_PERSISTENT_ROW_COUNT, spec.lane_count))
-    offsets[:, present] = 2 * _decode_fractions(b"".join(digests)).reshape(-1, _PERSISTENT_ROW_COUNT).T - 1
+    key = compute_digest("persistent factor", member_secret)
+    words = hash_strings(spec.catalog.shared_names.normalized_text, _PERSISTENT_ROW_COUNT, key)
+    offsets = np.where(present, 2 * (np.ascontiguousarray(words.T) / 2**32) - 1, 0)
     common = _decode_fractions(compute_digest("common factor", member_secret))[:_PERSISTENT_ROW_COUNT]
     return 2 * common[:, np.newaxis] - 1, offsets
-
-
-@lru_cache(maxsize=_CACHED_LANE_COUNT)
-def _hash_lane_name(key: bytes, name: str) -> bytes:
-    """The sessions of a batch name mostly the same lanes, and so do consecutive periods."""
-    return blake3(normalize_name(name).encode(), key=key).digest(4 * _PERSISTENT_ROW_COUNT)
 
 
 def _decode_fractions(data: bytes) -> FloatArray:
