@@ -20,6 +20,7 @@ from peermean.statistics.protected.bands import (
     get_unit_name,
 )
 from peermean.statistics.protected.encoding import ClassEncoding
+from peermean.statistics.protected.folding import remove_cancelled_members
 from peermean.statistics.protected.packing import ClassVector
 from peermean.statistics.protected.price_stability import find_unstable_lanes
 from peermean.statistics.protected.sums import MAX_OUTERMOST_SHARE, ClassSums, read_field_rows
@@ -48,6 +49,9 @@ _MAX_PUBLISHED_STEP = 0.5
 _MAX_CANCELLED_SHARE = 0.2
 # One pair may always cancel, and two may if this many members remain.
 _MIN_KNOWN_COUNT = 7
+# With up to 2 liars, a third pair proves an honest range of half of the grid. That allows for this share of
+# cancelled members, if the quartiles of the others are at most this many segments apart.
+_MAX_CONCENTRATED_SHARE, _MAX_QUARTILE_SEGMENT_COUNT = 0.5, 3
 # The weight of the previous count in the next one, so that a few omissions do not give a lane a thin lane's
 # band. The lag is limited, because a count that is too high means too little noise.
 _COUNT_MEMORY, _MAX_COUNT_LAG = 0.7, 2
@@ -88,10 +92,7 @@ class OpenedClass:
         tolerated_counts = _MAX_CARTEL_SIZE * (sums.inside_counts >= encoding.contributor_threshold)
         is_outside = outermost_counts > np.maximum(MAX_OUTERMOST_SHARE * sums.counts, tolerated_counts)
         is_outside |= sums.cancelled_counts == sums.counts
-        max_cancelled_counts = np.clip(sums.counts - _MIN_KNOWN_COUNT, 2, 2 * LIAR_BOUND_COUNT)
-        self._has_many_cancelled = sums.cancelled_counts > np.maximum(
-            max_cancelled_counts, _MAX_CANCELLED_SHARE * sums.counts
-        )
+        self._has_many_cancelled = self._find_lanes_with_many_cancelled()
         self.withheld: dict[WithheldReason, BooleanArray] = {
             "too_many_contributors": is_over_capacity,
             "invalid_totals": is_opened & ~is_valid,
@@ -116,6 +117,19 @@ class OpenedClass:
                 is_unstable = ~is_linked if is_linked.all() else ~is_linked & find_unstable_lanes(self.table)
             self.withheld["unstable_price"] = self.is_published & is_unstable
         self.has_price: BooleanArray = ~np.logical_or.reduce(list(self.withheld.values()))
+
+    def _find_lanes_with_many_cancelled(self) -> BooleanArray:
+        counts, cancelled_counts = self.sums.counts, self.sums.cancelled_counts
+        max_counts = np.clip(counts - _MIN_KNOWN_COUNT, 2, 2 * LIAR_BOUND_COUNT)
+        lanes: BooleanArray = cancelled_counts > np.maximum(max_counts, _MAX_CANCELLED_SHARE * counts)
+        if not lanes.any():
+            return lanes
+        known_counts = counts - cancelled_counts
+        segments = remove_cancelled_members(counts, self.sums.segments, self.sums.ambiguous_counts)
+        is_inner = 4 * np.minimum(segments, known_counts - segments) > known_counts
+        is_tolerated = known_counts >= np.maximum(_MIN_KNOWN_COUNT, (1 - _MAX_CONCENTRATED_SHARE) * counts)
+        lanes &= ~is_tolerated | (is_inner.sum(axis=0) > _MAX_QUARTILE_SEGMENT_COUNT)
+        return lanes
 
     def _measure_heavy_shifts(self, bands: Bands) -> FloatArray:
         """Return the ratio `heavy_shift` of `Bands`. A band keeps that of the lane's last grid."""

@@ -1,0 +1,31 @@
+"""A few liars that cancel honest members on a folded grid neither withhold lanes nor lengthen the vector."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from peermean.statistics.spec import decode_spec
+from peermean.testing.contributions import split_contributions
+from peermean.testing.freight import generate_market
+from peermean.testing.levels import is_publishable
+from peermean.testing.topic import Topic
+from tests.statistics.liars import claim_maximum
+
+MEMBER_COUNT, LANE_COUNT = 950, 2000
+
+
+@pytest.mark.parametrize("liar_count", [3, 5])
+def test_liars_withhold_few_lanes_of_a_new_topic_in_a_large_alliance(liar_count):
+    market, topic = generate_market(MEMBER_COUNT, LANE_COUNT, 11), Topic()
+    spec = decode_spec(msgspec.json.encode(market.get_spec_document("t", "p", mode="protected")))
+    submissions = list(map(market.get_submission, range(MEMBER_COUNT)))
+    session = topic.run_session(spec, submissions, [claim_maximum] * liar_count)
+    is_common = sum(item.present * 1 for item in submissions) >= 8
+    is_published = ~np.isnan(session.get_column("mean"))
+    assert 1 - is_published[is_common].mean() <= 0.01
+    assert topic.create_plan(spec).layout.bands.has_core[is_common].mean() >= 0.9
+
+    layout = session.plan.layout
+    contributions = session.list_contributions() + [layout.create_extreme_contribution()] * liar_count
+    lanes = split_contributions(layout, session.totals, contributions)
+    assert [is_publishable(lane.format, lane.levels, 5) for lane in lanes] == is_published.tolist()
