@@ -3,9 +3,7 @@
 import asyncio
 import errno
 import os
-import socket
 import tempfile
-import threading
 from contextlib import closing
 from pathlib import Path
 from unittest.mock import Mock
@@ -20,38 +18,10 @@ from peermean.node.workers import solver_worker
 from peermean.storage.database import Database
 from peermean.storage.store_format import CorruptionError
 from peermean.testing.simulator import create_members
-from tests.network.harness import Network, wait_until
+from tests.network.harness import wait_until
 from tests.node.test_aborted_jobs import open_engines
 from tests.node.test_database import commit_values, read_values, write_image
 from tests.open_bugs.support import describe_error, expect_failure, parametrize_trigger, require_condition
-
-DIAL_COUNT = 4
-
-
-@expect_failure("an abandoned dial leaves its lookup in the resolver's queue, and the retry adds another")
-def test_silent_name_server_has_one_lookup_in_flight(monkeypatch):
-    """A node's resolver has 2 threads, so these lookups starve those of all other members."""
-    hosts, release = [], threading.Event()
-
-    def block_lookup(host, *arguments):
-        hosts.append(host)
-        release.wait()
-        raise socket.gaierror(socket.EAI_AGAIN, "no answer")
-
-    async def dial_repeatedly():
-        network = Network()
-        endpoint = await network.start_endpoint("alice", handshake_timeout_seconds=0.2)
-        monkeypatch.setattr(socket, "getaddrinfo", block_lookup)
-        peer = Identity.generate("bob").describe_member("absent.invalid:7400")
-        endpoint.transport.set_members([endpoint.member, peer], ["bob"])
-        try:
-            await wait_until(lambda: endpoint.transport.counters.failed_handshakes >= DIAL_COUNT)
-        finally:
-            await network.close()
-            release.set()
-
-    asyncio.run(dial_repeatedly())
-    assert len(hosts) == 1
 
 
 @expect_failure("only the engines' jobs are counted, and a restart within the process resets the counter")

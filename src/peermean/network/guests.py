@@ -10,8 +10,8 @@ import ssl
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
+from functools import partial
 
-from peermean.addresses import parse_address
 from peermean.crypto.tls_certificates import compute_subject_name, extract_public_key
 from peermean.errors import ForbiddenError, UnavailableError
 from peermean.membership.identity import Identity
@@ -26,6 +26,7 @@ from peermean.network.framing import (
 )
 from peermean.network.light_links import LightLinks
 from peermean.network.link import Link
+from peermean.network.name_lookup import connect_to_address
 from peermean.network.tls import GUEST_PROTOCOL, VERSION_MISMATCH_MESSAGE, create_client_context
 
 MAX_REQUEST_BYTES = 2**14
@@ -139,11 +140,9 @@ async def open_guest_connection(
     """Yield the streams after the hello. Errors, also of the body, are those of `send_guest_request`."""
     try:
         async with asyncio.timeout(TIMEOUT_SECONDS):
-            reader, writer = await asyncio.open_connection(
-                *parse_address(address),
-                ssl=context,
-                server_hostname=compute_subject_name(identity.signing_key),
-            )
+            server_name = compute_subject_name(identity.signing_key)
+            connect = partial(asyncio.open_connection, ssl=context, server_hostname=server_name)
+            reader, writer = await connect_to_address(address, connect)
         try:
             tls = writer.get_extra_info("ssl_object")
             if signing_key not in (None, extract_public_key(tls.getpeercert(binary_form=True))):

@@ -15,6 +15,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 from peermean.addresses import is_ip_address, parse_address
 from peermean.membership.member import Member
@@ -31,6 +32,7 @@ from peermean.network.framing import (
 from peermean.network.key_conflicts import KeyConflicts
 from peermean.network.limits import MAX_FRAME_SIZE, TransportLimits
 from peermean.network.link import WRITE_SIZE, Link, TransportCounters
+from peermean.network.name_lookup import connect_to_address
 from peermean.network.rate_limiter import RateLimiter
 from peermean.network.tls import LINK_PROTOCOL, VERSION_MISMATCH_MESSAGE, get_certificate
 from peermean.network.tls_session import MAX_RECORD_SIZE, TlsBuffers, TlsSession, create_tls_buffers
@@ -426,11 +428,11 @@ class Peer:
         link = Link(self, environment.counters, session, self._limits)
         environment.links.add(link)
         self._dial_result = loop.create_future()
-        host, port = parse_address(self.member.address)
+        host, _ = parse_address(self.member.address)
         try:
             async with asyncio.timeout(self._limits.handshake_timeout_seconds) as timeout:
                 self._dial_attempt = (link, timeout, host)
-                await loop.create_connection(lambda: link, host, port)
+                await connect_to_address(self.member.address, partial(loop.create_connection, lambda: link))
                 await self._dial_result
         except (OSError, UnicodeError) as error:
             link.abort(str(error) or "handshake timeout")
