@@ -1,14 +1,13 @@
-"""Honest members that others name in `observations`, or throttle, as if they cheated."""
+"""Honest members that others name in `observations` as if they cheated."""
 
 from itertools import combinations
 
-from peermean.protocol.components.runtime import MAX_REQUESTS_PER_ROUND
 from peermean.protocol.delivery import gossip
 from peermean.protocol.lineage.roster_exchange import ROSTER_EXCHANGE_TAG
 from peermean.testing.amendment_network import ROSTER_TAG_SIZE
 from peermean.testing.checked_network import CheckedNetwork
 from peermean.testing.engine_adapter import describe_frame
-from tests.open_bugs.support import MEMBER, create_simulation, parametrize_trigger, require_condition
+from tests.open_bugs.support import MEMBER, parametrize_trigger, require_condition
 from tests.protocol.amendments.support import NEW_POLICY, Network
 from tests.protocol.amendments.test_replaced_keys import change_key
 
@@ -67,17 +66,3 @@ def test_returning_holder_accuses_nobody_before_it_has_the_newest_roster(is_rota
     stop_dropping()
     network.wait_for_version(2)
     assert not network.find_status(holder, session_id).observations
-
-
-@parametrize_trigger("session_count", 1, MAX_REQUESTS_PER_ROUND + 1, "equal requests are not merged")
-def test_sessions_that_lack_the_same_history_stay_within_the_neighbors_limit(session_count):
-    """A returning node with 256 open sessions of one topic requests 12 histories for each."""
-    simulation = create_simulation()
-    simulation.run_for(5)
-    node = simulation.nodes[MEMBER]
-    for _ in range(session_count):
-        node.execute(
-            node.host, lambda: node.engine.lifecycle.history_exchange.request_history("van", bytes(32))
-        )
-    simulation.run_for(1)
-    assert not any(item.engine.counters["protocol_violations"] for item in simulation.nodes)

@@ -1,4 +1,8 @@
-"""Serves history records, and fetches one whose digest F + 1 neighbors offer, as a new member must."""
+"""Serves history records, and fetches one whose digest F + 1 neighbors offer, as a new member must.
+
+Callers may repeat a request as often as they like. Equal ones are merged, and leave at a bounded rate, oldest
+first. A neighbor is not asked again before it has answered (journal/bugs/history-request-flood.md).
+"""
 
 from collections import deque
 from collections.abc import Callable
@@ -18,6 +22,7 @@ from peermean.protocol.core.frames import (
     encode,
 )
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.core.timeouts import PROPAGATION_SECONDS
 from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.delivery.uploader import Uploader
 from peermean.protocol.services import Services
@@ -29,7 +34,10 @@ from peermean.protocol.sessions.history import (
 )
 
 MAX_OPEN_REQUESTS = 1024
+MAX_DEFERRED_REQUESTS = 4096
 MAX_REPAIR_REQUESTS = 4
+MAX_REQUESTS_PER_INTERVAL = 128
+"""Per PROPAGATION_SECONDS. Two intervals and their fetches fit a neighbor's `MAX_REQUESTS_PER_ROUND`."""
 
 
 class _RecordFetch(NamedTuple):
@@ -57,6 +65,10 @@ class HistoryExchange:
         self._offers: dict[HistoryRequest, dict[int, HistoryOffer]] = {}
         """Per open request, each neighbor's answer."""
         self._fetches: dict[HistoryRecordRequest, _RecordFetch] = {}
+        self._recent_requests: set[HistoryRequest] = set()
+        """Those of the current interval."""
+        self._deferred_requests: dict[HistoryRequest, None] = {}
+        """Those that await a later interval, oldest first."""
 
     def request_history(self, topic: str, session_id: bytes, summary_digest: bytes = b"") -> None:
         """Ask the neighbors for the record of `session_id`, or for their newest if that is empty."""
@@ -89,6 +101,7 @@ class HistoryExchange:
         if len(sources := [source for source in offers if offers[source] == offer]) <= FAULT_BOUND:
             return
         del self._offers[offer.request]
+        self._deferred_requests.pop(offer.request, None)
         request = HistoryRecordRequest(topic_digest, offer.session_id, offer.request.summary_digest)
         if record := self._store.read_record(topic_digest, offer.session_id, request.summary_digest):
             self._store.update_latest_ranks(topic_digest, record.rank)
@@ -111,11 +124,24 @@ class HistoryExchange:
         self._on_fetched()
 
     def _send_request(self, request: HistoryRequest) -> None:
+        if request in self._recent_requests or len(self._recent_requests) >= MAX_REQUESTS_PER_INTERVAL:
+            if len(self._deferred_requests) < MAX_DEFERRED_REQUESTS:
+                self._deferred_requests[request] = None
+            return
+        if not self._recent_requests:
+            self._host.call_later(PROPAGATION_SECONDS, self._start_interval)
+        self._recent_requests.add(request)
         self._offers.setdefault(request, {})
         if len(self._offers) > MAX_OPEN_REQUESTS:
             del self._offers[next(iter(self._offers))]
         for neighbor in self._neighbors:
-            self._host.send_frame(neighbor, encode(request))
+            self._downloader.send_request(neighbor, request)
+
+    def _start_interval(self) -> None:
+        requests, self._deferred_requests = self._deferred_requests, {}
+        self._recent_requests.clear()
+        for request in requests:
+            self._send_request(request)
 
     def _request_record(self, request: HistoryRecordRequest) -> None:
         sources = self._fetches[request].sources
