@@ -41,7 +41,7 @@ def run_sources(sources, on_slice_end=lambda: None):
 
 
 def test_sources_take_turns_and_each_slice_is_flushed(monkeypatch):
-    monkeypatch.setattr(scheduler_module, "MIN_SLICE_SECONDS", 0)
+    monkeypatch.setattr(scheduler_module, "MAX_SLICE_SECONDS", 0)
     events = []
     sources = [
         JobList(*[lambda name=name: events.append(name)] * count) for name, count in (("a", 3), ("b", 1))
@@ -51,7 +51,8 @@ def test_sources_take_turns_and_each_slice_is_flushed(monkeypatch):
 
 
 def test_frames_of_urgent_jobs_leave_before_a_less_urgent_job(monkeypatch):
-    monkeypatch.setattr(scheduler_module, "MIN_SLICE_SECONDS", math.inf)
+    for name in ("MIN_SLICE_SECONDS", "MAX_SLICE_SECONDS", "MAX_FRAME_DELAY_SECONDS"):
+        monkeypatch.setattr(scheduler_module, name, math.inf)
     events, runtime = [], object.__new__(Runtime)
     runtime._job_queue = JobQueue()
     for priority, name in ((9, "history"), (0, "vote"), (0, "share"), (9, "deletion")):
@@ -93,7 +94,7 @@ def test_commits_and_frames_are_released_within_one_long_iteration_of_the_loop(t
 
 
 def test_chain_of_callbacks_ends_before_the_job_after_a_long_one(monkeypatch):
-    for name in ("MIN_SLICE_SECONDS", "LONG_SLICE_SECONDS"):
+    for name in ("MAX_SLICE_SECONDS", "LONG_SLICE_SECONDS"):
         monkeypatch.setattr(scheduler_module, name, 0)
     events = []
 
@@ -104,3 +105,26 @@ def test_chain_of_callbacks_ends_before_the_job_after_a_long_one(monkeypatch):
 
     run_sources([JobList(lambda: asyncio.ensure_future(dial_peer()), lambda: events.append("job"))])
     assert events == ["connected", "job"]
+
+
+def test_jobs_get_as_much_time_as_the_frames_before_them(monkeypatch):
+    clock, events = mock.Mock(), []
+    clock.monotonic.return_value = 0
+    monkeypatch.setattr(scheduler_module, "time", clock)
+
+    def run_for(seconds, event):
+        clock.monotonic.return_value += seconds
+        events.append(event)
+
+    async def run():
+        scheduler = Scheduler(lambda: None, mock.Mock(write_count=0, is_stopped=False))
+        scheduler.sources.append(JobList(*[lambda: run_for(1 / 128, "j")] * 100))
+        scheduler.wake()
+        for seconds in (1 / 32, 2):
+            run_for(seconds, "|")
+            while events[-1] == "|":
+                await asyncio.sleep(0)
+        scheduler.stop()
+
+    asyncio.run(run())
+    assert "".join(events) == "|" + 4 * "j" + "|" + 32 * "j"

@@ -17,6 +17,7 @@ from peermean.storage.store import Store
 from peermean.storage.store_format import StorageError
 
 MIN_SLICE_SECONDS = 0.004
+MAX_SLICE_SECONDS = 0.25
 LONG_SLICE_SECONDS = 0.015
 IO_ITERATION_COUNT = 4
 """Loop iterations after a long slice. A dial or accept takes several, each of which would run a job."""
@@ -32,6 +33,11 @@ Arguments = TypeVarTuple("Arguments")
 
 def configure_thread_switching() -> None:
     sys.setswitchinterval(THREAD_SWITCH_SECONDS)
+
+
+def compute_slice_seconds(waited_seconds: float) -> float:
+    """Jobs get as much time as they have waited, so that new frames cannot starve the older work."""
+    return min(max(waited_seconds, MIN_SLICE_SECONDS), MAX_SLICE_SECONDS)
 
 
 class JobSource(Protocol):
@@ -58,7 +64,7 @@ class Scheduler:
         self.sources: list[JobSource] = []
         self.failure_count = 0
         self._store = store
-        self._flushed_at_seconds = self._committed_at_seconds = 0.0
+        self._flushed_at_seconds = self._committed_at_seconds = self._waiting_since_seconds = 0.0
         self._on_slice_end = on_slice_end
         self._loop = asyncio.get_running_loop()
         self._is_scheduled = False
@@ -67,7 +73,8 @@ class Scheduler:
     def wake(self) -> None:
         """Note that a source may have new jobs."""
         if not self._is_scheduled:
-            self._is_scheduled, self._flushed_at_seconds = True, time.monotonic()
+            self._is_scheduled = True
+            self._flushed_at_seconds = self._waiting_since_seconds = time.monotonic()
             self._loop.call_soon(self._run_slice)
 
     def run_callback(self, callback: Callable[[*Arguments], None], *arguments: *Arguments) -> None:
@@ -107,11 +114,13 @@ class Scheduler:
 
     def _run_jobs(self) -> None:
         started_at_seconds = time.monotonic()
+        slice_seconds = compute_slice_seconds(started_at_seconds - self._waiting_since_seconds)
         while not self._is_stopped and self._run_round():
-            if (elapsed_seconds := time.monotonic() - started_at_seconds) >= MIN_SLICE_SECONDS:
+            if (elapsed_seconds := time.monotonic() - started_at_seconds) >= slice_seconds:
                 self._resume_after(IO_ITERATION_COUNT if elapsed_seconds >= LONG_SLICE_SECONDS else 1)
-                self._flushed_at_seconds = started_at_seconds + elapsed_seconds
+                self._flushed_at_seconds = self._waiting_since_seconds = started_at_seconds + elapsed_seconds
                 return
+            self.flush_overdue_output()
         self._is_scheduled = False
 
     def _resume_after(self, iteration_count: int) -> None:
