@@ -22,23 +22,36 @@ class LossAction(Enum):
     """The key stays in `list_lost_keys` for the component that has written it."""
 
 
+class Redundancy(Enum):
+    """What the store writes beside a large value."""
+
+    NONE = auto()
+    PARITY = auto()
+    """An eighth of its size, which repairs any one page."""
+    COPY = auto()
+
+
 class RecordKind(NamedTuple):
     loss_action: LossAction = LossAction.RESET
     is_replaceable: bool = False
     """Whether a value that stays unreadable counts as lost. The archive's mirror has only its key."""
-    has_one_copy: bool = False
+    redundancy: Redundancy = Redundancy.COPY
     is_backed_up: bool = True
 
 
 RECORD_KINDS = {
     # Every member has these, or derives them.
-    "outcome/": RecordKind(LossAction.DELEGATE, is_replaceable=True, has_one_copy=True),
-    "lock/history/.*/record$": RecordKind(LossAction.DELEGATE, is_replaceable=True, has_one_copy=True),
-    "node/figures/": RecordKind(is_replaceable=True, has_one_copy=True),
+    "outcome/": RecordKind(LossAction.DELEGATE, is_replaceable=True, redundancy=Redundancy.NONE),
+    "lock/history/.*/record$": RecordKind(
+        LossAction.DELEGATE, is_replaceable=True, redundancy=Redundancy.NONE
+    ),
+    "node/figures/": RecordKind(is_replaceable=True, redundancy=Redundancy.NONE),
     # A lost vote or register makes the member abstain, and a sharing survives only 28 lost shares.
     "scratch/": RecordKind(LossAction.DELEGATE, is_replaceable=True),
     "register/": RecordKind(LossAction.DELEGATE),
-    "entry/(?:shares|offsets|lane-masks|floor)/": RecordKind(LossAction.DELETE, is_replaceable=True),
+    "entry/(?:shares|offsets|lane-masks|floor)/": RecordKind(
+        LossAction.DELETE, is_replaceable=True, redundancy=Redundancy.PARITY
+    ),
     "snapshot/list/|repair/": RecordKind(LossAction.DELETE, is_replaceable=True),
     "submission/|lock/|counted-versions/|liars$": RecordKind(LossAction.DELEGATE),
     # No copy of a prekey may outlive its deletion.
@@ -46,10 +59,11 @@ RECORD_KINDS = {
 }
 """By the pattern of a key's start, after any namespace. Other keys have the defaults, which are safe."""
 
+_DEFAULT_KIND = RecordKind()
 _KINDS = list(RECORD_KINDS.values())
 _KEY_PATTERN = re.compile("(?:^|/)(?:" + "|".join(f"({pattern})" for pattern in RECORD_KINDS) + ")")
 
 
 def get_record_kind(key: str) -> RecordKind:
     match = _KEY_PATTERN.search(key)
-    return _KINDS[match.lastindex - 1] if match and match.lastindex else RecordKind()
+    return _KINDS[match.lastindex - 1] if match and match.lastindex else _DEFAULT_KIND

@@ -4,6 +4,9 @@ A transaction writes its large values to free pages and synchronizes them, and t
 log and synchronizes that. So a value that fails its check is damaged, never torn. A checkpoint instead starts
 a new log with a snapshot of the index, and overwrites the old log, which erases what has been deleted.
 
+Deleted values leave free pages, which later ones reuse. A compaction is a checkpoint that moves the last
+values into such pages, and truncates the file behind what the previous state uses.
+
 Opening checks the whole file, and restores each damaged copy from the other. `store_format` has the format.
 """
 
@@ -20,6 +23,7 @@ import msgspec
 
 from peermean.documents import create_directory, sync_directory, write_file_atomically
 from peermean.errors import ConflictError
+from peermean.storage.page_allocator import PageAllocator
 from peermean.storage.store_format import (
     ARCHIVE_FILE_NAMES,
     CIPHER_KEY_SIZE,
@@ -27,7 +31,6 @@ from peermean.storage.store_format import (
     HEADER_EXTENT,
     MARKER_SIZE,
     MAX_INLINE_SIZE,
-    PAGE_SIZE,
     TAG_SIZE,
     Changes,
     CorruptionError,
@@ -37,16 +40,15 @@ from peermean.storage.store_format import (
     Header,
     StorageError,
     ValueLocation,
-    decrypt_value,
     encode_empty_file,
     encode_header,
     encode_record,
-    encrypt_value,
-    get_copy_count,
+    encode_value,
     is_dispensable,
     is_replaceable,
-    read_copies,
+    plan_redundancy,
     read_headers,
+    read_large_value,
     read_log,
     round_to_pages,
 )
@@ -58,6 +60,10 @@ MAX_LOG_SLACK = 3
 """Opening reads the whole log, so a checkpoint replaces one that is this many times too large."""
 MAX_WRITE_BUFFER_BYTES = 2**20
 """Adjacent values share a write up to this size. Only one write's ciphertext is in memory."""
+MAX_UNUSED_BYTES = 16 * 2**20
+"""A file needs a compaction if it exceeds twice its used pages by this much."""
+MAX_MOVED_BYTES = 4 * 2**20
+"""Per compaction, which reads them while it is staged."""
 READ_ATTEMPT_COUNT = 5
 MAX_READ_ATTEMPT_COUNT = 20
 READ_RETRY_DELAY_SECONDS = 0.1
@@ -87,36 +93,6 @@ class _OsErrorTranslator:
 translate_os_errors = _OsErrorTranslator
 
 
-class _PageAllocator:
-    """First-fit allocation. Reused pages are already cached, and need no update of file system metadata."""
-
-    def __init__(self, extents: list[Extent]) -> None:
-        end = max(extent.offset + extent.size for extent in extents)
-        self._is_used = bytearray(end // PAGE_SIZE)
-        self._search_starts: dict[int, int] = {}
-        """By size, the page before which no such extent is free. Freeing any extent resets it."""
-        for extent in extents:
-            self._mark_pages(extent, b"\1")
-
-    def allocate_extent(self, size: int) -> Extent:
-        """`size` is a multiple of PAGE_SIZE."""
-        first_page = self._is_used.find(bytes(size // PAGE_SIZE), self._search_starts.get(size, 0))
-        if first_page < 0:
-            first_page = self._is_used.rfind(1) + 1
-        self._search_starts[size] = first_page
-        extent = Extent(first_page * PAGE_SIZE, size)
-        self._mark_pages(extent, b"\1")
-        return extent
-
-    def free_extent(self, extent: Extent) -> None:
-        self._mark_pages(extent, b"\0")
-        self._search_starts.clear()
-
-    def _mark_pages(self, extent: Extent, flag: bytes) -> None:
-        first_page, page_count = extent.offset // PAGE_SIZE, extent.size // PAGE_SIZE
-        self._is_used[first_page : first_page + page_count] = flag * page_count
-
-
 class Database:
     """One process's exclusive handle on the database in `directory`, which is created if it is missing.
 
@@ -129,6 +105,8 @@ class Database:
         self._file_name = str(self.path)
         self.repair_count = 0
         """The number of values, logs and headers whose damaged copy has been restored since opening."""
+        self._previous_locations: dict[str, ValueLocation] = {}
+        """Of the values that the latest transaction moves. They stay intact until the next one."""
         with translate_os_errors(), ExitStack() as resources:
             create_directory(directory, 0o700)
             lock_directory(directory, resources)
@@ -148,7 +126,7 @@ class Database:
     def _reset_staging(self, file_size: int) -> None:
         extents = [entry.extent for entry in self._index.values() if isinstance(entry, ValueLocation)]
         logs = self._header.log, self._header.spare_log
-        self._allocator = _PageAllocator([HEADER_EXTENT, *logs, *extents])
+        self._allocator = PageAllocator([HEADER_EXTENT, *logs, *extents])
         self._used_log_size = self._header.log.size // COPY_COUNT
         """The log counts as full, so the first transaction replaces it, with any torn record."""
         self._is_spare_log_zeroed = False
@@ -160,24 +138,29 @@ class Database:
         """Its bytes beyond the end of the file, which a full disk has not let a checkpoint write."""
         self._write_groups: list[list[_Write]] = []
         """Each group must be durable before the next is written."""
+        self._file_size = file_size
+        self._truncated_size: int | None = None
+        self._previous_locations = {}
+
+    @property
+    def needs_compaction(self) -> bool:
+        return self._file_size > 2 * self._allocator.count_used_bytes() + MAX_UNUSED_BYTES
 
     def read(self, key: str) -> bytes | None:
         """Return the value of `key`, and rewrite a damaged or unreadable copy.
 
         Raise DamagedValueError if all copies are damaged, and StorageError if an unread one may be intact.
         """
-        entry = self._index.get(key)
+        entry = self._previous_locations.get(key) or self._index.get(key)
         if not isinstance(entry, ValueLocation):
             return entry
         with translate_os_errors():
-            copies = read_copies(self._descriptor, entry)
-            value, ciphertext = decrypt_value(key, entry, copies)
-        for index, copy in enumerate(copies):
-            if copy != ciphertext:
-                with suppress(OSError):  # The next read tries again.
-                    _write_data(self._descriptor, entry.offset + index * entry.copy_size, ciphertext)
-                self.repair_count += 1
-                logger.warning("restored a damaged copy of a stored value", extra={"key": key})
+            value, repairs = read_large_value(self._descriptor, key, entry)
+        for offset, data in repairs.items():
+            with suppress(OSError):  # The next read tries again.
+                _write_data(self._descriptor, offset, data)
+            self.repair_count += 1
+            logger.warning("restored a damaged copy of a stored value", extra={"key": key})
         return value
 
     def list_keys(self) -> list[str]:
@@ -185,6 +168,7 @@ class Database:
 
     def stage_transaction(self, values: Mapping[str, Entry | None], is_checkpoint: bool = False) -> None:
         """Prepare a transaction in memory. A value is bytes, LOST_VALUE, or None to delete its key."""
+        self._truncated_size, self._previous_locations = None, {}
         changes, writes = self._encode_values(values)
         index, replaced_locations = self._index, []
         for key, entry in changes.items():
@@ -203,6 +187,19 @@ class Database:
         # Freed last, because the previous state must survive a crash during this transaction.
         for location in replaced_locations:
             self._allocator.free_extent(location.extent)
+
+    def stage_compaction(self) -> bool:
+        """Prepare a checkpoint that makes the file smaller. Return whether another one can gain more."""
+        allocator = self._allocator
+        previous_end, max_offset = allocator.find_used_end(), 2 * allocator.count_used_bytes()
+        writes = self._move_last_values(max_offset)
+        self._stage_checkpoint(writes, needs_new_extent=self._can_move(self._header.spare_log, max_offset))
+        self._header = msgspec.structs.replace(self._header, durable_log_size=self._used_log_size)
+        self._truncated_size = max(previous_end, allocator.find_used_end())
+        for location in self._previous_locations.values():
+            allocator.free_extent(location.extent)
+        has_free_end = allocator.find_used_end() < self._truncated_size
+        return bool(writes) or has_free_end or self._can_move(self._header.spare_log, max_offset)
 
     def restage_transaction(self, values: Mapping[str, bytes | None]) -> None:
         """Replace a transaction that has found the disk full. `values` must have all keys of that one.
@@ -223,7 +220,7 @@ class Database:
             and isinstance(entry := self._index.get(key), ValueLocation)
         }
         required_size = sum(
-            get_copy_count(key) * round_to_pages(len(value) + TAG_SIZE)
+            _plan_location(key, len(value)).extent.size
             for key, value in values.items()
             if value and len(value) > MAX_INLINE_SIZE
         )
@@ -246,19 +243,21 @@ class Database:
                 del self._write_groups[0]
             # The next commit synchronizes this write. Until then, the previous `durable_log_size` is valid.
             _write_data(self._descriptor, 0, encode_header(self._header))
-            if not self._is_file_linked():
-                raise CorruptionError(f"{self.path} has been removed or replaced")
+            self._file_size = self._read_linked_size()
+            if self._truncated_size is not None and self._truncated_size < self._file_size:
+                os.ftruncate(self._descriptor, self._truncated_size)
+                self._file_size = self._truncated_size
 
     def close(self) -> None:
         """Discard a staged transaction and release the directory."""
         self._resources.close()
 
-    def _is_file_linked(self) -> bool:
-        """Return whether `path` still names the open file."""
-        try:
-            return os.path.samestat(os.stat(self._file_name), self._file_status)
-        except (FileNotFoundError, NotADirectoryError):
-            return False
+    def _read_linked_size(self) -> int:
+        """Return the size of the open file. Raise CorruptionError if `path` no longer names it."""
+        with suppress(FileNotFoundError, NotADirectoryError):
+            if os.path.samestat(status := os.stat(self._file_name), self._file_status):
+                return status.st_size
+        raise CorruptionError(f"{self.path} has been removed or replaced")
 
     def _recover_log(self) -> tuple[Header, dict[str, Entry]]:
         """Read the header and the log, and write the state that was read to both copies of each.
@@ -316,8 +315,8 @@ class Database:
         for key, value in values.items():
             if not isinstance(value, bytes) or len(value) <= MAX_INLINE_SIZE:
                 continue
-            location = changes[key] = self._allocate_value(key, len(value) + TAG_SIZE)
-            end = location.offset + location.copy_count * location.copy_size
+            location = changes[key] = self._allocate_value(key, len(value))
+            end = sum(location.extent)
             if location.offset != run_end or end - run_offset > MAX_WRITE_BUFFER_BYTES:
                 run, run_offset = [], location.offset
                 writes.append((run_offset, run))
@@ -325,18 +324,40 @@ class Database:
             run_end = end
         return changes, writes
 
-    def _allocate_value(self, key: str, size: int) -> ValueLocation:
-        copy_count = get_copy_count(key)
-        extent = self._allocator.allocate_extent(copy_count * round_to_pages(size))
-        return ValueLocation(extent.offset, size, os.urandom(CIPHER_KEY_SIZE), copy_count)
+    def _allocate_value(self, key: str, value_size: int) -> ValueLocation:
+        location = _plan_location(key, value_size)
+        offset = self._allocator.allocate_extent(location.extent.size).offset
+        return msgspec.structs.replace(location, offset=offset, cipher_key=os.urandom(CIPHER_KEY_SIZE))
 
-    def _stage_checkpoint(self, writes: list[_Write]) -> None:
+    def _can_move(self, extent: Extent, max_offset: int) -> bool:
+        return extent.offset > max_offset and self._allocator.find_free_offset(extent.size) < extent.offset
+
+    def _move_last_values(self, max_offset: int) -> list[_Write]:
+        """Copy extents as they are, so that damage stays repairable. An unreadable one is not moved."""
+        locations = {key: entry for key, entry in self._index.items() if isinstance(entry, ValueLocation)}
+        writes: list[_Write] = []
+        self._previous_locations, moved_size = {}, 0
+        for key, location in sorted(locations.items(), key=lambda item: -item[1].offset):
+            offset, size = location.extent
+            if moved_size < MAX_MOVED_BYTES and self._can_move(location.extent, max_offset):
+                with suppress(OSError):
+                    if len(data := os.pread(self._descriptor, size, offset)) == size:
+                        new_offset = self._allocator.allocate_extent(size).offset
+                        self._index[key] = msgspec.structs.replace(location, offset=new_offset)
+                        self._previous_locations[key] = location
+                        writes.append((new_offset, data))
+                        moved_size += size
+        return writes
+
+    def _stage_checkpoint(self, writes: list[_Write], needs_new_extent: bool = False) -> None:
         marker = os.urandom(MARKER_SIZE)
         snapshot = encode_record(marker, self._index)
         required_size = len(snapshot) + max(len(snapshot) // 4, MIN_FREE_LOG_BYTES)
         has_size = required_size <= self._header.spare_log.size // COPY_COUNT <= MAX_LOG_SLACK * required_size
         if not has_size or self._unwritten_spare_size:
             self._replace_spare_log(COPY_COUNT * round_to_pages(required_size + len(snapshot) // 2))
+        elif needs_new_extent:
+            self._replace_spare_log(self._header.spare_log.size)
         old_log, new_log = self._header.log, self._header.spare_log
         self._header = Header(marker, new_log, old_log, copy_count=COPY_COUNT)
         padded_size = 0 if self._is_spare_log_zeroed else new_log.size // COPY_COUNT
@@ -360,17 +381,18 @@ class Database:
         self._unwritten_spare_size = 0
 
 
+def _plan_location(key: str, value_size: int) -> ValueLocation:
+    """Return a location without an offset and a cipher key."""
+    size = value_size + TAG_SIZE
+    return ValueLocation(0, size, b"", *plan_redundancy(key, round_to_pages(size)))
+
+
 def _encrypt_values(run: list[_LargeValue]) -> memoryview:
     """Return the content of the adjacent extents of `run`."""
-    first, last = run[0][2], run[-1][2]
-    buffer = memoryview(bytearray(last.offset + last.copy_count * last.copy_size - first.offset))
+    start = run[0][2].offset
+    buffer = memoryview(bytearray(sum(run[-1][2].extent) - start))
     for key, value, location in run:
-        start = location.offset - first.offset
-        ciphertext = buffer[start : start + location.size]
-        encrypt_value(key, value, location.cipher_key, ciphertext)
-        for _ in range(1, location.copy_count):
-            start += location.copy_size
-            buffer[start : start + location.size] = ciphertext
+        encode_value(key, value, location, buffer[location.offset - start :])
     return buffer
 
 

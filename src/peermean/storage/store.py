@@ -4,6 +4,7 @@ Writes collect in a batch, which reads see at once. A batch is committed as one 
 thread, as soon as someone waits for it and the previous commit has ended. Batches are cut only between event
 loop callbacks or in `advance_commits`, so a job's writes are atomic. A checkpoint follows every change within
 CHECKPOINT_DELAY_SECONDS. It commits the writes that nobody waits for, and erases deleted values.
+A file that stays mostly unused for COMPACTION_DELAY_SECONDS is compacted, while nobody waits for a commit.
 
 After a failed commit, nothing is acknowledged and `error` is set until a retry of the same writes succeeds.
 On a full disk, a retry includes the later writes once they delete shares.
@@ -52,6 +53,8 @@ NEW_MEMBER_KEY = "node/new-member"
 
 RETRY_DELAY_SECONDS = 1.0
 CHECKPOINT_DELAY_SECONDS = 30.0
+COMPACTION_DELAY_SECONDS = 120.0
+"""Sessions that follow within this time reuse the pages, which costs less than growing the file again."""
 STALL_TIMEOUT_SECONDS = 20.0
 STALL_CHECK_COUNT = 4
 """A pause of the whole process counts as only one of these checks."""
@@ -79,11 +82,12 @@ class _Batch:
     values: dict[str, bytes | None] = field(default_factory=dict)
     callbacks: list[Callable[[], None]] = field(default_factory=list)
     is_checkpoint: bool = False
+    is_compaction: bool = False
     stall_check_count: int = 0
 
     @property
     def needs_commit(self) -> bool:
-        return bool(self.values) or self.is_checkpoint
+        return bool(self.values) or self.is_checkpoint or self.is_compaction
 
 
 class Store:
@@ -122,7 +126,8 @@ class Store:
         self._idle_event.set()
         self._checkpoint_timer: asyncio.TimerHandle | None = None
         self._stall_timer: asyncio.TimerHandle | None = None
-        self._is_closing = self._is_corrupt = False
+        self._compaction_timer: asyncio.TimerHandle | None = None
+        self._is_closing = self._is_corrupt = self._is_compacting = False
         self._due_steps: deque[Callable[[], None]] = deque()
         """The start or the end of a commit, until the loop or `advance_commits` runs it."""
         self._commit_requests: SimpleQueue[bool] = SimpleQueue()
@@ -263,6 +268,7 @@ class Store:
         self._request_checkpoint()
         await self._idle_event.wait()
         self._cancel_checkpoint_timer()
+        self._cancel_compaction_timer()
         self._commit_requests.put(False)
         self.archive.files.close()
         self._database.close()
@@ -326,6 +332,21 @@ class Store:
         remove_abandoned_directories(self._database.path.parent)  # A killed backup has deleted values too.
         self._request_commit()
 
+    def _cancel_compaction_timer(self) -> None:
+        if self._compaction_timer is not None:
+            self._compaction_timer.cancel()
+            self._compaction_timer = None
+
+    def _update_compaction_timer(self) -> None:
+        if not self._database.needs_compaction:
+            self._cancel_compaction_timer()
+        elif self._compaction_timer is None:
+            self._compaction_timer = self._loop.call_later(COMPACTION_DELAY_SECONDS, self._request_compaction)
+
+    def _request_compaction(self) -> None:
+        self._compaction_timer, self._is_compacting = None, self._database.needs_compaction
+        self._request_commit()
+
     def _request_commit(self) -> None:
         if self._idle_event.is_set():
             self._idle_event.clear()
@@ -340,15 +361,21 @@ class Store:
             self._due_steps.popleft()()
 
     def _start_commit(self) -> None:
-        """Commit the queued batch, or become idle if nobody waits for it."""
-        batch = self._queued
-        if self.is_stopped or not (batch.callbacks or batch.is_checkpoint):
+        """Commit the queued batch if it is awaited. Otherwise continue a compaction, or become idle."""
+        is_awaited = self._queued.callbacks or self._queued.is_checkpoint
+        if self.is_stopped or not (is_awaited or (self._is_compacting and not self._is_closing)):
             self._idle_event.set()
             return
-        self._committing, self._queued = batch, _Batch()
-        if batch.needs_commit:
+        if is_awaited:
+            self._committing, self._queued = self._queued, _Batch()
+        else:
+            self._committing = _Batch(is_compaction=True)
+        if (batch := self._committing).needs_commit:
             try:
-                self._database.stage_transaction(batch.values, batch.is_checkpoint)
+                if batch.is_compaction:
+                    self._is_compacting = self._database.stage_compaction()
+                else:
+                    self._database.stage_transaction(batch.values, batch.is_checkpoint)
             except Exception:
                 self.abort()
                 self._idle_event.set()
@@ -399,6 +426,8 @@ class Store:
         if self.error is not None and not self.is_stopped:
             logger.info("store writes again")
             self.error = None
+        if batch.is_checkpoint:
+            self._update_compaction_timer()
         self._schedule_commit()
         for callback in batch.callbacks:
             if self.is_stopped:

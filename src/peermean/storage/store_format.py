@@ -9,16 +9,15 @@ nothing from a reader of the file. It makes erasure cheap: overwriting the log e
 deleted from it. The authentication tag also detects damage.
 
 The header, the log and each large value have two copies on consecutive, disjoint ranges of pages. The kinds
-in `store_keys` can have one. Format version 1 has one copy of everything, and is otherwise the same.
-Version 3 differs from version 2 only in that further keys can be in the archive. Versions 4 and 5 have the
-same layout, and keep releases 0.4.0 and 0.5.0 from reading the records of their successors.
+in `store_keys` can have one, which a `parity` stripe may follow. Format version 1 has one copy of everything,
+and is otherwise the same. Version 3 differs from version 2 only in that further keys can be in the archive.
+Version 4 keeps release 0.4.0 from reading the records of its successors. Version 5 adds the parity.
 """
 
 import os
 import struct
 import zlib
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple, TypeAlias
 
 import msgspec
@@ -26,7 +25,8 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from peermean.errors import ConflictError
-from peermean.store_keys import LossAction, get_record_kind
+from peermean.storage.parity import compute_parity, iterate_candidates
+from peermean.store_keys import LossAction, Redundancy, get_record_kind
 
 FORMAT_VERSION = 5
 ARCHIVE_FILE_NAMES = ("archive.db", "archive-mirror.db")
@@ -34,6 +34,7 @@ GENERATION_KEY = "store/archive-generation"
 """The log has it once the archive has had a commit."""
 LAST_CHARACTER = "\U0010ffff"
 COPY_COUNT = 2
+MAX_STRIPE_COUNT = 8
 PAGE_SIZE = 4096
 MAX_INLINE_SIZE = 512
 CIPHER_KEY_SIZE = 16
@@ -96,6 +97,8 @@ class ValueLocation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     size: int
     cipher_key: bytes
     copy_count: int = 1
+    parity_size: int = 0
+    """Also the size of each stripe. Only a single copy can have a parity."""
 
     @property
     def copy_size(self) -> int:
@@ -103,7 +106,7 @@ class ValueLocation(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def extent(self) -> Extent:
-        return Extent(self.offset, self.copy_count * self.copy_size)
+        return Extent(self.offset, self.copy_count * self.copy_size + self.parity_size)
 
 
 Entry: TypeAlias = bytes | ValueLocation
@@ -138,8 +141,12 @@ def is_dispensable(key: str) -> bool:
     return get_record_kind(key).loss_action is LossAction.DELETE
 
 
-def get_copy_count(key: str) -> int:
-    return 1 if get_record_kind(key).has_one_copy else COPY_COUNT
+def plan_redundancy(key: str, copy_size: int) -> tuple[int, int]:
+    """Return the `copy_count` and `parity_size` of a value. The parity of one page would be its copy."""
+    redundancy = get_record_kind(key).redundancy
+    if redundancy is Redundancy.PARITY and copy_size > PAGE_SIZE:
+        return 1, round_to_pages(copy_size // MAX_STRIPE_COUNT)
+    return 1 if redundancy is Redundancy.NONE else COPY_COUNT, 0
 
 
 def encode_record(marker: bytes, content: object) -> bytes:
@@ -157,8 +164,15 @@ def encode_empty_file() -> bytes:
     return encode_header(header) + COPY_COUNT * encode_record(header.marker, {}).ljust(PAGE_SIZE, b"\0")
 
 
-def encrypt_value(key: str, value: bytes, cipher_key: bytes, output: memoryview) -> None:
-    AESGCM(cipher_key).encrypt_into(_NONCE, value, key.encode(), output)
+def encode_value(key: str, value: bytes, location: ValueLocation, output: memoryview) -> None:
+    """Write the content of the extent of `location` to the start of `output`, which is zeroed."""
+    ciphertext, copy_size = output[: location.size], location.copy_size
+    AESGCM(location.cipher_key).encrypt_into(_NONCE, value, key.encode(), ciphertext)
+    if location.parity_size:
+        parity = compute_parity(ciphertext, location.parity_size)
+        output[copy_size : copy_size + location.parity_size] = parity
+    elif location.copy_count == COPY_COUNT:
+        output[copy_size : copy_size + location.size] = ciphertext
 
 
 def _read_copy(descriptor: int, offset: int, size: int) -> bytes | OSError:
@@ -179,23 +193,58 @@ def _raise_read_error(copies: Sequence[bytes | OSError]) -> None:
             raise StorageError(str(copy)) from copy
 
 
-def read_copies(descriptor: int, location: ValueLocation) -> list[bytes | OSError]:
-    offsets = [location.offset + index * location.copy_size for index in range(location.copy_count)]
-    return [_read_copy(descriptor, offset, location.size) for offset in offsets]
+def _decrypt_value(key: str, location: ValueLocation, ciphertext: bytes) -> bytes | None:
+    try:
+        return AESGCM(location.cipher_key).decrypt(_NONCE, ciphertext, key.encode())
+    except InvalidTag:
+        return None
 
 
-def decrypt_value(key: str, location: ValueLocation, copies: list[bytes | OSError]) -> tuple[bytes, bytes]:
-    """Return the value and its first intact copy. Raise DamagedValueError only if all copies were read."""
-    for ciphertext in copies:
-        if isinstance(ciphertext, bytes):
-            with suppress(InvalidTag):
-                return AESGCM(location.cipher_key).decrypt(_NONCE, ciphertext, key.encode()), ciphertext
-    _raise_read_error(copies)
+def _pad_stripe(stripe: bytes | OSError, size: int) -> bytes | OSError:
+    return stripe.ljust(size, b"\0") if isinstance(stripe, bytes) else stripe
+
+
+def _read_stripes(descriptor: int, location: ValueLocation) -> list[bytes | OSError]:
+    """Return each stripe of the ciphertext, padded to the size of the parity."""
+    stripe_size, end = location.parity_size, location.offset + location.size
+    offsets = range(location.offset, end, stripe_size)
+    stripes = (_read_copy(descriptor, offset, min(stripe_size, end - offset)) for offset in offsets)
+    return [_pad_stripe(stripe, stripe_size) for stripe in stripes]
+
+
+def _iterate_ciphertexts(
+    descriptor: int, location: ValueLocation, results: list[bytes | OSError]
+) -> Iterator[bytes]:
+    """Yield what may be the ciphertext, given the `results` of reading each copy and any parity."""
+    copies = results[: location.copy_count]
+    yield from (copy for copy in copies if isinstance(copy, bytes))
+    if location.parity_size:
+        stripes, parity = _read_stripes(descriptor, location), _pad_stripe(results[-1], location.parity_size)
+        yield from (candidate[: location.size] for candidate in iterate_candidates(stripes, parity))
+        _raise_read_error(stripes)
+
+
+def read_large_value(descriptor: int, key: str, location: ValueLocation) -> tuple[bytes, dict[int, bytes]]:
+    """Return the value, and by offset the data that replaces each damaged or unreadable copy or parity.
+
+    Raise DamagedValueError only if everything was read.
+    """
+    sizes = [location.size] * location.copy_count + [location.parity_size] * bool(location.parity_size)
+    offsets = [location.offset + index * location.copy_size for index in range(len(sizes))]
+    results = [_read_copy(descriptor, offset, size) for offset, size in zip(offsets, sizes, strict=True)]
+    for ciphertext in _iterate_ciphertexts(descriptor, location, results):
+        if (value := _decrypt_value(key, location, ciphertext)) is not None:
+            expected = [ciphertext] * location.copy_count
+            if location.parity_size:
+                expected.append(compute_parity(ciphertext, location.parity_size))
+            parts = zip(offsets, results, expected, strict=True)
+            return value, {offset: data for offset, result, data in parts if result != data}
+    _raise_read_error(results)
     raise DamagedValueError(f"the value of key {key!r} fails its integrity check")
 
 
 def read_value(descriptor: int, key: str, entry: Entry) -> bytes:
-    return entry if isinstance(entry, bytes) else decrypt_value(key, entry, read_copies(descriptor, entry))[0]
+    return entry if isinstance(entry, bytes) else read_large_value(descriptor, key, entry)[0]
 
 
 def read_headers(descriptor: int) -> list[Header]:
