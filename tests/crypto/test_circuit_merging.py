@@ -56,7 +56,11 @@ def test_merged_output_is_a_permutation_of_the_outputs():
     for index, (source, source_witness) in enumerate(build_sources()):
         expected = source.compute_output(source_witness)
         extracted = np.zeros_like(expected)
-        for source_range, merged_range in merged.get_position_ranges(index):
+        for _, start, merged_start, length in merged.position_table[merged.position_table[:, 0] == index]:
+            source_range, merged_range = (
+                slice(start, start + length),
+                slice(merged_start, merged_start + length),
+            )
             extracted[source_range], inserted[merged_range] = output[merged_range], expected[source_range]
         assert np.array_equal(extracted, expected)
     assert np.array_equal(inserted, output)

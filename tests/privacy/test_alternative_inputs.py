@@ -31,7 +31,9 @@ def recorded():
 def compute_fingerprints(dealing, rows):
     """Return the two binding fingerprints and the joint one of each row, as the dealer computes them."""
     dealer, rows = dealing.dealer, np.ascontiguousarray(rows, np.uint32)
-    binding = compute_binding_fingerprints(rows, derive_binding_points(dealing.context, dealer.commitment))
+    binding = compute_binding_fingerprints(
+        rows, derive_binding_points(dealer.commitment.compute_point_seed(dealing.context))
+    )
     joint = dealer._statement.compute_joint_fingerprints(
         dealer._batch.join_parts([rows], ROW_COUNT), ROW_COUNT
     )

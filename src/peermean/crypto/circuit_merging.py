@@ -14,27 +14,35 @@ different offsets, keeps its own blocks.
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from dataclasses import replace
+from dataclasses import dataclass, replace
+from functools import cached_property
 from itertools import accumulate, pairwise
-from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peermean.crypto.circuit import Circuit, Witness
 from peermean.crypto.constraint_system import PADDING_SOURCE, BlockDefinition
 from peermean.crypto.hashing import compute_digest
 
 
-class _Component(NamedTuple):
+@dataclass(frozen=True)
+class _Component:
     blocks: dict[int, BlockDefinition]
     """By index in the source."""
     regions: dict[int, int]
     """The length of each region, by offset in the source."""
 
-    @property
+    @cached_property
     def lane_count(self) -> int:
         return max(block.lane_count for block in self.blocks.values())
+
+    @cached_property
+    def region_table(self) -> NDArray[np.intp]:
+        """The rank, the offset in the source and the length of each region."""
+        rows = [(rank, *region) for rank, region in enumerate(self.regions.items())]
+        return np.array(rows, np.intp).reshape(-1, 3)
 
     def compute_structure_digest(self) -> bytes:
         """Cover everything but the lane counts and the offsets."""
@@ -51,6 +59,18 @@ class _Component(NamedTuple):
         return compute_digest("circuit structure", structure)
 
 
+@dataclass(frozen=True)
+class _Group:
+    """Components of one structure, whose lanes are concatenated. A shorter block is padded."""
+
+    components: list[tuple[int, _Component]]
+    """Each after the index of its source."""
+    lane_starts: list[int]
+    lane_count: int
+    offset: int
+    """The merged position of the first region. Each further one follows after `lane_count` positions."""
+
+
 _cached_components: WeakKeyDictionary[Circuit, list[tuple[bytes, _Component]] | None] = WeakKeyDictionary()
 """The results of `_analyze_source`. A holder merges the same sources for each distinct batch."""
 
@@ -60,27 +80,39 @@ class MergedCircuit:
 
     With an `alignment` above 1, each region starts at a multiple of it, and the positions in between are
     proven to be zero. Then a single source is rearranged too, and `sources` stay usable for other batches.
+    The blocks are merged at the first use of `circuit`, because a holder needs only the positions.
     """
 
     def __init__(self, sources: Sequence[Circuit], alignment: int = 1) -> None:
-        self._alignment = alignment
-        self._blocks: list[BlockDefinition] = []
-        self._length = 0
-        self._lane_starts: list[dict[int, tuple[int, int]]] = [{} for _ in sources]
-        """Per source and block: the merged block, and the first lane there."""
-        self._position_ranges: list[list[tuple[slice, slice]]] = [[] for _ in sources]
-        """Per source: ranges of its own vector, each with its range in the merged vector."""
-        is_rearranged = len(sources) > 1 or alignment > 1
-        unmerged_indexes, groups = _group_components(sources, is_rearranged)
+        self._sources = sources
+        self._is_rearranged = len(sources) > 1 or alignment > 1
+        unmerged_indexes, groups = _group_components(sources, self._is_rearranged)
+        self._unmerged_offsets: dict[int, int] = {}
+        """The merged position of each source that keeps its blocks."""
+        self._groups: list[_Group] = []
+        self.blinding_offset = 0
         for index in unmerged_indexes:
-            self._append_source(index, sources[index])
+            self._unmerged_offsets[index] = self.blinding_offset
+            self.blinding_offset += (
+                sources[index].blinding_offset + -sources[index].blinding_offset % alignment
+            )
         for components in groups:
-            self._append_components(components)
-        self.circuit = Circuit(self._blocks, self._length) if is_rearranged else sources[0]
+            lane_counts = [item.lane_count + -item.lane_count % alignment for _, item in components]
+            *starts, lane_count = accumulate(lane_counts, initial=0)
+            self._groups.append(_Group(components, starts, lane_count, self.blinding_offset))
+            self.blinding_offset += len(components[0][1].regions) * lane_count
+        self.position_table = self._build_position_table()
+        """For each region, in the sources' order: its source, its start there and here, and its length."""
+        self._lane_starts: list[dict[int, tuple[int, int]]] = []
+        """Per source and block: the merged block, and the first lane there."""
         if len(sources) > 1 and alignment == 1:
+            self.circuit = self._merge_blocks()
             for source in sources:
                 source.release_constraints()
-        del self._blocks
+
+    @cached_property
+    def circuit(self) -> Circuit:
+        return self._merge_blocks()
 
     def merge_witnesses(self, witnesses: Sequence[Witness]) -> Witness:
         merged = self.circuit.create_witness()
@@ -90,43 +122,49 @@ class MergedCircuit:
                 merged.blocks[merged_index][:, start : start + values.shape[1]] = values
         return merged
 
-    def get_position_ranges(self, index: int) -> list[tuple[slice, slice]]:
-        """Return the regions of source `index` in its own order, each with its range in the merged vector."""
-        return sorted(self._position_ranges[index], key=lambda ranges: ranges[0].start)
+    def _build_position_table(self) -> NDArray[np.intp]:
+        placements = [(index, offset, 0) for index, offset in self._unmerged_offsets.items()]
+        tables = [
+            np.array([(0, 0, self._sources[index].blinding_offset)]) for index in self._unmerged_offsets
+        ]
+        for group in self._groups:
+            for (index, component), start in zip(group.components, group.lane_starts, strict=True):
+                placements.append((index, group.offset + start, group.lane_count))
+                tables.append(component.region_table)
+        if not tables:
+            return np.empty((0, 4), np.intp)
+        indexes, starts, strides = np.repeat(placements, list(map(len, tables)), axis=0).T
+        ranks, source_starts, lengths = np.concatenate(tables).T
+        table = np.column_stack((indexes, source_starts, starts + ranks * strides, lengths))
+        return table[np.lexsort((source_starts, indexes))]
 
-    def _align_length(self, length: int) -> int:
-        return length + -length % self._alignment
+    def _merge_blocks(self) -> Circuit:
+        self._lane_starts = [{} for _ in self._sources]
+        blocks: list[BlockDefinition] = []
+        for index, offset in self._unmerged_offsets.items():
+            self._append_source(blocks, index, offset)
+        for group in self._groups:
+            self._append_group(blocks, group)
+        return Circuit(blocks, self.blinding_offset) if self._is_rearranged else self._sources[0]
 
-    def _append_source(self, source_index: int, source: Circuit) -> None:
-        for index, block in enumerate(source.blocks):
-            self._lane_starts[source_index][index] = (len(self._blocks), 0)
-            outputs = [(self._length + offset, output) for offset, output in block.outputs]
+    def _append_source(self, blocks: list[BlockDefinition], source_index: int, merged_offset: int) -> None:
+        for index, block in enumerate(self._sources[source_index].blocks):
+            self._lane_starts[source_index][index] = (len(blocks), 0)
+            outputs = [(merged_offset + offset, output) for offset, output in block.outputs]
             lane_sources = np.full(block.lane_count, source_index, np.int16)
-            self._blocks.append(replace(block, outputs=outputs, lane_sources=lane_sources))
-        self._add_range(source_index, 0, self._length, source.blinding_offset)
-        self._length += self._align_length(source.blinding_offset)
+            blocks.append(replace(block, outputs=outputs, lane_sources=lane_sources))
 
-    def _append_components(self, components: list[tuple[int, _Component]]) -> None:
-        """Concatenate `components` of one structure, each with its source. A shorter block is padded."""
-        lane_counts = (self._align_length(component.lane_count) for _, component in components)
-        *starts, lane_count = accumulate(lane_counts, initial=0)
-        _, first = components[0]
-        offsets = {offset: self._length + index * lane_count for index, offset in enumerate(first.regions)}
+    def _append_group(self, blocks: list[BlockDefinition], group: _Group) -> None:
+        (_, first), lane_count = group.components[0], group.lane_count
+        offsets = {offset: group.offset + rank * lane_count for rank, offset in enumerate(first.regions)}
         lane_sources = np.full((len(first.blocks), lane_count), PADDING_SOURCE, np.int16)
-        for (source_index, (blocks, regions)), start in zip(components, starts, strict=True):
-            for rank, (index, block) in enumerate(blocks.items()):
-                self._lane_starts[source_index][index] = (len(self._blocks) + rank, start)
+        for (source_index, component), start in zip(group.components, group.lane_starts, strict=True):
+            for rank, (index, block) in enumerate(component.blocks.items()):
+                self._lane_starts[source_index][index] = (len(blocks) + rank, start)
                 lane_sources[rank, start : start + block.lane_count] = source_index
-            for (offset, length), merged_offset in zip(regions.items(), offsets.values(), strict=True):
-                self._add_range(source_index, offset, merged_offset + start, length)
         for block, sources in zip(first.blocks.values(), lane_sources, strict=True):
             outputs = [(offsets[offset], output) for offset, output in block.outputs]
-            self._blocks.append(replace(block, lane_count=lane_count, outputs=outputs, lane_sources=sources))
-        self._length += len(offsets) * lane_count
-
-    def _add_range(self, source_index: int, source_start: int, merged_start: int, length: int) -> None:
-        ranges = slice(source_start, source_start + length), slice(merged_start, merged_start + length)
-        self._position_ranges[source_index].append(ranges)
+            blocks.append(replace(block, lane_count=lane_count, outputs=outputs, lane_sources=sources))
 
 
 def _group_components(

@@ -27,13 +27,13 @@ from peermean.crypto.extension import (
     multiply_extension_elements,
 )
 from peermean.crypto.field import FieldMatrix, FieldVector
-from peermean.crypto.hashing import compute_digest
+from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.crypto.modular import (
+    BYTES,
     INPUT_INDEXES,
     INPUT_MATRIX,
     INPUT_VECTOR,
     INTEGER,
-    MATRIX,
     MODULUS,
     MONTGOMERY_RADIX,
     add_elements,
@@ -48,10 +48,11 @@ _POINT_KEY = compute_digest("fingerprint point")
 
 def derive_point(seed: bytes) -> FieldVector:
     """Return the challenge point z that `seed` selects."""
-    return _reduce_digest(_hash_seed(seed))
+    return _reduce_digest(hash_seed(seed), 0)
 
 
-def _choose_row_length(length: int) -> int:
+@compile_kernel(INTEGER)
+def choose_row_length(length: int) -> int:
     """Balance the cost of the powers against that of each segment's reduction."""
     return min(length, 512 if length < 2**14 else 2048)
 
@@ -66,14 +67,14 @@ class Challenge:
     def __init__(self, seed: bytes, length: int, row_length: int | None = None) -> None:
         self.length = length
         self._powers = _compute_powers(
-            _hash_seed(seed), min(row_length or _choose_row_length(length), length)
+            hash_seed(seed), 0, min(row_length or choose_row_length(length), length)
         )
 
     def compute_fingerprint(self, vector: FieldVector) -> FieldVector:
         """Return the 4 coordinates of the fingerprint of `vector`."""
         if vector.shape != (self.length,):
             raise ValueError(f"vector has shape {vector.shape}, expected length {self.length}")
-        return _evaluate_vector(np.ascontiguousarray(vector), self._powers)
+        return evaluate_vector(np.ascontiguousarray(vector), self._powers)
 
     def compute_fingerprints(self, matrix: FieldMatrix) -> FieldMatrix:
         """Return the fingerprint of each row of `matrix`, as a row of 4 coordinates."""
@@ -84,7 +85,7 @@ class Challenge:
 
 def precompute_powers(point: FieldVector, typical_length: int) -> FieldMatrix:
     """Return the `powers` of `point` for `compute_point_fingerprints`. They serve rows of any length."""
-    return compute_extension_powers(point, _choose_row_length(typical_length) + 1)
+    return compute_extension_powers(point, choose_row_length(typical_length) + 1)
 
 
 def compute_point_fingerprints(matrix: FieldMatrix, powers: FieldMatrix) -> FieldMatrix:
@@ -99,25 +100,18 @@ def compute_segment_fingerprints(
 
     Segment i has the columns from `bounds[i]` to `bounds[i + 1]`.
     """
-    digests = b"".join([blake3(seed, key=_POINT_KEY).digest() for seed in seeds])
-    fingerprints = np.empty((len(matrix), len(bounds) - 1, len(seeds), FINGERPRINT_LENGTH), np.uint32)
-    _evaluate_segments(
-        fingerprints.reshape(-1, FINGERPRINT_LENGTH),
-        np.ascontiguousarray(matrix),
-        bounds,
-        np.frombuffer(digests, "<u4").reshape(len(seeds), -1),
-        _choose_row_length(matrix.shape[1] // (len(bounds) - 1)),
-    )
-    return fingerprints
+    return evaluate_segments(np.ascontiguousarray(matrix), bounds, b"".join(map(hash_seed, seeds)))
 
 
-def _hash_seed(seed: bytes) -> FieldVector:
-    return np.frombuffer(blake3(seed, key=_POINT_KEY).digest(), "<u4")
+def hash_seed(seed: bytes) -> bytes:
+    """Return the digest from which `_reduce_digest` derives the point of `seed`."""
+    return blake3(seed, key=_POINT_KEY).digest()
 
 
-@compile_kernel(INPUT_VECTOR)
-def _reduce_digest(words: FieldVector) -> FieldVector:
+@compile_kernel(BYTES, INTEGER)
+def _reduce_digest(digests: bytes, digest_index: int) -> FieldVector:
     """Reduce 64 bits to each coordinate. No value is more likely than another by a factor above 1 + 2^-33."""
+    words = np.frombuffer(digests, np.uint32)[2 * EXTENSION_DEGREE * digest_index :]
     point = np.empty(EXTENSION_DEGREE, np.uint32)
     for index in range(EXTENSION_DEGREE):
         integer = np.uint64(words[2 * index + 1]) << np.uint64(32) | np.uint64(words[2 * index])
@@ -127,13 +121,13 @@ def _reduce_digest(words: FieldVector) -> FieldVector:
     return point
 
 
-@compile_kernel(INPUT_VECTOR, INTEGER)
-def _compute_powers(digest_words: FieldVector, row_length: int) -> FieldMatrix:
-    return compute_extension_powers(_reduce_digest(digest_words), max(row_length, 1) + 1)
+@compile_kernel(BYTES, INTEGER, INTEGER)
+def _compute_powers(digests: bytes, digest_index: int, row_length: int) -> FieldMatrix:
+    return compute_extension_powers(_reduce_digest(digests, digest_index), max(row_length, 1) + 1)
 
 
 @compile_kernel(INPUT_VECTOR, INPUT_MATRIX)
-def _evaluate_vector(vector: FieldVector, powers: FieldMatrix) -> FieldVector:
+def evaluate_vector(vector: FieldVector, powers: FieldMatrix) -> FieldVector:
     """Apply Horner's rule to segments of `vector`; the last column of `powers` is the multiplier."""
     segment_length = powers.shape[1] - 1
     multiplier = powers[:, segment_length].copy()
@@ -169,18 +163,20 @@ def _evaluate_vector(vector: FieldVector, powers: FieldMatrix) -> FieldVector:
 def _evaluate_rows(matrix: FieldMatrix, powers: FieldMatrix) -> FieldMatrix:
     fingerprints = np.empty((len(matrix), EXTENSION_DEGREE), np.uint32)
     for row_index in range(len(matrix)):
-        fingerprints[row_index] = _evaluate_vector(matrix[row_index], powers)
+        fingerprints[row_index] = evaluate_vector(matrix[row_index], powers)
     return fingerprints
 
 
-@compile_kernel(MATRIX, INPUT_MATRIX, INPUT_INDEXES, INPUT_MATRIX, INTEGER)
-def _evaluate_segments(
-    output: FieldMatrix, matrix: FieldMatrix, bounds: NDArray[np.intp], digests: FieldMatrix, row_length: int
-) -> None:
-    segment_count, point_count = len(bounds) - 1, len(digests)
+@compile_kernel(INPUT_MATRIX, INPUT_INDEXES, BYTES)
+def evaluate_segments(matrix: FieldMatrix, bounds: NDArray[np.intp], digests: bytes) -> NDArray[np.uint32]:
+    """Like `compute_segment_fingerprints`, given the concatenated `hash_seed` of each seed."""
+    segment_count, point_count = len(bounds) - 1, len(digests) // DIGEST_SIZE
+    fingerprints = np.empty((len(matrix), segment_count, point_count, FINGERPRINT_LENGTH), np.uint32)
     for point in range(point_count):
-        powers = _compute_powers(digests[point], row_length)
+        powers = _compute_powers(digests, point, choose_row_length(matrix.shape[1] // segment_count))
         for row in range(len(matrix)):
             for index in range(segment_count):
-                fingerprint = _evaluate_vector(matrix[row][bounds[index] : bounds[index + 1]], powers)
-                output[(row * segment_count + index) * point_count + point] = fingerprint
+                fingerprint = evaluate_vector(matrix[row][bounds[index] : bounds[index + 1]], powers)
+                for coordinate in range(FINGERPRINT_LENGTH):
+                    fingerprints[row, index, point, coordinate] = fingerprint[coordinate]
+    return fingerprints

@@ -46,6 +46,7 @@ INPUT_FLAGS = INPUT_VECTOR.copy(dtype=numba.boolean)
 INPUT_FLOATS = INPUT_VECTOR.copy(dtype=numba.float64)
 INPUT_FLOAT_MATRIX = INPUT_MATRIX.copy(dtype=numba.float64)
 INTEGER = numba.int64
+BYTES = numba.types.Bytes(numba.uint8, 1, "C", readonly=True)
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 

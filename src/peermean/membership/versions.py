@@ -197,6 +197,12 @@ class Roster:
         return tuple(compute_member_id(member.name) for member in self.all_members)
 
     @cached_property
+    def holder_exchange_keys(self) -> tuple[tuple[bytes, ...], ...]:
+        """By shard and share index."""
+        shards = self.shard_assignment.shards
+        return tuple(tuple(self.members[holder].exchange_key for holder in shard.holders) for shard in shards)
+
+    @cached_property
     def placements(self) -> Placements:
         """One for each of `all_members`."""
         return Placements(self.shard_assignment, self.document.light_seeds or b"")

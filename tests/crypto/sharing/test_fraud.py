@@ -14,7 +14,7 @@ from peermean.crypto.sharing.fraud import (
     verify_disclosure,
     verify_fraud,
 )
-from peermean.crypto.sharing.holder import FalseShareError, drop_blinding, expand_parts, repair_share
+from peermean.crypto.sharing.holder import FalseShareError, expand_parts, repair_share, split_share
 from peermean.crypto.sharing.offsets import commit_offsets
 from peermean.decoding import ProtocolViolationError
 from tests.crypto.sharing.harness import DealtSharing, flip_bit, open_shares
@@ -55,8 +55,8 @@ def test_second_polynomial_gets_no_receipt():
     for index in range(28, 64):
         with pytest.raises(FalseShareError):
             dealt.accept_share(index)
-        parts = expand_parts(dealt.sharing, index, {0: dealt.derive_seeds(index)[0]}, dealt.offsets[index])
-        unchecked[index] = drop_blinding(dealt.sharing, parts)[0]
+        part = expand_parts(dealt.sharing, index, dealt.derive_seeds(index)[:1], dealt.offsets[index], [0])
+        unchecked[index] = split_share(dealt.sharing, [0], part)[0]
     assert open_shares(unchecked).tolist() == add_vectors(dealt.vector, dealt.vector)[:8].tolist()
 
 

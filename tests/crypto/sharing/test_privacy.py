@@ -20,7 +20,7 @@ from peermean.crypto.sharing.fingerprints import (
     compute_binding_fingerprints,
     derive_binding_points,
 )
-from peermean.crypto.sharing.holder import drop_blinding
+from peermean.crypto.sharing.holder import split_share
 from peermean.crypto.sharing.shamir import interpolate_rows, list_secret_points
 from peermean.decoding import ProtocolViolationError
 from tests.crypto.sharing.harness import SEED, DealtSharing, Shard, build_bit_batch
@@ -57,7 +57,7 @@ class LinearSharing(DealtSharing):
         columns = np.split(np.arange(len(self.identity)), context.column_counts[:1])
         self.parts = [self.identity[:, indexes] for indexes in columns]
         self.kept_columns = np.concatenate(
-            list(drop_blinding(self.sharing, dict(enumerate(columns))).values())
+            list(split_share(self.sharing, self.sharing.session_indexes, np.concatenate(columns)).values())
         )
         is_secret = np.zeros((context.basis_size, len(self.identity)), bool)
         for indexes, length in zip(columns, context.aligned_lengths, strict=True):
@@ -76,7 +76,7 @@ class LinearSharing(DealtSharing):
 
     def observe_entry(self):
         """Return the view of 16 holders and a verifier."""
-        points = derive_binding_points(self.context, self.sharing.commitment)
+        points = derive_binding_points(self.sharing.commitment.compute_point_seed(self.context))
         views = [
             np.kron(self.row_identity, compute_binding_fingerprints(part, points).T) for part in self.parts
         ]

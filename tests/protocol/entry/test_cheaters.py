@@ -1,5 +1,7 @@
 """Cheating owners, issuers, holders, verifiers and lane-mask dealers. Each test shows that its attack ran."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -127,8 +129,7 @@ def test_sharing_under_other_exchange_keys_or_another_shard_gets_no_receipt(netw
         def __init__(self, context, *arguments):
             keys = context.holder_keys[:READ_QUORUM] + (ExchangeKey(bytes(32)).public_key,) * 28
             values = {"holder_keys": keys, "shard": (context.shard + 1) % 4}
-            fields = {name: getattr(context, name) for name in context.__dataclass_fields__}
-            super().__init__(type(context)(**fields | {field: values[field]}), *arguments)
+            super().__init__(dataclasses.replace(context, **{field: values[field]}), *arguments)
 
     set_dealer_class(network, MisdirectingDealer)
     network.submit_input(OWNER, session_id)

@@ -29,7 +29,7 @@ class StoredShares:
 
     def add_sharings(self, sharing_ids):
         for sharing_id in sharing_ids:
-            self.sums.add_shares(SESSION_ID, 0, sharing_id, self.shares[sharing_id])
+            self.sums.add_shares(0, sharing_id, {SESSION_ID: self.shares[sharing_id]})
 
     def check_sum(self, sharing_ids):
         actual = self.sums.compute_sum(SESSION_ID, sharing_ids)

@@ -1,13 +1,16 @@
 """The public description of one sharing: its context, and the dealer's commitment to every share."""
 
-from collections.abc import Mapping
+import operator
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
-from functools import cached_property
 
 import msgspec
+import numpy as np
 from blake3 import blake3
+from numpy.typing import NDArray
 
+from peermean.crypto.field import compute_bounds
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.crypto.sharing.layout import count_blinding_columns
 from peermean.crypto.sharing.parameters import PRIVACY_THRESHOLD, READ_QUORUM, ROW_COUNT, SHARE_COUNT
@@ -28,7 +31,7 @@ class Role(IntEnum):
         return 1 if self is Role.UNPACKED_LANE_MASK else ROW_COUNT
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
 class SharingContext:
     """Everything that streams and points are bound to. No role may take these fields on the dealer's word.
 
@@ -48,49 +51,58 @@ class SharingContext:
     """The roster's X25519 key of each share index. None marks an index that gets no share."""
     prekeys: Mapping[int, Prekey] = field(default_factory=dict, compare=False)
     """By share index, the keys that the dealer uses instead. The others learn them from the offsets."""
+    digest: bytes = field(init=False, compare=False)
+    row_count: int = field(init=False, compare=False)
+    column_counts: list[int] = field(init=False, compare=False)
+    """The length of each session's part of a share, with its blinding."""
+    part_bounds: NDArray[np.intp] = field(init=False, compare=False)
+    """The start of each session's part in a whole share, and then the end of the last."""
 
     def __post_init__(self) -> None:
         if not 0 < len(set(self.session_ids)) == len(self.session_ids) == len(self.aligned_lengths):
             raise ValueError("session_ids must be distinct, not empty, and as many as aligned_lengths")
-        if len(self.holder_keys) != SHARE_COUNT or len(self.active_keys) < READ_QUORUM:
+        if len(self.holder_keys) != SHARE_COUNT or sum(map(bool, self.holder_keys)) < READ_QUORUM:
             raise ValueError(
                 f"holder_keys must have {SHARE_COUNT} items, at least {READ_QUORUM} of them keys"
             )
-
-    @cached_property
-    def digest(self) -> bytes:
         sessions, entry = (self.session_ids, self.aligned_lengths), (self.dealer, self.owner, self.version)
-        return compute_digest(
+        self.digest = compute_digest(
             "sharing/context", FORMAT_VERSION, sessions, entry, self.role, self.shard, self.holder_keys
         )
-
-    @cached_property
-    def active_keys(self) -> dict[int, bytes]:
-        return {index: key for index, key in enumerate(self.holder_keys) if key is not None}
+        self.row_count = row_count = self.role.row_count
+        blinding_count = count_blinding_columns(row_count)
+        self.column_counts = [length // row_count + blinding_count for length in self.aligned_lengths]
+        self.part_bounds = compute_bounds(self.column_counts)
 
     @property
-    def row_count(self) -> int:
-        return self.role.row_count
+    def active_keys(self) -> dict[int, bytes]:
+        return {index: key for index, key in enumerate(self.holder_keys) if key is not None}
 
     @property
     def basis_size(self) -> int:
         """The number of shares that determine a polynomial."""
         return self.row_count + PRIVACY_THRESHOLD
 
-    @cached_property
-    def column_counts(self) -> list[int]:
-        """The length of each session's part of a share, with its blinding."""
-        blinding_count = count_blinding_columns(self.row_count)
-        return [length // self.row_count + blinding_count for length in self.aligned_lengths]
+    def is_active(self, share_index: int) -> bool:
+        return 0 <= share_index < SHARE_COUNT and self.holder_keys[share_index] is not None
+
+    def compute_part_bounds(self, session_indexes: Sequence[int]) -> NDArray[np.intp]:
+        """Like `part_bounds`, for the parts of the ascending `session_indexes`."""
+        if len(session_indexes) == len(self.session_ids):
+            return self.part_bounds
+        return compute_bounds(map(self.column_counts.__getitem__, session_indexes))
 
     def get_stream_key(self, share_index: int, prekey: bytes) -> bytes:
-        """Return the holder's public key, given the `prekey` of its offset."""
-        return prekey or self.active_keys[share_index]
+        """Return the holder's public key at an active `share_index`, given the `prekey` of its offset."""
+        return prekey or self.holder_keys[share_index] or b""
 
     def are_stream_indexes_valid(self, indexes: bytes) -> bool:
         """Return whether `indexes` are 16 active share indexes in ascending order."""
-        return len(indexes) == PRIVACY_THRESHOLD and list(indexes) == sorted(
-            self.active_keys.keys() & indexes
+        return (
+            len(indexes) == PRIVACY_THRESHOLD
+            and all(map(operator.lt, indexes, indexes[1:]))
+            and indexes[-1] < SHARE_COUNT
+            and all(operator.itemgetter(*indexes)(self.holder_keys))
         )
 
     def derive_stream_seeds(self, share_index: int, shared_secret: bytes) -> list[bytes]:
@@ -118,8 +130,6 @@ class Commitment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
             "sharing/shares", context.digest, self.one_time_key, self.stream_indexes, self.offset_root
         )
 
-    def compute_digest(self, context: SharingContext) -> bytes:
+    def compute_digest(self, point_seed: bytes) -> bytes:
         """Return the digest that identifies the sharing in an entry's header."""
-        return compute_digest(
-            "sharing/commitment", self.compute_point_seed(context), self.binding_fingerprints
-        )
+        return compute_digest("sharing/commitment", point_seed, self.binding_fingerprints)

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from peermean.crypto.field import (
     FieldMatrix,
     FieldVector,
-    compute_bounds,
     encode_vector,
     expand_seed,
     expand_seeds,
@@ -46,10 +45,7 @@ class Dealer:
         self._stream_indexes = bytes(sorted(stream_indexes))
         if not context.are_stream_indexes_valid(self._stream_indexes):
             raise ValueError(f"stream_indexes must be 16 distinct active share indexes: {stream_indexes}")
-        if (
-            context.aligned_lengths != batch.aligned_lengths
-            or len(joint_vector) != batch.circuit.output_length
-        ):
+        if context.aligned_lengths != batch.aligned_lengths or len(joint_vector) != batch.output_length:
             raise ValueError("context and joint_vector must have the lengths of batch")
         self._statement: Statement | None = None
         self._bases: list[FieldMatrix] = []
@@ -59,12 +55,12 @@ class Dealer:
         parts = dict.fromkeys(self._stream_indexes, ()) | self._compute_offsets(key, joint_vector)
         root, self.offsets = commit_offsets(parts, self._prekeys)
         commitment = Commitment(key.public_key, self._stream_indexes, root)
-        points = derive_binding_points(context, commitment)
+        point_seed = commitment.compute_point_seed(context)
         fingerprints = compute_binding_fingerprints(
-            np.hstack(self._bases), points, compute_bounds(context.column_counts)
+            np.hstack(self._bases), derive_binding_points(point_seed), context.part_bounds
         )
         commitment = replace(commitment, binding_fingerprints=encode_vector(fingerprints))
-        self.digest = commitment.compute_digest(context)
+        self.digest = commitment.compute_digest(point_seed)
         self.commitment = replace(commitment, possession_proof=key.prove_possession(self.digest))
 
     def compute_joint_fingerprints(self, statement: Statement) -> bytes:

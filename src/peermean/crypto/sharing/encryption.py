@@ -25,18 +25,23 @@ def decrypt_message(shared_secret: bytes, subject: bytes, ciphertext: bytes) -> 
         raise ProtocolViolationError("ciphertext has an invalid tag") from error
 
 
-def encrypt_with_nonce(key: bytes, nonce: bytes, plaintext: bytes) -> bytes:
-    """Add 16 bytes. Nobody may obtain two different ciphertexts for one `key` and `nonce`."""
-    return AESGCM(key).encrypt(nonce, plaintext, None)
+class Cipher:
+    """AES-GCM under `key`, whose schedule costs as much as the encryption of a few kilobytes."""
 
+    def __init__(self, key: bytes) -> None:
+        self._cipher = AESGCM(key)
 
-def decrypt_with_nonce(key: bytes, nonce: bytes, ciphertext: bytes) -> bytes:
-    if len(nonce) != NONCE_SIZE:
-        raise ProtocolViolationError(f"nonce has {len(nonce)} bytes, expected {NONCE_SIZE}")
-    try:
-        return AESGCM(key).decrypt(nonce, ciphertext, None)
-    except InvalidTag as error:
-        raise ProtocolViolationError("ciphertext has an invalid tag") from error
+    def encrypt_message(self, nonce: bytes, plaintext: bytes) -> bytes:
+        """Add 16 bytes. Nobody may obtain two different ciphertexts for one key and `nonce`."""
+        return self._cipher.encrypt(nonce, plaintext, None)
+
+    def decrypt_message(self, nonce: bytes, ciphertext: bytes) -> bytes:
+        if len(nonce) != NONCE_SIZE:
+            raise ProtocolViolationError(f"nonce has {len(nonce)} bytes, expected {NONCE_SIZE}")
+        try:
+            return self._cipher.decrypt(nonce, ciphertext, None)
+        except InvalidTag as error:
+            raise ProtocolViolationError("ciphertext has an invalid tag") from error
 
 
 def _create_cipher(shared_secret: bytes, subject: bytes) -> AESSIV:

@@ -24,7 +24,7 @@ def deal_mask(
 
 def expand_mask(mask_seed: bytes, batch: BatchCircuit) -> FieldVector:
     """Return a joint vector that is uniform at the shared positions, and zero at the others."""
-    vector = expand_seed(compute_digest("sharing/mask", mask_seed), batch.circuit.output_length)
+    vector = expand_seed(compute_digest("sharing/mask", mask_seed), batch.output_length)
     return batch.join_parts([part.reshape(1, -1) for part in batch.split_vector(vector)], 1).ravel()
 
 

@@ -8,28 +8,44 @@ Fingerprints are linear, so those of a basis interpolate to those of every share
   sharing to the range proof, or to another sharing. No header can cover them, so the receipts do.
 """
 
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import count
 
 import numpy as np
 from numpy.typing import NDArray
 
-from peermean.crypto.extension import evaluate_extension_polynomial, raise_extension_element
+from peermean.crypto.extension import (
+    compute_extension_powers,
+    evaluate_extension_polynomial,
+    raise_extension_element,
+)
 from peermean.crypto.field import FieldMatrix, FieldVector, compute_bounds
 from peermean.crypto.fingerprint import (
     FINGERPRINT_LENGTH,
+    choose_row_length,
     compute_point_fingerprints,
     compute_segment_fingerprints,
     derive_point,
+    evaluate_segments,
+    evaluate_vector,
+    hash_seed,
     precompute_powers,
 )
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
+from peermean.crypto.modular import BYTES, INPUT_INDEXES, INPUT_MATRIX, INPUT_VECTOR, INTEGER, compile_kernel
 from peermean.crypto.sharing.commitment import Commitment, SharingContext
 from peermean.crypto.sharing.key_exchange import KEY_SIZE, POSSESSION_PROOF_SIZE
-from peermean.crypto.sharing.layout import BINDING_COLUMN_COUNT, BINDING_POINT_COUNT, decode_elements
+from peermean.crypto.sharing.layout import (
+    BINDING_COLUMN_COUNT,
+    BINDING_POINT_COUNT,
+    BatchCircuit,
+    copy_ranges,
+    decode_elements,
+)
 from peermean.crypto.sharing.parameters import ROW_COUNT
-from peermean.crypto.sharing.shamir import interpolate_rows, list_secret_points
+from peermean.crypto.sharing.shamir import interpolate_share
 from peermean.decoding import ProtocolViolationError
 
 _FIELD_SIZES = {
@@ -39,7 +55,7 @@ _FIELD_SIZES = {
 }
 
 
-@dataclass(frozen=True)
+@dataclass
 class Statement:
     """What is fixed before z. The owner signs `digest`, and each dealer answers one statement only."""
 
@@ -48,23 +64,26 @@ class Statement:
     sharing_digests: tuple[bytes, bytes]
     """The input and the mask, or the packed and the unpacked lane mask."""
     proof_commitment: bytes = b""
+    digest: bytes = field(init=False)
 
-    @cached_property
-    def digest(self) -> bytes:
-        return compute_digest(
+    def __post_init__(self) -> None:
+        self.digest = compute_digest(
             "sharing/statement", self.header_digest, self.sharing_digests, self.proof_commitment
         )
 
     @cached_property
     def challenge_seed(self) -> bytes:
         """The seed of z, redrawn while z^4 lies in a subfield."""
-        seeds = (compute_digest("sharing/challenge", self.digest, attempt) for attempt in count())
-        # The proper subfields contain only elements of the form a + b * X^2.
-        return next(seed for seed in seeds if _raise_point(seed, ROW_COUNT)[1::2].any())
+        for attempt in count():
+            seed = compute_digest("sharing/challenge", self.digest, attempt)
+            if _has_full_degree(derive_point(seed)):
+                break
+        return seed
 
     def compute_joint_fingerprints(self, joint_columns: FieldMatrix, row_count: int) -> FieldMatrix:
         """Return the fingerprint of each row of `joint_columns` at z^`row_count`."""
-        powers = precompute_powers(_raise_point(self.challenge_seed, row_count), joint_columns.shape[1])
+        point = _raise_point(derive_point(self.challenge_seed), row_count)
+        powers = precompute_powers(point, joint_columns.shape[1])
         return compute_point_fingerprints(joint_columns, powers)
 
     def combine_row_fingerprints(self, fingerprints: FieldMatrix) -> FieldVector:
@@ -88,20 +107,42 @@ class Sharing:
         length = context.basis_size * len(context.session_ids) * BINDING_COLUMN_COUNT
         elements = decode_elements(commitment.binding_fingerprints, length, "binding_fingerprints")
         self._fingerprints = elements.reshape(context.basis_size, -1)
-        self.digest = commitment.compute_digest(context)
+        self._point_seed = commitment.compute_point_seed(context)
+        self.digest = commitment.compute_digest(self._point_seed)
 
-    def are_parts_valid(self, share_index: int, parts: dict[int, FieldVector]) -> bool:
-        """Return whether `parts`, by session index, match the binding fingerprints.
+    def are_parts_valid(
+        self, share_index: int, session_indexes: Sequence[int], elements: FieldVector
+    ) -> bool:
+        """Return whether `elements`, the parts of `session_indexes`, match the binding fingerprints.
 
         The points are public, so this is sound only for a stream plus a committed offset.
         """
-        expected = self.interpolate_fingerprint(self._fingerprints, share_index)
-        actual = compute_binding_fingerprints(
-            np.concatenate(list(parts.values()))[np.newaxis],
-            derive_binding_points(self.context, self.commitment),
-            compute_bounds(map(len, parts.values())),
+        return _match_binding_fingerprints(
+            elements,
+            self.context.compute_part_bounds(session_indexes),
+            np.array(session_indexes, np.intp),
+            b"".join(map(hash_seed, derive_binding_points(self._point_seed))),
+            self._fingerprints,
+            self.commitment.stream_indexes,
+            share_index,
         )
-        return actual.tobytes() == expected.reshape(-1, BINDING_COLUMN_COUNT)[list(parts)].tobytes()
+
+    def is_joint_vector_valid(
+        self, share_index: int, elements: FieldVector, batch: BatchCircuit, seed: bytes, basis: FieldMatrix
+    ) -> bool:
+        """Return whether `elements`, the parts of all sessions, match the joint fingerprints of `basis`."""
+        if batch.aligned_lengths != self.context.aligned_lengths:
+            raise ValueError("batch must have the aligned_lengths of the context")
+        return _match_joint_fingerprints(
+            elements,
+            self.context.part_bounds,
+            batch.range_table,
+            batch.output_length,
+            derive_point(seed),
+            basis,
+            self.commitment.stream_indexes,
+            share_index,
+        )
 
     def decode_joint_fingerprints(self, statement: Statement, data: bytes) -> FieldMatrix:
         """Return a fingerprint for each row of the basis, if `statement` fixes this sharing."""
@@ -110,14 +151,9 @@ class Sharing:
         length = self.context.basis_size * FINGERPRINT_LENGTH
         return decode_elements(data, length, "joint_fingerprints").reshape(-1, FINGERPRINT_LENGTH)
 
-    def interpolate_fingerprint(self, basis_fingerprints: FieldMatrix, share_index: int) -> FieldVector:
-        points = [*list_secret_points(self.context.row_count), *self.commitment.stream_indexes]
-        return interpolate_rows(points, basis_fingerprints, [share_index]).ravel()
 
-
-def derive_binding_points(context: SharingContext, commitment: Commitment) -> list[bytes]:
-    """Return the seed of each binding point."""
-    seed = commitment.compute_point_seed(context)
+def derive_binding_points(seed: bytes) -> list[bytes]:
+    """Return the seed of each binding point, given the result of `Commitment.compute_point_seed`."""
     return [seed + bytes([index]) for index in range(BINDING_POINT_COUNT)]
 
 
@@ -129,5 +165,66 @@ def compute_binding_fingerprints(
     return compute_segment_fingerprints(rows, bounds, points).reshape(len(rows), -1)
 
 
-def _raise_point(seed: bytes, exponent: int) -> FieldVector:
-    return raise_extension_element(derive_point(seed), np.array([exponent], np.uint32)).ravel()
+@compile_kernel(INPUT_VECTOR, INTEGER)
+def _raise_point(point: FieldVector, exponent: int) -> FieldVector:
+    return raise_extension_element(point, np.full(1, exponent, np.uint32)).ravel()
+
+
+@compile_kernel(INPUT_VECTOR)
+def _has_full_degree(point: FieldVector) -> bool:
+    """The proper subfields contain only elements of the form a + b * X^2."""
+    power = _raise_point(point, ROW_COUNT)
+    return bool(power[1] or power[3])
+
+
+@compile_kernel(INPUT_VECTOR, INPUT_INDEXES, INPUT_INDEXES, BYTES, INPUT_MATRIX, BYTES, INTEGER)
+def _match_binding_fingerprints(
+    elements: FieldVector,
+    bounds: NDArray[np.intp],
+    session_indexes: NDArray[np.intp],
+    point_digests: bytes,
+    basis: FieldMatrix,
+    stream_indexes: bytes,
+    share_index: int,
+) -> bool:
+    if len(elements) != bounds[-1]:
+        raise ValueError("elements must have the length of the sessions' parts")
+    expected = interpolate_share(basis, stream_indexes, share_index)
+    actual = evaluate_segments(elements.reshape(1, -1), bounds, point_digests).ravel()
+    for index in range(len(actual)):
+        rank, column = divmod(index, BINDING_COLUMN_COUNT)
+        if actual[index] != expected[session_indexes[rank] * BINDING_COLUMN_COUNT + column]:
+            return False
+    return True
+
+
+@compile_kernel(
+    INPUT_VECTOR,
+    INPUT_INDEXES,
+    INPUT_INDEXES.copy(ndim=2),
+    INTEGER,
+    INPUT_VECTOR,
+    INPUT_MATRIX,
+    BYTES,
+    INTEGER,
+)
+def _match_joint_fingerprints(
+    elements: FieldVector,
+    bounds: NDArray[np.intp],
+    range_table: NDArray[np.intp],
+    joint_length: int,
+    point: FieldVector,
+    basis: FieldMatrix,
+    stream_indexes: bytes,
+    share_index: int,
+) -> bool:
+    if len(elements) != bounds[-1]:
+        raise ValueError("elements must have the length of the sessions' parts")
+    row_count = len(basis) - len(stream_indexes)
+    columns = np.zeros((1, joint_length // row_count), np.uint32)
+    copy_ranges(columns, elements.reshape(1, -1), bounds, range_table, row_count)
+    power_count = choose_row_length(columns.size) + 1
+    actual = evaluate_vector(
+        columns[0], compute_extension_powers(_raise_point(point, row_count), power_count)
+    )
+    return np.array_equal(actual, interpolate_share(basis, stream_indexes, share_index))

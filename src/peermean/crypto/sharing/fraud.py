@@ -16,7 +16,7 @@ import numpy as np
 from peermean.crypto.field import FieldVector
 from peermean.crypto.sharing.commitment import SEED_SIZE
 from peermean.crypto.sharing.fingerprints import Sharing
-from peermean.crypto.sharing.holder import drop_blinding, expand_parts
+from peermean.crypto.sharing.holder import expand_parts, split_share
 from peermean.crypto.sharing.key_exchange import ExchangeKey, verify_shared_secret
 from peermean.crypto.sharing.offsets import Offset
 from peermean.crypto.sharing.shamir import interpolate_rows
@@ -56,7 +56,7 @@ def prove_fraud(
 def verify_fraud(sharing: Sharing, proof: FraudProof) -> None:
     """Raise unless `proof` shows a committed share that contradicts the binding fingerprints."""
     context, commitment, share_index = sharing.context, sharing.commitment, proof.share_index
-    if share_index not in context.active_keys or proof.session_index not in sharing.session_indexes:
+    if not context.is_active(share_index) or proof.session_index not in sharing.session_indexes:
         raise ProtocolViolationError("fraud proof has an invalid share_index or session_index")
     secret = verify_shared_secret(
         context.get_stream_key(share_index, proof.offset.prekey),
@@ -66,8 +66,8 @@ def verify_fraud(sharing: Sharing, proof: FraudProof) -> None:
         proof.exchange_proof,
     )
     seed = context.derive_stream_seeds(share_index, secret)[proof.session_index]
-    parts = expand_parts(sharing, share_index, {proof.session_index: seed}, proof.offset)
-    if sharing.are_parts_valid(share_index, parts):
+    part = expand_parts(sharing, share_index, [seed], proof.offset, [proof.session_index])
+    if sharing.are_parts_valid(share_index, [proof.session_index], part):
         raise ProtocolViolationError(f"fraud proof shows a valid share {share_index}")
 
 
@@ -79,12 +79,12 @@ def verify_disclosure(
         raise ProtocolViolationError(
             f"stream_seed has {len(disclosure.stream_seed)} bytes, expected {SEED_SIZE}"
         )
-    parts = expand_parts(
-        sharing, share_index, {proof.session_index: disclosure.stream_seed}, disclosure.offset
+    part = expand_parts(
+        sharing, share_index, [disclosure.stream_seed], disclosure.offset, [proof.session_index]
     )
-    if not sharing.are_parts_valid(share_index, parts):
+    if not sharing.are_parts_valid(share_index, [proof.session_index], part):
         raise ProtocolViolationError(f"disclosed share {share_index} does not match binding_fingerprints")
-    return parts[proof.session_index]
+    return part
 
 
 def recover_part(sharing: Sharing, parts: Mapping[int, FieldVector], proof: FraudProof) -> FieldVector:
@@ -92,4 +92,4 @@ def recover_part(sharing: Sharing, parts: Mapping[int, FieldVector], proof: Frau
     if len(parts) < sharing.context.basis_size:
         raise ValueError(f"parts has {len(parts)} items, expected at least {sharing.context.basis_size}")
     (part,) = interpolate_rows(list(parts), np.stack(list(parts.values())), [proof.share_index])
-    return drop_blinding(sharing, {proof.session_index: part})[proof.session_index]
+    return split_share(sharing, [proof.session_index], part)[proof.session_index]

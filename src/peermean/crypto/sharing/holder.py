@@ -6,16 +6,14 @@ columns would turn the public fingerprints into equations about single inputs.
 A holder stores the commitment, its seeds and its offset, since `fraud.disclose_part` cannot use a share.
 """
 
-from collections.abc import Collection, Mapping, Sequence
-from itertools import pairwise
+from collections.abc import Sequence
 
-import numpy as np
-
-from peermean.crypto.field import FieldVector, add_vectors, compute_bounds, expand_segments
+from peermean.crypto.field import FieldVector, expand_segments
 from peermean.crypto.sharing.fingerprints import Sharing, Statement
 from peermean.crypto.sharing.key_exchange import ExchangeKey
 from peermean.crypto.sharing.layout import BatchCircuit, count_blinding_columns
 from peermean.crypto.sharing.offsets import Offset, decode_offset
+from peermean.crypto.sharing.opening import accumulate_share
 from peermean.decoding import ProtocolViolationError
 
 Share = dict[int, FieldVector]
@@ -36,13 +34,11 @@ def accept_share(
 ) -> Share:
     """Return the share after all checks that a receipt attests: the path and the three fingerprints."""
     basis_fingerprints = sharing.decode_joint_fingerprints(statement, joint_fingerprints)
-    parts = _derive_valid_parts(sharing, share_index, seeds, offset, sharing.session_indexes)
-    row_count = sharing.context.row_count
-    columns = batch.join_parts([part[np.newaxis] for part in parts.values()], row_count)
-    expected = sharing.interpolate_fingerprint(basis_fingerprints, share_index)
-    if statement.compute_joint_fingerprints(columns, row_count).tobytes() != expected.tobytes():
+    elements = _derive_valid_elements(sharing, share_index, seeds, offset, sharing.session_indexes)
+    seed = statement.challenge_seed
+    if not sharing.is_joint_vector_valid(share_index, elements, batch, seed, basis_fingerprints):
         raise ProtocolViolationError(f"share {share_index} does not match joint_fingerprints")
-    return drop_blinding(sharing, parts)
+    return split_share(sharing, sharing.session_indexes, elements)
 
 
 def repair_share(
@@ -50,10 +46,12 @@ def repair_share(
     share_index: int,
     seeds: Sequence[bytes],
     offset: Offset,
-    session_indexes: Collection[int],
+    session_indexes: Sequence[int],
 ) -> Share:
-    """Return the parts for `session_indexes` of a sharing that is certified, or was accepted earlier."""
-    return drop_blinding(sharing, _derive_valid_parts(sharing, share_index, seeds, offset, session_indexes))
+    """Return the parts for the ascending `session_indexes` of a certified or earlier accepted sharing."""
+    selected_seeds = [seeds[index] for index in session_indexes]
+    elements = _derive_valid_elements(sharing, share_index, selected_seeds, offset, session_indexes)
+    return split_share(sharing, session_indexes, elements)
 
 
 def derive_holder_seeds(
@@ -61,10 +59,7 @@ def derive_holder_seeds(
 ) -> list[bytes]:
     """Return the stream seed of each session. `prekey` is that of the holder's offset."""
     context = sharing.context
-    if (
-        share_index not in context.active_keys
-        or context.get_stream_key(share_index, prekey) != key.public_key
-    ):
+    if not context.is_active(share_index) or context.get_stream_key(share_index, prekey) != key.public_key:
         raise ProtocolViolationError(
             f"the sharing does not have this holder's key at share index {share_index}"
         )
@@ -72,30 +67,31 @@ def derive_holder_seeds(
     return context.derive_stream_seeds(share_index, shared_secret)
 
 
-def expand_parts(sharing: Sharing, share_index: int, seeds: Mapping[int, bytes], offset: Offset) -> Share:
-    """Return the stream plus the committed offset for each session index in `seeds`, with its blinding."""
-    offsets = decode_offset(sharing.context, sharing.commitment, share_index, offset, seeds)
-    bounds = compute_bounds(map(sharing.context.column_counts.__getitem__, seeds))
-    elements = expand_segments(list(seeds.values()), bounds)
+def expand_parts(
+    sharing: Sharing, share_index: int, seeds: Sequence[bytes], offset: Offset, session_indexes: Sequence[int]
+) -> FieldVector:
+    """Return the concatenated parts with their blinding: the streams of `seeds` plus the committed offset."""
+    offsets = decode_offset(sharing.context, sharing.commitment, share_index, offset, session_indexes)
+    elements = expand_segments(seeds, sharing.context.compute_part_bounds(session_indexes))
     if offsets is not None:
-        elements = add_vectors(elements, offsets)
-    ranges = pairwise(bounds.tolist())
-    return {index: elements[start:stop] for index, (start, stop) in zip(seeds, ranges, strict=True)}
+        accumulate_share(elements, offsets, 1)
+    return elements
 
 
-def drop_blinding(sharing: Sharing, parts: Share) -> Share:
-    column_count = count_blinding_columns(sharing.context.row_count)
-    return {index: part[:-column_count] for index, part in parts.items()}
+def split_share(sharing: Sharing, session_indexes: Sequence[int], elements: FieldVector) -> Share:
+    """Return the concatenated parts in `elements` by session index, without their blinding."""
+    starts = sharing.context.compute_part_bounds(session_indexes).tolist()
+    blinding_count = count_blinding_columns(sharing.context.row_count)
+    return {
+        index: elements[start : stop - blinding_count]
+        for index, start, stop in zip(session_indexes, starts, starts[1:], strict=False)
+    }
 
 
-def _derive_valid_parts(
-    sharing: Sharing,
-    share_index: int,
-    seeds: Sequence[bytes],
-    offset: Offset,
-    session_indexes: Collection[int],
-) -> Share:
-    parts = expand_parts(sharing, share_index, {index: seeds[index] for index in session_indexes}, offset)
-    if not sharing.are_parts_valid(share_index, parts):
+def _derive_valid_elements(
+    sharing: Sharing, share_index: int, seeds: Sequence[bytes], offset: Offset, session_indexes: Sequence[int]
+) -> FieldVector:
+    elements = expand_parts(sharing, share_index, seeds, offset, session_indexes)
+    if not sharing.are_parts_valid(share_index, session_indexes, elements):
         raise FalseShareError(f"share {share_index} does not match binding_fingerprints")
-    return parts
+    return elements

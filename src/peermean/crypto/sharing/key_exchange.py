@@ -6,7 +6,6 @@ An X25519 key has two Edwards forms, P and -P, and both lead to the same shared 
 """
 
 from blake3 import blake3
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from nacl import bindings as sodium
 from nacl.exceptions import CryptoError
 
@@ -26,18 +25,23 @@ class ExchangeKey:
     """An X25519 key pair with the 32-byte `secret`."""
 
     def __init__(self, secret: bytes) -> None:
+        if len(secret) != KEY_SIZE:
+            raise ValueError(f"secret has {len(secret)} bytes, expected {KEY_SIZE}")
         self._secret = secret
-        self._private_key = X25519PrivateKey.from_private_bytes(secret)
-        self.public_key = self._private_key.public_key().public_bytes_raw()
+        self.public_key = sodium.crypto_scalarmult_base(secret)
         self._last_secrets: dict[bytes, bytes] = {}
         """The last result, by peer key. A holder of several share indexes needs it once for each."""
 
     def compute_shared_secret(self, peer_key: bytes) -> bytes:
         if peer_key not in self._last_secrets:
+            if len(peer_key) != KEY_SIZE:
+                raise ProtocolViolationError(
+                    f"an exchange key has {len(peer_key)} bytes, expected {KEY_SIZE}"
+                )
             try:
-                secret = self._private_key.exchange(X25519PublicKey.from_public_bytes(peer_key))
-            except ValueError as error:
-                raise ProtocolViolationError("an exchange key has a wrong length or a small order") from error
+                secret = sodium.crypto_scalarmult(self._secret, peer_key)
+            except CryptoError as error:
+                raise ProtocolViolationError("an exchange key has a small order") from error
             self._last_secrets = {peer_key: secret}
         return self._last_secrets[peer_key]
 

@@ -11,7 +11,6 @@ blinding. Two elements with one position could offset each other's errors.
 """
 
 from collections.abc import Sequence
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -42,16 +41,6 @@ def decode_elements(data: bytes, length: int, subject: str) -> FieldVector:
         raise ProtocolViolationError(f"malformed {subject}: {error}") from error
 
 
-class _Region(NamedTuple):
-    source_start: int
-    joint_start: int
-    length: int
-
-    @property
-    def aligned_length(self) -> int:
-        return self.length + -self.length % ROW_COUNT
-
-
 class BatchCircuit:
     """The joint circuit of one or more sessions. It compiles at its first proof, so callers should cache it.
 
@@ -60,34 +49,28 @@ class BatchCircuit:
 
     def __init__(self, sources: Sequence[Circuit]) -> None:
         self.merged_circuit = MergedCircuit(sources, alignment=ROW_COUNT)
-        self.circuit = self.merged_circuit.circuit
+        self.output_length = self.merged_circuit.blinding_offset + BLINDING_LENGTH
         self._source_lengths = [source.output_length for source in sources]
-        self._regions = [
-            [
-                _Region(source.start, joint.start, source.stop - source.start)
-                for source, joint in self.merged_circuit.get_position_ranges(index)
-            ]
-            for index in range(len(sources))
-        ]
-        self.aligned_lengths = tuple(
-            int(sum(region.aligned_length for region in regions)) for regions in self._regions
+        indexes, _, starts, lengths = self.merged_circuit.position_table.T
+        lengths = lengths + -lengths % ROW_COUNT
+        self.aligned_lengths = tuple(np.bincount(indexes, lengths, len(sources)).astype(int).tolist())
+        blinding_range = [(0, self.merged_circuit.blinding_offset, self.output_length)]
+        self.range_table = np.concatenate(
+            (np.column_stack((indexes, starts, starts + lengths)), blinding_range)
         )
-        self._joint_ranges = [
-            [(region.joint_start, region.joint_start + region.aligned_length) for region in regions]
-            for regions in self._regions
-        ]
-        self._joint_ranges[0].append((self.circuit.blinding_offset, self.circuit.output_length))
-        self._range_table = np.array(
-            [(index, *item) for index, ranges in enumerate(self._joint_ranges) for item in ranges], np.intp
-        )
-        """The session index, start and stop of each of `_joint_ranges`."""
+        """The session index, start and stop of each range of the joint vector, in the order of the parts."""
+
+    @property
+    def circuit(self) -> Circuit:
+        return self.merged_circuit.circuit
 
     def list_source_positions(self, session_index: int) -> NDArray[np.intp]:
         """Return each aligned element's position in the session's own vector, or `PADDING_POSITION`."""
         positions, start = np.full(self.aligned_lengths[session_index], PADDING_POSITION, np.intp), 0
-        for region in self._regions[session_index]:
-            positions[start : start + region.length] = region.source_start + np.arange(region.length)
-            start += region.aligned_length
+        table = self.merged_circuit.position_table
+        for _, source_start, _, length in table[table[:, 0] == session_index].tolist():
+            positions[start : start + length] = source_start + np.arange(length)
+            start += length + -length % ROW_COUNT
         return positions
 
     def restore_vector(self, session_index: int, aligned_vector: FieldVector) -> FieldVector:
@@ -100,24 +83,24 @@ class BatchCircuit:
 
     def split_vector(self, joint_vector: FieldVector) -> list[FieldVector]:
         """Return the aligned vector of each session. The first is followed by the proof blinding."""
-        return [
-            np.concatenate([joint_vector[start:stop] for start, stop in ranges])
-            for ranges in self._joint_ranges
-        ]
+        ranges: list[list[FieldVector]] = [[] for _ in self.aligned_lengths]
+        for session_index, start, stop in self.range_table.tolist():
+            ranges[session_index].append(joint_vector[start:stop])
+        return list(map(np.concatenate, ranges))
 
     def join_parts(self, parts: Sequence[FieldMatrix], row_count: int) -> FieldMatrix:
         """Arrange the columns of every session's part as those of the joint vector."""
         if len(parts) != len(self.aligned_lengths):
             raise ValueError(f"got {len(parts)} parts, expected {len(self.aligned_lengths)}")
-        joint = np.zeros((len(parts[0]), self.circuit.output_length // row_count), np.uint32)
+        joint = np.zeros((len(parts[0]), self.output_length // row_count), np.uint32)
         bounds = compute_bounds(part.shape[1] for part in parts)
         columns = np.ascontiguousarray(np.concatenate(parts, axis=1))
-        _copy_ranges(joint, columns, bounds, self._range_table, row_count)
+        copy_ranges(joint, columns, bounds, self.range_table, row_count)
         return joint
 
 
 @compile_kernel(MATRIX, INPUT_MATRIX, INPUT_INDEXES, INPUT_INDEXES.copy(ndim=2), INTEGER)
-def _copy_ranges(
+def copy_ranges(
     joint: FieldMatrix, parts: FieldMatrix, bounds: NDArray[np.intp], table: NDArray[np.intp], row_count: int
 ) -> None:
     """Fill each range of `table` from the next columns of its session, which `bounds` locates in `parts`."""

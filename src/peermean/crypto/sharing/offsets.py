@@ -3,22 +3,28 @@
 A leaf also has the holder's prekey, so the commitment fixes each stream, and a holder needs only its own key.
 """
 
+import math
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import cached_property
 
 import msgspec
+import numpy as np
 from blake3 import blake3
 
-from peermean.crypto.field import ELEMENT_SIZE, FieldVector
+from peermean.crypto.batch_hashing import decode_key
+from peermean.crypto.field import ELEMENT_SIZE, FieldVector, compute_bounds
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.crypto.sharing.commitment import Commitment, SharingContext
 from peermean.crypto.sharing.key_exchange import KEY_SIZE
 from peermean.crypto.sharing.layout import decode_elements
 from peermean.crypto.sharing.parameters import SHARE_COUNT
+from peermean.crypto.sharing.segment_hashing import hash_segments
 from peermean.decoding import ProtocolViolationError
 
 _TREE_DEPTH = (SHARE_COUNT - 1).bit_length()
 PATH_SIZE = _TREE_DEPTH * DIGEST_SIZE
+_MIN_VECTORIZED_PART_COUNT = 4
+"""The library hashes fewer parts faster than `hash_segments`."""
 _PART_KEY, _LEAF_KEY, _NODE_KEY = (compute_digest("sharing/tree", name) for name in ("part", "leaf", "node"))
 
 
@@ -33,7 +39,7 @@ class Offset(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields
 
     @cached_property
     def part_digests(self) -> tuple[bytes, ...]:
-        return tuple(map(_hash_part, self.parts))
+        return _hash_parts(self.parts)
 
     def select_sessions(self, session_indexes: Collection[int]) -> "Offset":
         """Return the offset with only digests for the other sessions, such as those that have finished."""
@@ -48,7 +54,7 @@ def commit_offsets(
 ) -> tuple[bytes, dict[int, Offset]]:
     """Return the root, and the offset of each share index in `parts`."""
     prekeys = prekeys or {}
-    digests = (map(_hash_part, parts.get(index, ())) for index in range(SHARE_COUNT))
+    digests = (_hash_parts(parts.get(index, ())) for index in range(SHARE_COUNT))
     levels = [[_hash_leaf(items, prekeys.get(index, b"")) for index, items in enumerate(digests)]]
     for _ in range(_TREE_DEPTH):
         levels.append(list(map(_hash_children, levels[-1][::2], levels[-1][1::2])))
@@ -68,7 +74,7 @@ def decode_offset(
     session_indexes: Collection[int],
 ) -> FieldVector | None:
     """Return the concatenated committed parts of `session_indexes`, or None for a stream-only index."""
-    if share_index not in context.active_keys:
+    if not context.is_active(share_index):
         raise ProtocolViolationError(f"share index {share_index} has no share")
     part_count = 0 if share_index in commitment.stream_indexes else len(context.session_ids)
     if len(offset.parts) != part_count or len(offset.path) != PATH_SIZE:
@@ -90,8 +96,15 @@ def decode_offset(
     return decode_elements(b"".join(parts), sum(sizes) // ELEMENT_SIZE, "offset")
 
 
-def _hash_part(part: bytes) -> bytes:
-    return part if len(part) == DIGEST_SIZE else blake3(part, key=_PART_KEY).digest()
+def _hash_parts(parts: Sequence[bytes]) -> tuple[bytes, ...]:
+    """Return the digest of each of `parts`. One that has the size of a digest is its own."""
+    sizes = list(map(len, parts))
+    if len(parts) < _MIN_VECTORIZED_PART_COUNT or DIGEST_SIZE in sizes or math.gcd(*sizes) % ELEMENT_SIZE:
+        return tuple(
+            [part if len(part) == DIGEST_SIZE else blake3(part, key=_PART_KEY).digest() for part in parts]
+        )
+    words, bounds = np.frombuffer(b"".join(parts), "<u4"), compute_bounds(sizes) // ELEMENT_SIZE
+    return tuple(hash_segments(words, bounds, decode_key(_PART_KEY)).view(f"V{DIGEST_SIZE}").ravel().tolist())
 
 
 def _hash_leaf(part_digests: Iterable[bytes], prekey: bytes) -> bytes:

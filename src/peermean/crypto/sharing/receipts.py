@@ -4,13 +4,14 @@ A MAC key is any 32-byte secret of the holder and the verifier. The dealer canno
 """
 
 import hmac
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 
 import numpy as np
 
-from peermean.crypto.batch_hashing import KEY_WORD_COUNT, WordMatrix, decode_key, hash_rows
+from peermean.crypto.batch_hashing import KEY_WORD_COUNT, WordMatrix, hash_rows
 from peermean.crypto.field import ELEMENT_SIZE, encode_vector
 from peermean.crypto.hashing import compute_digest
+from peermean.crypto.modular import BYTES, compile_kernel
 from peermean.crypto.sharing.fingerprints import Sharing, Statement
 from peermean.crypto.sharing.parameters import SHARE_COUNT
 from peermean.decoding import ProtocolViolationError
@@ -35,9 +36,7 @@ def compute_receipt_subject(
 
 def create_receipt(subject: bytes, share_index: int, mac_keys: Mapping[int, bytes]) -> bytes:
     """`mac_keys` has the key for each active share index of the verifiers' shard."""
-    tags = np.zeros((SHARE_COUNT, _TAG_WORD_COUNT), np.uint32)
-    tags[list(mac_keys)] = _compute_tags(subject, [share_index] * len(mac_keys), mac_keys.values())
-    return encode_vector(tags)
+    return _compute_tags(subject, bytes([share_index]) * len(mac_keys), mac_keys)
 
 
 def extract_tag(receipt: bytes, verifier_index: int) -> bytes:
@@ -51,17 +50,32 @@ def find_confirmed_indexes(
     subject: bytes, tags: Mapping[int, bytes], mac_keys: Mapping[int, bytes]
 ) -> set[int]:
     """Return the share indexes in `mac_keys` that have a valid tag in `tags`."""
-    expected = encode_vector(_compute_tags(subject, list(mac_keys), mac_keys.values()))
+    expected = _compute_tags(subject, bytes(mac_keys), mac_keys)
     return {
-        index
-        for rank, index in enumerate(mac_keys)
-        if hmac.compare_digest(tags.get(index, b""), expected[rank * TAG_SIZE : (rank + 1) * TAG_SIZE])
+        index for index in mac_keys if hmac.compare_digest(tags.get(index, b""), extract_tag(expected, index))
     }
 
 
-def _compute_tags(subject: bytes, share_indexes: list[int], mac_keys: Iterable[bytes]) -> WordMatrix:
+def _compute_tags(subject: bytes, share_indexes: bytes, mac_keys: Mapping[int, bytes]) -> bytes:
+    """Return a receipt with a tag for each of `mac_keys`, which covers the same item of `share_indexes`."""
+    return encode_vector(_hash_messages(subject, share_indexes, b"".join(mac_keys.values()), bytes(mac_keys)))
+
+
+@compile_kernel(BYTES, BYTES, BYTES, BYTES)
+def _hash_messages(subject: bytes, share_indexes: bytes, mac_keys: bytes, key_indexes: bytes) -> WordMatrix:
     """A tag is the truncated BLAKE3 digest of the key, the subject and the holder's share index."""
-    keys = np.frombuffer(b"".join(mac_keys), "<u4").reshape(len(share_indexes), KEY_WORD_COUNT)
+    keys = np.frombuffer(mac_keys, np.uint32).reshape(len(key_indexes), KEY_WORD_COUNT)
+    subject_words = np.frombuffer(subject, np.uint32).reshape(KEY_WORD_COUNT)
     messages = np.empty((len(keys), KEY_WORD_COUNT + 1), np.uint32)
-    messages[:, :-1], messages[:, -1] = decode_key(subject), share_indexes
-    return hash_rows(keys, messages, _TAG_DOMAIN)[:, :_TAG_WORD_COUNT]
+    for row in range(len(keys)):
+        for word in range(KEY_WORD_COUNT):
+            messages[row, word] = subject_words[word]
+        messages[row, KEY_WORD_COUNT] = share_indexes[row]
+    digests, tags = (
+        hash_rows(keys, messages, _TAG_DOMAIN),
+        np.zeros((SHARE_COUNT, _TAG_WORD_COUNT), np.uint32),
+    )
+    for row in range(len(keys)):
+        for word in range(_TAG_WORD_COUNT):
+            tags[key_indexes[row], word] = digests[row, word]
+    return tags

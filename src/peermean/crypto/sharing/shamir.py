@@ -11,10 +11,13 @@ from numpy.typing import NDArray
 
 from peermean.crypto.field import MODULUS, FieldMatrix, FieldVector
 from peermean.crypto.modular import (
+    BYTES,
     INPUT_INDEXES,
     INPUT_MATRIX,
+    INTEGER,
     MONTGOMERY_RADIX,
     add_elements,
+    add_multiple,
     allocate_matrix,
     compile_kernel,
     compute_shoup_quotient,
@@ -78,6 +81,20 @@ def _build_lagrange_matrix(sources: NDArray[np.intp], targets: NDArray[np.intp])
             quotient = multiply_elements(product, _INVERSES[target - source + _MAX_DISTANCE])
             matrix[row, column] = 1 if source == target else multiply_elements(quotient, weights[column])
     return matrix
+
+
+@compile_kernel(INPUT_MATRIX, BYTES, INTEGER)
+def interpolate_share(basis: FieldMatrix, stream_indexes: bytes, share_index: int) -> FieldVector:
+    """Return the row of `share_index`, given the secret rows and those of the valid `stream_indexes`."""
+    row_count = len(basis) - len(stream_indexes)
+    points = np.empty(len(basis), np.intp)
+    for row in range(len(basis)):
+        points[row] = -1 - row if row < row_count else stream_indexes[row - row_count]
+    factors = _build_lagrange_matrix(points, np.full(1, share_index, np.intp))[0]
+    share = np.zeros(basis.shape[1], np.uint32)
+    for row in range(len(basis)):
+        add_multiple(share, basis[row], factors[row])
+    return share
 
 
 @compile_kernel(INPUT_MATRIX, INPUT_MATRIX)

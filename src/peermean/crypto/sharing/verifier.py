@@ -60,7 +60,7 @@ def verify_sharing(
     subject = compute_receipt_subject(sharing, statement, evidence.joint_fingerprints, version_digest)
     active_keys = {index: mac_keys[index] for index in context.active_keys}
     confirmed = find_confirmed_indexes(subject, evidence.tags, active_keys)
-    missing = context.active_keys.keys() - {*confirmed, *evidence.offsets}
+    missing = active_keys.keys() - {*confirmed, *evidence.offsets}
     if missing or len(confirmed) < READ_QUORUM:
         raise IncompleteEvidenceError(max(READ_QUORUM - len(confirmed), 0), sorted(missing))
     return VerifiedSharing(

@@ -14,7 +14,7 @@ import msgspec
 from blake3 import blake3
 
 from peermean.crypto.hashing import compute_digest
-from peermean.crypto.sharing.encryption import NONCE_SIZE, decrypt_with_nonce, encrypt_with_nonce
+from peermean.crypto.sharing.encryption import NONCE_SIZE, Cipher
 from peermean.crypto.sharing.key_exchange import KEY_SIZE, ExchangeKey
 from peermean.decoding import decode_peer_data
 from peermean.protocol.components.component import FrameHandler, FrameHandlers
@@ -70,7 +70,7 @@ class EncryptedChannel:
         if peer_key := self._peer_keys.get(peer):
             plaintext = encode(frame)
             nonce = blake3(plaintext, key=peer_key.nonce_key).digest(NONCE_SIZE)
-            ciphertext = encrypt_with_nonce(peer_key.send_key, nonce, plaintext)
+            ciphertext = Cipher(peer_key.send_key).encrypt_message(nonce, plaintext)
             self._services.counters[f"encrypted_bytes_{type(frame).__name__}"] += len(ciphertext)
             envelope = Encrypted(self._get_own_state(peer), peer_key.state.public_key, nonce, ciphertext)
             self._services.send_frame(peer, envelope)
@@ -90,7 +90,7 @@ class EncryptedChannel:
         if envelope.recipient_key != self._key.public_key:
             self.offer_key(peer)  # The frame was for an earlier process.
             return
-        plaintext = decrypt_with_nonce(peer_key.receive_key, envelope.nonce, envelope.ciphertext)
+        plaintext = Cipher(peer_key.receive_key).decrypt_message(envelope.nonce, envelope.ciphertext)
         frame = decode_peer_data(plaintext, self._decoder, "encrypted frame")
         self._handlers[type(frame)](peer, frame)
 

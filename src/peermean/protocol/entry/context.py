@@ -90,7 +90,7 @@ class EntryContext:
             batch = BatchCircuit([item.light_circuit if is_light else item.circuit for item in layouts])
             self._aligned_lengths.update(zip(session_ids, batch.aligned_lengths, strict=True))
             while len(self._batches) >= MAX_CACHED_BATCH_COUNT or (
-                sum(cached.circuit.output_length for cached in self._batches.values()) > MAX_CACHED_LENGTH
+                sum(cached.output_length for cached in self._batches.values()) > MAX_CACHED_LENGTH
             ):
                 del self._batches[next(iter(self._batches))]
         self._batches[session_ids, is_light] = batch
@@ -128,7 +128,7 @@ class EntryContext:
 
     def verify_terms(self, scope: Scope) -> BatchCircuit:
         """Return the circuit of a well-formed `scope`, if all its sessions are open with the same terms."""
-        if not all(session_id in self.sessions for session_id in scope.session_ids):
+        if not all(map(self.sessions.__contains__, scope.session_ids)):
             raise RefusalError(Cause.UNAVAILABLE, "a session of the header is not open")
         if len(scope.session_ids) > 1 and sum(scope.aligned_lengths) > MAX_BATCH_LENGTH:
             raise ProtocolViolationError(f"a batch has more than {MAX_BATCH_LENGTH} elements")

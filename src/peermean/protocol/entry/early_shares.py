@@ -76,4 +76,4 @@ class EarlyShares:
         session_ids = frame.header.scope.session_ids
         if not all(map(self._context.sessions.__contains__, session_ids)):
             return True
-        return frame.role is Role.INPUT and any(map(self._registers.awaits_witnesses, session_ids))
+        return frame.role is Role.INPUT and self._registers.awaits_witnesses(session_ids)

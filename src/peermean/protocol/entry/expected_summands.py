@@ -16,6 +16,9 @@ from peermean.protocol.register.versions import Version
 
 LANE_MASK_COUNT = GROUP_SIZE - GROUP_THRESHOLD + 1
 
+Changes = dict[SharingId, list[bytes]]
+"""Each sharing with the IDs of the affected sessions."""
+
 _Mask = TypeVar("_Mask")
 
 
@@ -47,22 +50,30 @@ class ExpectedSummands:
         self._sharings = defaultdict(lambda: defaultdict(dict))
         """By session, then by role and certifying shard, and then by owner."""
 
-    def add_sharing(
-        self, session_id: bytes, sharing_id: SharingId
-    ) -> tuple[list[SharingId], list[SharingId]]:
+    def add_sharing(self, sharing_id: SharingId, session_ids: Iterable[bytes]) -> tuple[Changes, Changes]:
         """Return the sharings that become expected, and those that cease to be."""
         version, owner, _, shard_index = self._origins[sharing_id]
-        sharings = self._sharings[session_id][sharing_id.role, shard_index]
-        earlier_id = sharings.get(owner)
-        if earlier_id and self._origins[earlier_id].version >= version:
-            return [], []
-        if sharing_id.role in (Role.INPUT, Role.MASK):
+        key, is_entry = (sharing_id.role, shard_index), sharing_id.role in (Role.INPUT, Role.MASK)
+        added: Changes = defaultdict(list)
+        removed: Changes = defaultdict(list)
+        for session_id in session_ids:
+            sharings = self._sharings[session_id][key]
+            earlier_id = sharings.get(owner)
+            if earlier_id and self._origins[earlier_id].version >= version:
+                continue
+            if is_entry:
+                sharings[owner] = sharing_id
+                added[sharing_id].append(session_id)
+                if earlier_id:
+                    removed[earlier_id].append(session_id)
+                continue
+            before = self._select_lane_masks(shard_index, sharings)
             sharings[owner] = sharing_id
-            return [sharing_id], [earlier_id] if earlier_id else []
-        before = self._select_lane_masks(shard_index, sharings)
-        sharings[owner] = sharing_id
-        after = self._select_lane_masks(shard_index, sharings)
-        return sorted(after - before), sorted(before - after)
+            after = self._select_lane_masks(shard_index, sharings)
+            for changes, changed_ids in ((added, after - before), (removed, before - after)):
+                for changed_id in sorted(changed_ids):
+                    changes[changed_id].append(session_id)
+        return added, removed
 
     def remove_sharing(self, session_id: bytes, sharing_id: SharingId) -> None:
         """Call it before an input or a mask loses its origin."""

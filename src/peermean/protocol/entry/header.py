@@ -1,7 +1,6 @@
 """The header of an entry or a lane mask, and everything that the roster and a header determine."""
 
 from collections.abc import Sequence
-from functools import cached_property
 from typing import NamedTuple
 
 import msgspec
@@ -18,7 +17,7 @@ from peermean.membership.shards import LANE_MASK_SHARD_INDEX
 from peermean.protocol.entry.certificates import verify_group_certificate
 from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.register.shard import RegisterShard
-from peermean.protocol.register.versions import MAX_SESSIONS_PER_VERSION, SignedVersion
+from peermean.protocol.register.versions import SignedVersion, verify_session_ids
 
 
 class SharingId(NamedTuple):
@@ -68,7 +67,6 @@ class Scope(msgspec.Struct, array_like=True, frozen=True):
     def create_context(self, roster: Roster, role: Role) -> SharingContext:
         """Take the shard and its 64 exchange keys from `roster`, so that no dealer can name others."""
         shard_index, members = self.get_shard_index(roster, role), roster.all_members
-        holders = roster.shard_assignment.shards[shard_index].holders
         return SharingContext(
             self.session_ids,
             self.aligned_lengths,
@@ -77,14 +75,14 @@ class Scope(msgspec.Struct, array_like=True, frozen=True):
             self.number,
             role,
             shard_index,
-            tuple(members[holder].exchange_key for holder in holders),
+            roster.holder_exchange_keys[shard_index],
         )
 
     def compute_digest(self, roster: Roster) -> bytes:
         return compute_digest("entry scope", roster.roster_id, self)
 
 
-class Header(msgspec.Struct, array_like=True, frozen=True, dict=True):
+class Header(msgspec.Struct, array_like=True, frozen=True):
     scope: Scope
     sharing_digests: tuple[bytes, bytes]
     """In the order of `scope.roles`."""
@@ -94,7 +92,7 @@ class Header(msgspec.Struct, array_like=True, frozen=True, dict=True):
     signed: SignedVersion
     """Its `header_digest` covers the other fields."""
 
-    @cached_property
+    @property
     def digest(self) -> bytes:
         return self.signed.version.digest
 
@@ -142,9 +140,8 @@ def verify_scope(roster: Roster, scope: Scope) -> None:
     assignment, session_ids = roster.shard_assignment, scope.session_ids
     if scope.owner not in range(roster.total_member_count):
         raise ProtocolViolationError(f"owner {scope.owner} is not in the roster")
-    if not 1 <= len(session_ids) <= MAX_SESSIONS_PER_VERSION or list(session_ids) != sorted(set(session_ids)):
-        raise ProtocolViolationError(f"expected 1..{MAX_SESSIONS_PER_VERSION} strictly ascending session_ids")
-    _check_digest_sizes((scope.terms_digest, *session_ids))
+    verify_session_ids(session_ids)
+    _check_digest_sizes((scope.terms_digest,))
     lengths = scope.aligned_lengths
     if len(lengths) != len(session_ids) or min(lengths) < 1 or sum(lengths) > MAX_OUTPUT_LENGTH:
         raise ProtocolViolationError("aligned_lengths must have one valid length per session")
@@ -157,8 +154,8 @@ def verify_scope(roster: Roster, scope: Scope) -> None:
         raise ProtocolViolationError("a lane mask must be dealt by one holder of the shard that it masks")
 
 
-def verify_header(roster: Roster, header: Header, lineage: Lineage | None = None) -> None:
-    """Raise ProtocolViolationError unless `header` is well-formed and signed by its owner.
+def verify_header(roster: Roster, header: Header, lineage: Lineage | None = None) -> Statement:
+    """Return the statement of `header`. Raise ProtocolViolationError unless it is valid and signed.
 
     Without `lineage`, only the key that `roster` lists is valid.
     """
@@ -167,16 +164,18 @@ def verify_header(roster: Roster, header: Header, lineage: Lineage | None = None
     _check_digest_sizes(header.sharing_digests)
     if len(header.proof_commitment) > DIGEST_SIZE or len(header.issuer_signature) > SIGNATURE_SIZE:
         raise ProtocolViolationError("proof_commitment or issuer_signature is too long")
+    statement = header.create_statement(roster)
     if (
         (signed.member, signed.session_ids, signed.number) != (scope.owner, scope.session_ids, scope.number)
         or signed.is_withdrawal
-        or signed.header_digest != header.create_statement(roster).digest
+        or signed.header_digest != statement.digest
     ):
         raise ProtocolViolationError("the signed version does not match the header")
-    statement = compute_lane_dealer_statement(header.digest) if scope.is_lane_mask else header.digest
+    digest = compute_lane_dealer_statement(header.digest) if scope.is_lane_mask else header.digest
     validator = RosterValidator(roster, None if scope.is_lane_mask else lineage)
-    if not validator.verify_member_signature(scope.owner, signed.key_generation, statement, signed.signature):
+    if not validator.verify_member_signature(scope.owner, signed.key_generation, digest, signed.signature):
         raise ProtocolViolationError(f"the header lacks the signature of member {scope.owner}")
+    return statement
 
 
 def verify_lane_mask_certificate(roster: Roster, lane_mask: LaneMask) -> None:
@@ -225,5 +224,5 @@ def create_register_shard(roster: Roster, shard_index: int, lineage: Lineage | N
 
 
 def _check_digest_sizes(digests: Sequence[bytes]) -> None:
-    if any(len(digest) != DIGEST_SIZE for digest in digests):
-        raise ProtocolViolationError(f"each digest and session ID of a header must have {DIGEST_SIZE} bytes")
+    if set(map(len, digests)) != {DIGEST_SIZE}:
+        raise ProtocolViolationError(f"each digest of a header must have {DIGEST_SIZE} bytes")

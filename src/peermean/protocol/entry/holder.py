@@ -6,12 +6,13 @@ from functools import partial
 
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.crypto.sharing.commitment import Role
-from peermean.crypto.sharing.fingerprints import Sharing
+from peermean.crypto.sharing.fingerprints import Sharing, Statement
 from peermean.crypto.sharing.holder import FalseShareError, accept_share, derive_holder_seeds, repair_share
 from peermean.crypto.sharing.key_exchange import verify_possession_proof
 from peermean.crypto.sharing.offsets import Offset
 from peermean.crypto.sharing.receipts import compute_receipt_subject, create_receipt
 from peermean.decoding import ProtocolViolationError
+from peermean.protocol.core.timeouts import PROBE_INTERVAL_SECONDS
 from peermean.protocol.entry.context import EntryContext, RefusalError
 from peermean.protocol.entry.frames import (
     MAX_IDS_PER_FRAME,
@@ -40,12 +41,13 @@ class ShareHolder:
         self._floors = floors
         self._certified_ids: set[SharingId] = set()
         """Those of `request_shares` that have not arrived. The budget does not apply to them."""
-        self._offered_ids: set[SharingId] = set()
-        """Those that were requested from one of their verifiers in this round."""
+        self._requested_at_seconds: dict[SharingId, float] = {}
+        """Those that were lately requested from a verifier. The other verifiers' offers are then declined."""
 
     def request_shares(self, verifier: int, sharing_ids: Sequence[SharingId]) -> None:
         """Ask a signer once for the own shares of certified sharings. `share_listeners` learn of each."""
         self._certified_ids.update(sharing_ids)
+        self._requested_at_seconds.update(dict.fromkeys(sharing_ids, self._services.clock.get_seconds()))
         self._context.channel.offer_key(verifier)
         for start in range(0, len(sharing_ids), MAX_IDS_PER_FRAME):
             request = OffsetRequest(tuple(sharing_ids[start : start + MAX_IDS_PER_FRAME]))
@@ -56,11 +58,13 @@ class ShareHolder:
         self._certified_ids.clear()  # The repair repeats its requests for the other sessions.
 
     def handle_round(self) -> None:
-        self._offered_ids.clear()
+        if requests := self._requested_at_seconds:
+            limit_seconds = self._services.clock.get_seconds() - PROBE_INTERVAL_SECONDS
+            self._requested_at_seconds = {key: at for key, at in requests.items() if at > limit_seconds}
 
     def handle_share(self, dealer: int, frame: Share) -> None:
         header, roster = frame.header, self._context.roster
-        sharing = self._verify_frame(frame)
+        sharing, statement = self._verify_frame(frame)
         if dealer != header.scope.get_dealer(frame.role):
             raise ProtocolViolationError(f"member {dealer} is not the dealer of the share")
         if not self._context.fraudulent_dealers.isdisjoint((dealer, header.scope.owner)):
@@ -72,8 +76,7 @@ class ShareHolder:
         elif not reply.is_accepted:
             self._registers.send_reply(dealer, reply)
             return
-        statement, fingerprints = header.create_statement(roster), frame.joint_fingerprints
-        shares = {}
+        fingerprints, shares = frame.joint_fingerprints, {}
         for index, offset in frame.offsets.items():
             seeds = self._derive_seeds(sharing, index, offset)
             values = accept_share(sharing, index, seeds, offset, batch, statement, fingerprints)
@@ -90,14 +93,14 @@ class ShareHolder:
         if len(offered) > MAX_IDS_PER_FRAME or any(len(key.version_digest) != DIGEST_SIZE for key in offered):
             raise ProtocolViolationError(f"an offer must have at most {MAX_IDS_PER_FRAME} valid sharing IDs")
         stored_ids = tuple(filter(self.shares.has_record, offered))
-        missing_ids = tuple(sorted(set(offered).difference(stored_ids) - self._offered_ids))
-        self._offered_ids.update(missing_ids)
+        missing_ids = tuple(sorted(set(offered).difference(stored_ids, self._requested_at_seconds)))
+        self._requested_at_seconds.update(dict.fromkeys(missing_ids, self._services.clock.get_seconds()))
         request = OffsetRequest(missing_ids, stored_ids)
         self._services.clock.call_when_durable(partial(self._services.send_frame, verifier, request))
 
     def handle_offset_reply(self, verifier: int, frame: OffsetReply) -> None:
         header, commitment = frame.header, frame.commitment
-        sharing = self._verify_frame(frame)
+        sharing, _ = self._verify_frame(frame)
         session_indexes = [
             index
             for index in self._list_missing_sessions(header, frame.role)
@@ -116,30 +119,28 @@ class ShareHolder:
         self._services.counters["entry_shares_from_verifiers"] += 1
         self._store_shares(header, sharing, shares, session_indexes)
 
-    def _verify_frame(self, frame: Share | OffsetReply) -> Sharing:
-        verify_header(self._context.roster, frame.header, self._context.services.lineage)
+    def _verify_frame(self, frame: Share | OffsetReply) -> tuple[Sharing, Statement]:
+        statement = verify_header(self._context.roster, frame.header, self._context.services.lineage)
         shard = self._context.get_shard(frame.header.scope, frame.role)
         if tuple(frame.offsets) != shard.share_indexes.get(self._services.own_index):
             raise ProtocolViolationError(
                 "the recipient does not hold these share indexes of the owner's shard"
             )
-        return frame.header.create_sharing(self._context.roster, frame.role, frame.commitment)
+        return frame.header.create_sharing(self._context.roster, frame.role, frame.commitment), statement
 
     def _check_budget(self, header: Header, role: Role) -> None:
         if not self.shares.has_room(header, role):
             raise RefusalError(Cause.OVER_BUDGET, f"the owner has {get_budget(header)} sharings in a session")
 
     def _list_missing_sessions(self, header: Header, role: Role) -> list[int]:
-        sharing_id, scope = SharingId(header.digest, role), header.scope
-        return [
-            index
-            for index, session_id in enumerate(scope.session_ids)
-            if session_id in self._context.sessions
-            and not self.shares.has_part(session_id, sharing_id)
-            and (
-                scope.is_lane_mask or header.signed.version >= self._floors.get_floor(session_id, scope.owner)
+        scope = header.scope
+        session_ids = self.shares.list_missing_sessions(SharingId(header.digest, role), scope.session_ids)
+        missing_ids = self._context.sessions.keys() & session_ids
+        if not scope.is_lane_mask:
+            missing_ids.difference_update(
+                self._floors.list_obsolete_sessions(scope.owner, header.signed.version)
             )
-        ]
+        return [index for index, session_id in enumerate(scope.session_ids) if session_id in missing_ids]
 
     def _derive_seeds(self, sharing: Sharing, share_index: int, offset: Offset) -> list[bytes]:
         if (key := self._context.prekey_store.find_key(offset.prekey)) is None:

@@ -1,6 +1,6 @@
 """A member's registers in each shard that it holds, connected to its disk, its witnesses and the network."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from peermean.crypto.hashing import DIGEST_SIZE
@@ -104,8 +104,8 @@ class Registers:
             for holder in self.holders.values():
                 holder.confirm_disk()
 
-    def awaits_witnesses(self, session_id: bytes) -> bool:
-        return not self._witnessed.get(session_id, True)
+    def awaits_witnesses(self, session_ids: Iterable[bytes]) -> bool:
+        return False in map(self._witnessed.get, session_ids)
 
     def is_frozen(self, session_id: bytes) -> bool:
         states = (holder.get_registers(session_id).state for holder in self.holders.values())
@@ -115,7 +115,7 @@ class Registers:
         """Run the first phase. The reply may leave once the writes are durable."""
         writes, reply = self.holders[self._get_shard_index(signed.member)].handle_prepare(signed)
         reply = self._store_reply(signed, writes, reply)
-        if set(reply.verdicts) - {Verdict.ACCEPTED} == {Verdict.UNAVAILABLE}:
+        if not reply.is_accepted and set(reply.verdicts) <= {Verdict.ACCEPTED, Verdict.UNAVAILABLE}:
             raise RefusalError(Cause.UNAVAILABLE, "a session is not open, or the disk is not confirmed")
         return reply
 
@@ -202,6 +202,8 @@ class Registers:
         apply_writes(self._services.host, writes)
         if writes:
             self._schedule_witness_record()
+        if all(map(self._witnessed.get, signed.session_ids)):
+            return reply
         verdicts = tuple(
             Verdict.UNAVAILABLE if verdict is Verdict.ACCEPTED and not self._witnessed.get(key) else verdict
             for key, verdict in zip(signed.session_ids, reply.verdicts, strict=True)

@@ -5,7 +5,7 @@ differ. The running sums are only a cache in memory: none is ever sent, and a re
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -19,7 +19,7 @@ Shares = dict[int, FieldVector]
 """By share index."""
 
 
-@dataclass
+@dataclass(slots=True)
 class _RunningSum:
     sharing_ids: set[SharingId] = field(default_factory=set)
     shares: Shares = field(default_factory=dict)
@@ -33,16 +33,18 @@ class RunningSums:
         self._sums: defaultdict[bytes, dict[tuple[int, bool], _RunningSum]] = defaultdict(dict)
         """By session, and then by shard index and whether the shares are unpacked."""
 
-    def add_shares(self, session_id: bytes, shard_index: int, sharing_id: SharingId, shares: Shares) -> None:
-        """`shares` must equal what `read_shares` returns for `sharing_id`."""
+    def add_shares(self, shard_index: int, sharing_id: SharingId, parts: Mapping[bytes, Shares]) -> None:
+        """`parts` are by session, and must equal what `read_shares` returns for `sharing_id`."""
         key = shard_index, sharing_id.role is Role.UNPACKED_LANE_MASK
-        if (running := self._sums[session_id].get(key)) is None:
-            zeros = {index: np.zeros(len(share), np.uint32) for index, share in shares.items()}
-            running = self._sums[session_id][key] = _RunningSum(shares=zeros)
-        if running.shares.keys() == shares.keys() and sharing_id not in running.sharing_ids:
-            for index, share in shares.items():
-                accumulate_share(running.shares[index], share, -1 if sharing_id.role is Role.MASK else 1)
-            running.sharing_ids.add(sharing_id)
+        sign = -1 if sharing_id.role is Role.MASK else 1
+        for session_id, shares in parts.items():
+            if (running := self._sums[session_id].get(key)) is None:
+                zeros = {index: np.zeros(len(share), np.uint32) for index, share in shares.items()}
+                running = self._sums[session_id][key] = _RunningSum(shares=zeros)
+            if running.shares.keys() == shares.keys() and sharing_id not in running.sharing_ids:
+                for index, share in shares.items():
+                    accumulate_share(running.shares[index], share, sign)
+                running.sharing_ids.add(sharing_id)
 
     def remove_shares(self, session_id: bytes, shard_index: int, sharing_id: SharingId) -> None:
         """Undo `add_shares`, unless the shares have become unreadable."""

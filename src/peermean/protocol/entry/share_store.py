@@ -80,6 +80,9 @@ class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
         """Return the sharings of which the session's part has a false share that is not recovered yet."""
         return self._false_ids.get(session_id, frozenset())
 
+    def has_false_shares(self) -> bool:
+        return any(self._false_ids.values())
+
     def read_shares(self, session_id: bytes, sharing_id: SharingId) -> dict[int, FieldVector] | None:
         """Return the read-only share of each own share index without blinding, or None if one is missing."""
         if recovered := self._recovered_shares.get(session_id, {}).get(sharing_id):
@@ -123,14 +126,24 @@ class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
         session_indexes: Sequence[int],
     ) -> None:
         """Store the parts for `session_indexes` of `shares`, which are by share index."""
+        all_session_ids = header.scope.session_ids
+        parts: dict[bytes, dict[int, SharePart]] = {all_session_ids[index]: {} for index in session_indexes}
+        valid_shares: dict[bytes, Shares] = {session_id: {} for session_id in parts}
+        for share_index, (seeds, offset, values) in shares.items():
+            offset_parts = offset.parts or [b""] * len(all_session_ids)
+            for index in session_indexes:
+                session_id, data = all_session_ids[index], b""
+                if index in values:
+                    valid_shares[session_id][share_index] = values[index]
+                    data = encode_vector(values[index])
+                parts[session_id][share_index] = SharePart(
+                    data, seeds[index], offset_parts[index][len(data) :]
+                )
         digests = {index: share.offset.select_sessions(()) for index, share in shares.items()}
-        parts = {
-            header.scope.session_ids[session_index]: {
-                index: _create_part(share, session_index) for index, share in shares.items()
-            }
-            for session_index in session_indexes
-        }
-        self.write_sharing(sharing.context.role, ShareRecord(header, sharing.commitment, digests), parts)
+        record, role = ShareRecord(header, sharing.commitment, digests), sharing.context.role
+        self.write_sharing(role, record, parts)
+        false_session_ids = [key for key, valid in valid_shares.items() if len(valid) < len(shares)]
+        self._index_shares(SharingId(header.digest, role), header, valid_shares, false_session_ids)
 
     def delete_session(self, session_id: bytes) -> None:
         super().delete_session(session_id)
@@ -147,32 +160,43 @@ class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
         if record and parts:
             parts[share_index].recovered_values = encode_vector(values)
             self.write_sharing(sharing_id.role, record, {session_id: parts})
+            self._index_recovered_parts(sharing_id, record, {session_id: parts})
 
-    def _index_parts(
+    def _index_recovered_parts(
         self, sharing_id: SharingId, record: ShareRecord, parts: Mapping[bytes, dict[int, SharePart]]
     ) -> None:
-        super()._index_parts(sharing_id, record, parts)
-        scope, roster = record.header.scope, self._roster
+        super()._index_recovered_parts(sharing_id, record, parts)
+        shares = {session_id: _decode_shares(part) or {} for session_id, part in parts.items()}
+        self._index_shares(sharing_id, record.header, shares, [key for key in shares if not shares[key]])
+
+    def _index_shares(
+        self,
+        sharing_id: SharingId,
+        header: Header,
+        shares: dict[bytes, Shares],
+        false_session_ids: Sequence[bytes],
+    ) -> None:
+        """`shares` has every written session. It loses the `false_session_ids`."""
+        scope, roster = header.scope, self._roster
         shard_index = scope.get_shard_index(roster, sharing_id.role)
         self.origins[sharing_id] = SharingOrigin(
-            record.header.signed.version, scope.owner, shard_index, scope.get_verifier_shard_index(roster)
+            header.signed.version, scope.owner, shard_index, scope.get_verifier_shard_index(roster)
         )
-        for session_id, part in parts.items():
-            if shares := _decode_shares(part):
-                self._update_sums(session_id, sharing_id, shares)
-                if session_id in self._false_ids:
-                    self._false_ids[session_id].discard(sharing_id)
+        for session_id in false_session_ids:
+            del shares[session_id]
+            self._false_ids.setdefault(session_id, set()).add(sharing_id)
+        for session_id in self._false_ids.keys() & shares.keys():
+            self._false_ids[session_id].discard(sharing_id)
+        added, removed = self._expected.add_sharing(sharing_id, shares)
+        for added_id, session_ids in added.items():
+            if added_id == sharing_id:
+                parts = {key: shares[key] for key in session_ids}
             else:
-                self._false_ids.setdefault(session_id, set()).add(sharing_id)
-
-    def _update_sums(self, session_id: bytes, sharing_id: SharingId, shares: Shares) -> None:
-        shard_index = self.origins[sharing_id].shard_index
-        added_ids, removed_ids = self._expected.add_sharing(session_id, sharing_id)
-        for added_id in added_ids:
-            if added := shares if added_id == sharing_id else self.read_shares(session_id, added_id):
-                self.sums.add_shares(session_id, shard_index, added_id, added)
-        for removed_id in removed_ids:
-            self.sums.remove_shares(session_id, shard_index, removed_id)
+                parts = {key: part for key in session_ids if (part := self.read_shares(key, added_id))}
+            self.sums.add_shares(shard_index, added_id, parts)
+        for removed_id, session_ids in removed.items():
+            for session_id in session_ids:
+                self.sums.remove_shares(session_id, shard_index, removed_id)
 
     def _delete_part(self, session_id: bytes, sharing_id: SharingId) -> None:
         self._expected.remove_sharing(session_id, sharing_id)
@@ -192,12 +216,6 @@ def _decode_shares(parts: Mapping[int, SharePart]) -> dict[int, FieldVector] | N
             return None
         shares[index] = np.frombuffer(data, _ELEMENT_TYPE)
     return shares or None
-
-
-def _create_part(share: DerivedShare, session_index: int) -> SharePart:
-    values = encode_vector(share.values[session_index]) if session_index in share.values else b""
-    offset = share.offset.parts[session_index] if share.offset.parts else b""
-    return SharePart(values, share.seeds[session_index], offset[len(values) :])
 
 
 def _restore_offset(sharing: Sharing, session_index: int, digests: Offset, part: SharePart) -> Offset:

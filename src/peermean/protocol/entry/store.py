@@ -6,8 +6,8 @@ of its parts, so the byte budget is a number of sharings per account and session
 floor are deleted earlier, and no longer count.
 """
 
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import filterfalse
 from typing import Generic, NamedTuple, Protocol, TypeVar
@@ -16,7 +16,7 @@ import msgspec
 
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.crypto.sharing.commitment import Role
-from peermean.crypto.sharing.encryption import NONCE_SIZE, decrypt_with_nonce, encrypt_with_nonce
+from peermean.crypto.sharing.encryption import NONCE_SIZE, Cipher
 from peermean.decoding import ProtocolViolationError
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import Host
@@ -78,14 +78,17 @@ class SharingStore(Generic[Record, Part]):
         self._part_decoder = msgspec.msgpack.Decoder(part_type)
         self._part_counts: dict[SharingId, int] = {}
         self._sessions: defaultdict[bytes, set[SharingId]] = defaultdict(set)
-        self._charges: defaultdict[bytes, Counter[_Account]] = defaultdict(Counter)
+        self._charged_ids: dict[_Account, list[SharingId]] = {}
+        """The stored sharings of each account, in any session."""
         self._versions: dict[SharingId, tuple[_Account, Version]] = {}
         self._cached_values: dict[SharingId, _StoredSharing] = {}
         self._cached_byte_count = 0
-        self._session_keys = {
-            bytes.fromhex(key.removeprefix(self._key_prefix)): host.read(key) or b""
+        self._ciphers = {
+            bytes.fromhex(key.removeprefix(self._key_prefix)): Cipher(secret)
             for key in host.list_keys(self._key_prefix)
+            if (secret := host.read(key))
         }
+        """By session ID."""
         for key in host.list_keys(self._record_prefix):
             name = key.removeprefix(self._record_prefix)
             self._recover_sharing(SharingId(bytes.fromhex(name[:-1]), Role(int(name[-1]))))
@@ -102,12 +105,17 @@ class SharingStore(Generic[Record, Part]):
 
     def has_room(self, header: Header, role: Role) -> bool:
         """Return whether the sharing is stored, or fits its owner's budget in each of its sessions."""
-        account = _get_account(header, role)
-        return self.has_record(SharingId(header.digest, role)) or all(
-            self._charges[session_id][account] < get_budget(header)
-            for session_id in header.scope.session_ids
-            if session_id in self._charges
-        )
+        charged_ids, budget = self._charged_ids.get(_get_account(header, role), ()), get_budget(header)
+        if len(charged_ids) < budget or self.has_record(SharingId(header.digest, role)):
+            return True
+        sessions = filter(None, map(self._sessions.get, header.scope.session_ids))
+        return all(len(sharing_ids.intersection(charged_ids)) < budget for sharing_ids in sessions)
+
+    def list_missing_sessions(self, sharing_id: SharingId, session_ids: Sequence[bytes]) -> Sequence[bytes]:
+        """Return those of `session_ids` for which `has_part` is false."""
+        if sharing_id not in self._part_counts:
+            return session_ids
+        return [session_id for session_id in session_ids if not self.has_part(session_id, sharing_id)]
 
     def list_sharings(self, session_id: bytes) -> list[SharingId]:
         return sorted(self._sessions.get(session_id, ()))
@@ -128,20 +136,15 @@ class SharingStore(Generic[Record, Part]):
             encrypted_parts = self._select_live_parts(stored, sharing_id)
             self._clear_cache()
         for session_id, part in parts.items():
-            if session_id not in self._session_keys:
-                self._session_keys[session_id] = self._host.generate_random_bytes(DIGEST_SIZE)
-                self._host.write(self._key_prefix + session_id.hex(), self._session_keys[session_id])
-            encrypted_parts[session_id] = encrypt_with_nonce(
-                self._session_keys[session_id], nonce, encode(part)
-            )
+            cipher = self._ciphers.get(session_id) or self._create_cipher(session_id)
+            encrypted_parts[session_id] = cipher.encrypt_message(nonce, encode(part))
         value = encode(_StoredSharing(msgspec.Raw(encode(record)), encrypted_parts))
         self._host.write(self._get_record_key(sharing_id), value)
-        self._index_parts(sharing_id, record, parts)
+        self._index_sessions(sharing_id, record, list(parts))
 
     def delete_session(self, session_id: bytes) -> None:
         self._host.delete_prefix(self._key_prefix + session_id.hex())
-        self._session_keys.pop(session_id, None)
-        self._charges.pop(session_id, None)
+        self._ciphers.pop(session_id, None)
         unused_ids = []
         for sharing_id in self._sessions.pop(session_id, ()):
             self._part_counts[sharing_id] -= 1
@@ -157,9 +160,14 @@ class SharingStore(Generic[Record, Part]):
             if account.owner == owner and account.masked_shard_index is None and version < floor:
                 self._delete_part(session_id, sharing_id)
 
+    def _create_cipher(self, session_id: bytes) -> Cipher:
+        secret = self._host.generate_random_bytes(DIGEST_SIZE)
+        self._host.write(self._key_prefix + session_id.hex(), secret)
+        self._ciphers[session_id] = Cipher(secret)
+        return self._ciphers[session_id]
+
     def _delete_part(self, session_id: bytes, sharing_id: SharingId) -> None:
         self._sessions[session_id].remove(sharing_id)
-        self._charges[session_id][self._versions[sharing_id][0]] -= 1
         self._part_counts[sharing_id] -= 1
         if not self._part_counts[sharing_id]:
             self._delete_value(sharing_id)
@@ -174,29 +182,36 @@ class SharingStore(Generic[Record, Part]):
     def _recover_sharing(self, sharing_id: SharingId) -> None:
         parts = {}
         if stored := self._read_value(sharing_id):
-            for session_id in filter(self._session_keys.__contains__, stored.encrypted_parts):
+            for session_id in filter(self._ciphers.__contains__, stored.encrypted_parts):
                 with suppress(ProtocolViolationError):  # The session's key was damaged, and is a new one.
                     parts[session_id] = self._decrypt_part(stored, session_id, sharing_id)
         if stored and parts:
-            self._index_parts(sharing_id, self._record_decoder.decode(stored.record), parts)
+            self._index_recovered_parts(sharing_id, self._record_decoder.decode(stored.record), parts)
         else:
             self._delete_value(sharing_id)
 
-    def _index_parts(self, sharing_id: SharingId, record: Record, parts: Mapping[bytes, Part]) -> None:
-        """It gets all parts that are written or recovered."""
-        account = _get_account(record.header, sharing_id.role)
-        self._versions[sharing_id] = account, record.header.signed.version
-        session_ids = [key for key in parts if sharing_id not in self._sessions[key]]
+    def _index_recovered_parts(
+        self, sharing_id: SharingId, record: Record, parts: Mapping[bytes, Part]
+    ) -> None:
+        self._index_sessions(sharing_id, record, list(parts))
+
+    def _index_sessions(self, sharing_id: SharingId, record: Record, session_ids: Sequence[bytes]) -> None:
+        session_ids = self.list_missing_sessions(sharing_id, session_ids)
+        if sharing_id not in self._part_counts:
+            account = _get_account(record.header, sharing_id.role)
+            self._versions[sharing_id] = account, record.header.signed.version
+            self._charged_ids.setdefault(account, []).append(sharing_id)
         self._part_counts[sharing_id] = self._part_counts.get(sharing_id, 0) + len(session_ids)
         for session_id in session_ids:
             self._sessions[session_id].add(sharing_id)
-            charges = self._charges[session_id]
-            charges[account] = charges.get(account, 0) + 1
 
     def _delete_value(self, sharing_id: SharingId) -> None:
         self._host.delete_prefix(self._get_record_key(sharing_id))
-        self._part_counts.pop(sharing_id, None)
-        self._versions.pop(sharing_id, None)
+        if self._part_counts.pop(sharing_id, None) is not None:
+            account, _ = self._versions.pop(sharing_id)
+            self._charged_ids[account].remove(sharing_id)
+            if not self._charged_ids[account]:
+                del self._charged_ids[account]
         self._clear_cache()
 
     def _read_value(self, sharing_id: SharingId) -> _StoredSharing | None:
@@ -213,8 +228,8 @@ class SharingStore(Generic[Record, Part]):
         self._cached_values, self._cached_byte_count = {}, 0
 
     def _decrypt_part(self, stored: _StoredSharing, session_id: bytes, sharing_id: SharingId) -> Part:
-        key, ciphertext = self._session_keys[session_id], stored.encrypted_parts[session_id]
-        return self._part_decoder.decode(decrypt_with_nonce(key, _get_nonce(sharing_id), ciphertext))
+        cipher, ciphertext = self._ciphers[session_id], stored.encrypted_parts[session_id]
+        return self._part_decoder.decode(cipher.decrypt_message(_get_nonce(sharing_id), ciphertext))
 
     def _get_record_key(self, sharing_id: SharingId) -> str:
         return f"{self._record_prefix}{sharing_id.version_digest.hex()}{sharing_id.role:d}"

@@ -45,6 +45,10 @@ class VersionFloors:
     def get_floor(self, session_id: bytes, owner: int) -> Version:
         return self._floors.get(session_id, {}).get(owner, NO_VERSION)
 
+    def list_obsolete_sessions(self, owner: int, version: Version) -> list[bytes]:
+        """Return the sessions in which `version` is below the floor of `owner`."""
+        return [key for key, floors in self._floors.items() if owner in floors and version < floors[owner]]
+
     def open_session(self, session_id: bytes) -> None:
         for owner in self._floors.get(session_id, ()):
             self._notify_listeners(session_id, owner)

@@ -9,7 +9,6 @@ A version has one record, however many sessions it covers. Storage per key and s
   two at most. The same holds for every version below the floor, whose charge is then refunded.
 """
 
-from collections import Counter
 from collections.abc import Iterable, Sequence
 
 import msgspec
@@ -30,6 +29,7 @@ from peermean.protocol.register.session_registers import (
     TableState,
 )
 from peermean.protocol.register.shard import RegisterShard
+from peermean.protocol.register.tables import encode_row
 from peermean.protocol.register.versions import (
     Entry,
     Sign,
@@ -57,6 +57,9 @@ class _VersionRecord(msgspec.Struct, array_like=True, frozen=True):
     """Likewise for the sessions that were open when it arrived. Recovery applies it only to those."""
 
 
+_Sessions = Sequence[SessionRegisters | None]
+"""For each of a version's `session_ids`. None stands for a session that is not open."""
+
 _session_decoder = msgspec.msgpack.Decoder(_SessionRecord)
 _version_decoder = msgspec.msgpack.Decoder(_VersionRecord)
 
@@ -76,13 +79,16 @@ class Holder:
         self._reader = reader
         self._is_disk_confirmed = False
         self._sessions: dict[bytes, SessionRegisters] = {}
-        self._reference_counts: Counter[Version] = Counter()
+        self._reference_counts: dict[Version, int] = {}
         """The number of sessions that retain each stored version."""
+        self._uncertified_records: dict[Version, _VersionRecord] = {}
+        """The stored records without a certificate. The second phase thus reads nothing from the disk."""
         for key in reader.list_keys(f"{self.key_prefix}session/"):
             session = _session_decoder.decode(read_record(reader, key))
-            self._sessions[session.session_id] = SessionRegisters(shard, session.version_bytes, session.state)
+            self._create_registers(session.session_id, session.version_bytes, session.state)
         for key in reader.list_keys(f"{self.key_prefix}version/"):
-            self._apply_record(_version_decoder.decode(read_record(reader, key)))
+            record = _version_decoder.decode(read_record(reader, key))
+            self._apply_record(record, self._list_registers(record.signed))
 
     def confirm_disk(self) -> None:
         """Call it once the witnesses have confirmed the disk, or after `abstain_from_sessions` if not."""
@@ -92,7 +98,7 @@ class Holder:
         """Create the registers of an announced session, if they are new. Never reopen a finished session."""
         if session_id in self._sessions:
             return {}
-        self._sessions[session_id] = SessionRegisters(self._shard, version_bytes, TableState.OPEN)
+        self._create_registers(session_id, version_bytes, TableState.OPEN)
         return self._encode_session(session_id)
 
     def freeze_sessions(self, session_ids: Iterable[bytes]) -> Writes:
@@ -126,30 +132,31 @@ class Holder:
         `byte_counts` has what the caller stores for each session. The default is its `version_bytes`.
         """
         verify_signed_version(self._shard, signed)
-        verdicts, charged_bytes = [], []
-        for index, session_id in enumerate(signed.session_ids):
-            if registers := self._find_available_registers(session_id):
-                charged_bytes.append(byte_counts[index] if byte_counts else registers.version_bytes)
-                verdicts.append(registers.judge_prepare(signed.member, signed.version, charged_bytes[-1]))
-            else:
-                verdicts.append(Verdict.UNAVAILABLE)
+        member, version, sessions = signed.member, signed.version, self._list_registers(signed)
+        charged_bytes = byte_counts or [registers.version_bytes if registers else 0 for registers in sessions]
+        verdicts = [
+            registers.judge_prepare(member, version, byte_count)
+            if registers and self._is_disk_confirmed
+            else Verdict.UNAVAILABLE
+            for registers, byte_count in zip(sessions, charged_bytes, strict=True)
+        ]
         reply = self._build_reply(Phase.PREPARE, signed, verdicts)
         if not reply.is_accepted:
             return {}, reply
-        stored = self._find_record(signed.version)
+        stored = self._find_record(version)
         record = stored or _VersionRecord(signed, () if signed.is_withdrawal else tuple(charged_bytes))
-        return self._store_record(record, stored), reply
+        return self._store_record(record, stored, sessions), reply
 
     def handle_register(self, entry: Entry) -> tuple[Writes, Reply]:
         """Adopt `entry`, and acknowledge it in each session whose table has it and no higher promise."""
-        writes = self.adopt_entry(entry)
-        signed, verdicts = entry.signed, []
-        for session_id in signed.session_ids:
-            if registers := self._find_available_registers(session_id):
-                verdicts.append(registers.judge_register(signed.member, signed.version))
-            else:
-                verdicts.append(Verdict.UNAVAILABLE)
-        return writes, self._build_reply(Phase.REGISTER, signed, verdicts)
+        writes, member, version = self.adopt_entry(entry), entry.signed.member, entry.signed.version
+        verdicts = [
+            registers.judge_register(member, version)
+            if registers and self._is_disk_confirmed
+            else Verdict.UNAVAILABLE
+            for registers in self._list_registers(entry.signed)
+        ]
+        return writes, self._build_reply(Phase.REGISTER, entry.signed, verdicts)
 
     def adopt_entry(self, entry: Entry) -> Writes:
         """Register `entry` in each unfrozen table that has a lower version, whatever has been promised.
@@ -158,15 +165,17 @@ class Holder:
         """
         verify_entry(self._shard, entry)
         signed = entry.signed
-        stored = self._find_record(signed.version)
+        member, version, sessions = signed.member, signed.version, self._list_registers(signed)
+        stored = self._find_record(version)
         record = stored or _VersionRecord(signed)
         bitmap = record.registered_bitmap
-        for index, registers in self._list_known_sessions(signed):
-            is_higher = signed.version > registers.get_registered(signed.member)
-            if is_higher and registers.state is not TableState.FROZEN:
+        for index, registers in enumerate(sessions):
+            if registers and registers.can_register(member, version):
                 bitmap |= 1 << index
         certificate = entry.certificate if record.certificate is None else record.certificate
-        return self._store_record(_VersionRecord(signed, record.charged_bytes, certificate, bitmap), stored)
+        return self._store_record(
+            _VersionRecord(signed, record.charged_bytes, certificate, bitmap), stored, sessions
+        )
 
     def build_report(self, session_ids: Sequence[bytes]) -> TaggedReport | None:
         """Sign the frozen tables among `session_ids`. Return None if this holder may report none."""
@@ -216,17 +225,22 @@ class Holder:
     def _find_available_registers(self, session_id: bytes) -> SessionRegisters | None:
         return self._sessions.get(session_id) if self._is_disk_confirmed else None
 
-    def _list_known_sessions(self, signed: SignedVersion) -> list[tuple[int, SessionRegisters]]:
-        sessions = map(self._sessions.get, signed.session_ids)
-        return [(index, registers) for index, registers in enumerate(sessions) if registers]
+    def _create_registers(self, session_id: bytes, version_bytes: int, state: TableState) -> None:
+        uncertified = self._uncertified_records
+        self._sessions[session_id] = SessionRegisters(self._shard, version_bytes, state, uncertified)
+
+    def _list_registers(self, signed: SignedVersion) -> _Sessions:
+        return list(map(self._sessions.get, signed.session_ids))
 
     def _build_reply(self, phase: Phase, signed: SignedVersion, verdicts: list[Verdict]) -> Reply:
-        higher_versions = {
-            self._sessions[session_id].get_promised(signed.member)
-            for session_id, verdict in zip(signed.session_ids, verdicts, strict=True)
-            if verdict is Verdict.SUPERSEDED
-        }
-        shown = tuple(self._read_record(version).signed for version in sorted(higher_versions))
+        shown: tuple[SignedVersion, ...] = ()
+        if Verdict.SUPERSEDED in verdicts:
+            higher_versions = {
+                self._sessions[session_id].get_promised(signed.member)
+                for session_id, verdict in zip(signed.session_ids, verdicts, strict=True)
+                if verdict is Verdict.SUPERSEDED
+            }
+            shown = tuple(self._read_record(version).signed for version in sorted(higher_versions))
         return Reply(phase, signed.version.digest, tuple(verdicts), shown)
 
     def _apply_event(self, session_ids: Iterable[bytes], event: TableEvent) -> Writes:
@@ -239,10 +253,12 @@ class Holder:
                 writes |= self._encode_session(session_id)
         return writes
 
-    def _store_record(self, record: _VersionRecord, stored: _VersionRecord | None) -> Writes:
-        known_bitmap = sum(1 << index for index, _ in self._list_known_sessions(record.signed))
+    def _store_record(
+        self, record: _VersionRecord, stored: _VersionRecord | None, sessions: _Sessions
+    ) -> Writes:
+        known_bitmap = sum([1 << index for index, registers in enumerate(sessions) if registers])
         record = msgspec.structs.replace(record, known_bitmap=known_bitmap)
-        writes = self._apply_record(record)
+        writes = self._apply_record(record, sessions)
         key = self._get_version_key(record.signed.version)
         if record.signed.version not in self._reference_counts:
             writes.pop(key, None)
@@ -250,20 +266,23 @@ class Holder:
             writes[key] = msgspec.msgpack.encode(record)
         return writes
 
-    def _apply_record(self, record: _VersionRecord) -> Writes:
+    def _apply_record(self, record: _VersionRecord, sessions: _Sessions) -> Writes:
         """Update the registers in memory. Return the deletions of the versions that became obsolete."""
         member, version = record.signed.member, record.signed.version
+        row = encode_row(self._shard.get_row_index(member), version) if record.registered_bitmap else None
+        reference_count = self._reference_counts.get(version, 0)
         released: list[Version] = []
-        for index, registers in self._list_known_sessions(record.signed):
-            if not record.known_bitmap >> index & 1:
-                continue
-            if version not in registers.retained.get(member, ()):
-                self._reference_counts[version] += 1
-                if record.charged_bytes:
-                    registers.budget.charge_version(member, version, record.charged_bytes[index])
-            is_registered = bool(record.registered_bitmap >> index & 1)
-            registers.add_version(member, version, record.certificate is not None, is_registered)
-            released += registers.release_versions(member)
+        for index, registers in enumerate(sessions):
+            if registers and record.known_bitmap >> index & 1:
+                byte_count = record.charged_bytes[index] if record.charged_bytes else 0
+                registered_row = row if record.registered_bitmap >> index & 1 else None
+                reference_count += registers.add_version(member, version, byte_count, registered_row)
+                released += registers.release_versions(member)
+        self._uncertified_records.pop(version, None)
+        if reference_count:
+            self._reference_counts[version] = reference_count
+            if record.certificate is None:
+                self._uncertified_records[version] = record
         return self._release_versions(released)
 
     def _release_versions(self, versions: Iterable[Version]) -> Writes:
@@ -272,6 +291,7 @@ class Holder:
             self._reference_counts[version] -= 1
             if not self._reference_counts[version]:
                 del self._reference_counts[version]
+                self._uncertified_records.pop(version, None)
                 writes[self._get_version_key(version)] = None
         return writes
 
@@ -279,6 +299,8 @@ class Holder:
         return self._read_record(version) if version in self._reference_counts else None
 
     def _read_record(self, version: Version) -> _VersionRecord:
+        if record := self._uncertified_records.get(version):
+            return record
         return _version_decoder.decode(read_record(self._reader, self._get_version_key(version)))
 
     def _encode_session(self, session_id: bytes) -> Writes:

@@ -33,4 +33,4 @@ class Reply(msgspec.Struct, array_like=True, frozen=True):
 
     @property
     def is_accepted(self) -> bool:
-        return all(verdict is Verdict.ACCEPTED for verdict in self.verdicts)
+        return self.verdicts.count(Verdict.ACCEPTED) == len(self.verdicts)

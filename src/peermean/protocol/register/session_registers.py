@@ -1,12 +1,12 @@
 """One holder's registers of one session, in memory, and the rules by which it accepts a version."""
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from enum import IntEnum
 
-from peermean.protocol.register.budget import ByteBudget
+from peermean.protocol.register.budget import BUDGET_VERSION_COUNT
 from peermean.protocol.register.replies import Verdict
 from peermean.protocol.register.shard import RegisterShard
-from peermean.protocol.register.tables import Table, write_row
+from peermean.protocol.register.tables import Row, Table
 from peermean.protocol.register.versions import NO_VERSION, Version
 
 
@@ -40,15 +40,17 @@ _STATE_VERDICTS = {
 class SessionRegisters:
     """Only `Holder` changes it. For each member, the promised version is at least the registered one."""
 
-    def __init__(self, shard: RegisterShard, version_bytes: int, state: TableState) -> None:
+    def __init__(
+        self, shard: RegisterShard, version_bytes: int, state: TableState, uncertified: Container[Version]
+    ) -> None:
+        """`version_bytes` is the most that one honest version can cost."""
         self.state = state
         self.version_bytes = version_bytes
-        self.budget = ByteBudget(version_bytes)
-        self.retained: dict[int, dict[Version, bool]] = {}
-        """Per member: the versions whose records this session needs, and whether each is certified."""
+        self.retained: dict[int, dict[Version, int]] = {}
+        """Per member: the versions whose records this session needs, each with its charge in bytes."""
         self.floors: dict[int, Version] = {}
         """Per member: the version below which no snapshot can be."""
-        self._shard = shard
+        self._uncertified = uncertified
         self._promised: dict[int, Version] = {}
         self._registered: dict[int, Version] = {}
         self._table = Table.create_empty(len(shard.members))
@@ -67,7 +69,7 @@ class SessionRegisters:
 
     def list_certified(self, member: int) -> list[Version]:
         """Return the versions of `member` whose entries this holder has verified and stored."""
-        return [version for version, is_certified in self.retained.get(member, {}).items() if is_certified]
+        return [version for version in self.retained.get(member, ()) if version not in self._uncertified]
 
     def get_table(self) -> Table:
         if self._rows != self._table.data:
@@ -75,39 +77,57 @@ class SessionRegisters:
         return self._table
 
     def judge_prepare(self, member: int, version: Version, byte_count: int) -> Verdict:
-        promised = self.get_promised(member)
+        promised = self._promised.get(member, NO_VERSION)
         if version < promised:
             return Verdict.SUPERSEDED
-        is_charged = self.state is TableState.OPEN and version != promised and not version.is_withdrawal
-        if is_charged and not self.budget.has_room(member, version, byte_count):
+        if charges := self.retained.get(member):
+            generation = version.key_generation
+            byte_count += sum([count for item, count in charges.items() if item.key_generation == generation])
+        if byte_count > BUDGET_VERSION_COUNT * self.version_bytes and (
+            self.state is TableState.OPEN and version != promised and not version.is_withdrawal
+        ):
             return Verdict.OVER_BUDGET
         return _STATE_VERDICTS[self.state]
 
     def judge_register(self, member: int, version: Version) -> Verdict:
         """The promise is checked first, because repair can register a version below it."""
-        if version < self.get_promised(member):
+        if version < self._promised.get(member, NO_VERSION):
             return Verdict.SUPERSEDED
         if self.state is TableState.FROZEN and version == self.get_registered(member):
             return Verdict.ACCEPTED
         return _STATE_VERDICTS[self.state]
 
-    def add_version(self, member: int, version: Version, is_certified: bool, is_registered: bool) -> None:
-        """Apply a version's record. The result does not depend on the order of the records."""
-        self.retained.setdefault(member, {})[version] = is_certified
-        self._promised[member] = max(version, self.get_promised(member))
-        if is_registered and version > self.get_registered(member):
+    def can_register(self, member: int, version: Version) -> bool:
+        return version > self._registered.get(member, NO_VERSION) and self.state is not TableState.FROZEN
+
+    def add_version(self, member: int, version: Version, byte_count: int, row: Row | None) -> bool:
+        """Apply a version's record, with its `row` if it is registered. Return whether the version is new.
+
+        The result does not depend on the order of the records.
+        """
+        if row and version > self._registered.get(member, NO_VERSION):
             self._registered[member] = version
-            write_row(self._rows, self._shard.get_row_index(member), version)
+            self._rows[row.position] = row.data
+        if (charges := self.retained.get(member)) is None:
+            self.retained[member] = {version: byte_count}
+        elif version in charges:
+            return False
+        else:
+            charges[version] = byte_count
+        if version > self._promised.get(member, NO_VERSION):
+            self._promised[member] = version
+        return True
 
     def release_versions(self, member: int) -> list[Version]:
         """Stop retaining the withdrawals and the versions below the floor, and return them.
 
         The promised and the registered version stay.
         """
+        if len(versions := self.retained.get(member, {})) < 2:
+            return []
         current = (self.get_promised(member), self.get_registered(member))
-        versions, floor = self.retained.get(member, {}), self.floors.get(member, NO_VERSION)
+        floor = self.floors.get(member, NO_VERSION)
         released = [item for item in versions if (item.is_withdrawal or item < floor) and item not in current]
         for version in released:
             del versions[version]
-            self.budget.refund_version(member, version)
         return released

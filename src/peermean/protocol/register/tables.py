@@ -6,7 +6,7 @@ A table of 1,700 members has 73 KB. Its summary has 0.9 KB, and nearly always su
 import struct
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
-from typing import Self
+from typing import NamedTuple, Self
 
 import msgspec
 import numpy as np
@@ -54,9 +54,16 @@ def compute_tag(version: Version) -> int:
     return 1 + version.number % _TAG_MODULUS
 
 
-def write_row(data: bytearray, row_index: int, version: Version) -> None:
-    """Change a mutable copy of `Table.data`."""
-    _ROW.pack_into(data, row_index * _ROW.size, *msgspec.structs.astuple(version))
+class Row(NamedTuple):
+    """An encoded version with its position in `Table.data`, which is the same in all tables of a shard."""
+
+    position: slice
+    data: bytes
+
+
+def encode_row(row_index: int, version: Version) -> Row:
+    start = row_index * _ROW.size
+    return Row(slice(start, start + _ROW.size), _ROW.pack(*msgspec.structs.astuple(version)))
 
 
 class Table:
@@ -105,7 +112,8 @@ class Table:
             return self
         data = bytearray(self.data)
         for row_index, version in versions.items():
-            write_row(data, row_index, version)
+            row = encode_row(row_index, version)
+            data[row.position] = row.data
         return Table(bytes(data))
 
     def merge_tables(self, others: Iterable["Table"]) -> "Table":

@@ -1,9 +1,9 @@
 """Versions, their order, the member's signature of one, and the certified entries that registers hold."""
 
+import operator
 from collections.abc import Callable
 from enum import IntEnum
 from functools import cached_property
-from itertools import pairwise
 
 import msgspec
 
@@ -29,7 +29,7 @@ class Rank(IntEnum):
     """A live API call."""
 
 
-class Version(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False):
+class Version(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False, cache_hash=True):
     """Ordered by its fields. `digest` identifies the write, and breaks ties between copies of a member."""
 
     rank: Rank
@@ -92,6 +92,17 @@ def compute_withdrawal_statement(version: Version) -> bytes:
     return compute_digest("register withdrawal", version.digest)
 
 
+def verify_session_ids(session_ids: tuple[bytes, ...]) -> None:
+    if not 1 <= len(session_ids) <= MAX_SESSIONS_PER_VERSION:
+        raise ProtocolViolationError(
+            f"a version has {len(session_ids)} sessions, expected 1..{MAX_SESSIONS_PER_VERSION}"
+        )
+    if not all(map(operator.lt, session_ids, session_ids[1:])):
+        raise ProtocolViolationError("session_ids are not strictly ascending")
+    if set(map(len, session_ids)) != {DIGEST_SIZE}:
+        raise ProtocolViolationError(f"each session ID must have {DIGEST_SIZE} bytes")
+
+
 def verify_signed_version(shard: RegisterShard, signed: SignedVersion) -> None:
     """Raise ProtocolViolationError unless `signed` is well-formed and signed by a member of `shard`."""
     shard.get_row_index(signed.member)
@@ -101,14 +112,9 @@ def verify_signed_version(shard: RegisterShard, signed: SignedVersion) -> None:
         raise ProtocolViolationError(
             f"key_generation {signed.key_generation} is not in 0..{MAX_VERSION_NUMBER}"
         )
-    if not 1 <= len(signed.session_ids) <= MAX_SESSIONS_PER_VERSION:
-        raise ProtocolViolationError(
-            f"a version has {len(signed.session_ids)} sessions, expected 1..{MAX_SESSIONS_PER_VERSION}"
-        )
-    if any(first >= second for first, second in pairwise(signed.session_ids)):
-        raise ProtocolViolationError("session_ids are not strictly ascending")
-    if any(len(digest) != DIGEST_SIZE for digest in (signed.header_digest, *signed.session_ids)):
-        raise ProtocolViolationError(f"header_digest and each session ID must have {DIGEST_SIZE} bytes")
+    verify_session_ids(signed.session_ids)
+    if len(signed.header_digest) != DIGEST_SIZE:
+        raise ProtocolViolationError(f"header_digest must have {DIGEST_SIZE} bytes")
     if not _is_signed_by_member(shard, signed, signed.version.digest, signed.signature):
         raise ProtocolViolationError(f"a version lacks the signature of member {signed.member}")
 

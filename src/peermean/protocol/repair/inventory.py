@@ -80,9 +80,10 @@ class Inventory:
         version, owner, shard_index, verifier_shard_index = self._entry.shares.origins[sharing_id]
         key = sharing_id.role, verifier_shard_index, owner
         for session_id in session_ids:
-            if session_id in self._masks:
-                versions = self._masks[session_id][shard_index]
-                versions[key] = max(version, versions.get(key, NO_VERSION))
+            if (masks := self._masks.get(session_id)) is not None:
+                versions = masks[shard_index]
+                if versions.setdefault(key, version) is not version:
+                    versions[key] = max(version, versions[key])
 
     def _list_versions(self, key: FetchKey) -> _Versions:
         registers = self._entry.registers.holders[key.shard_index].get_registers(key.session_id)

@@ -219,7 +219,10 @@ class ShareRepair:
             return
         for role in self._list_held_roles(self._services.own_index, entry.signed.member):
             sharing_id = SharingId(entry.signed.version.digest, role)
-            for session_id in entry.signed.session_ids:
+            session_ids: Sequence[bytes] = entry.signed.session_ids
+            if not self._entry.shares.has_false_shares():
+                session_ids = self._entry.shares.list_missing_sessions(sharing_id, session_ids)
+            for session_id in session_ids:
                 self._fetch_offsets(session_id, sharing_id, entry.certificate, delay_round_trips)
 
     def _fetch_lane_mask_offsets(self, key: FetchKey, lane_mask: LaneMask) -> None:
@@ -248,9 +251,11 @@ class ShareRepair:
         return any(sharing_id in item.missing_ids for item in self._requirements.get(session_id, ()))
 
     def _handle_stored_share(self, sharing_id: SharingId, session_ids: Iterable[bytes]) -> None:
+        is_awaited = bool(self._requirements) or self._entry.shares.has_false_shares()
         for session_id in session_ids:
             self.fetcher.cancel_key((session_id, sharing_id))
-            self._check_share(session_id, sharing_id)
+            if is_awaited:
+                self._check_share(session_id, sharing_id)
 
     def _check_share(self, session_id: bytes, sharing_id: SharingId) -> None:
         """Look for a false share's certificate before its recovery, since any dealer can push one."""

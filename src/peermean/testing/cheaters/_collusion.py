@@ -22,12 +22,11 @@ class ColludingHolder(ShareHolder):
 
     def handle_share(self, dealer: int, frame: Share) -> None:
         header, roster = frame.header, self._context.roster
-        sharing = self._verify_frame(frame)
+        sharing, statement = self._verify_frame(frame)
         try:
             super().handle_share(dealer, frame)
         except ProtocolViolationError:
             reply = self._registers.prepare_version(header.signed) if frame.role is Role.INPUT else None
-            statement = header.create_statement(roster)
             subject = compute_receipt_subject(sharing, statement, frame.joint_fingerprints, header.digest)
             mac_keys = self._context.get_mac_keys(header.scope.get_verifier_shard_index(roster))
             tags = {index: create_receipt(subject, index, mac_keys) for index in frame.offsets}
