@@ -149,7 +149,7 @@ def test_coordinator_cannot_admit_a_session_with_an_older_history(network):
     network.wait_for_result(first_id)
     agreement = get_first_agreement(network)
     agreement.rules.build_agenda = lambda session_ids, is_retry: Agenda((Participant(session_ids[0], b""),))
-    agreement.rules._eligibility.is_history_current = lambda *_: True
+    agreement.rules._eligibility.are_histories_current = lambda *_: True
     second_id = network.open_session(market=network.markets[first_id].advance_period(), mode="protected")
     network.close_session(second_id)
     assert network.wait_for_result(second_id) == MEMBERS

@@ -1,6 +1,7 @@
 """Which sessions a slot may open or refuse, given the checkpoint before it and this member's records."""
 
 from collections.abc import Callable, Collection, Sequence
+from functools import partial
 
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.checkpoint import Checkpoint
@@ -12,6 +13,7 @@ from peermean.protocol.lineage.lineage import Lineage
 from peermean.protocol.sessions.announcement import verify_close
 from peermean.protocol.sessions.deadlines import Deadlines
 from peermean.protocol.sessions.history import HistoryStore
+from peermean.protocol.sessions.history_ancestry import is_history_merged
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 
 
@@ -98,8 +100,29 @@ class Eligibility:
             verify_close(roster, record.organizer, cancellation, self._lineage)
         return True
 
-    def is_history_current(self, record: SessionRecord, history_id: bytes) -> bool:
-        """Return whether `history_id` is the topic's newest, so that nobody has chosen the bands."""
+    def are_histories_current(self, record: SessionRecord, history_ids: Sequence[bytes]) -> bool:
+        """Return whether `history_ids` are the topic's latest, so that nobody has chosen the bands.
+
+        Members' lists of concurrent histories can differ. Only what the records prove counts against a list,
+        so a history that one voter requires is one that no other rejects.
+        """
+        latest_ids = self._histories.list_latest_ids(record.topic)
+        added_ids = (key for key in history_ids[1:] if key not in latest_ids)
+        omitted_ids = (key for key in latest_ids[1:] if key not in history_ids and not self._is_recent(key))
+        is_merged = partial(is_history_merged, self._histories, record.topic, history_ids)
+        return (
+            self._is_history_newest(record, history_ids[0] if history_ids else b"")
+            and not any(map(is_merged, added_ids))
+            and False not in map(is_merged, omitted_ids)
+        )
+
+    def _is_recent(self, session_id: bytes) -> bool:
+        """Return whether an honest coordinator may still lack the result of `session_id`."""
+        record = self._registry.get_record(session_id)
+        finished_at = record.finished_at if record else None
+        return self._host.get_unix_seconds() - (finished_at or 0.0) < MAX_LAG_SECONDS
+
+    def _is_history_newest(self, record: SessionRecord, history_id: bytes) -> bool:
         histories, topic = self._histories, record.topic
         if history_id == (latest_id := histories.get_latest_id(topic)):
             return True
@@ -107,10 +130,7 @@ class Eligibility:
             histories.read_history(topic, item).rank
             for item in (history_id, record.announced_history_id, latest_id)
         )
-        latest_record = self._registry.get_record(latest_id)
-        finished_at = latest_record.finished_at if latest_record else None
-        age_seconds = self._host.get_unix_seconds() - (finished_at or 0.0)
         is_predecessor = (
             rank.generation >= latest_rank.generation - 1 and rank.sort_key >= announced_rank.sort_key
         )
-        return rank.sort_key >= latest_rank.sort_key or (is_predecessor and age_seconds < MAX_LAG_SECONDS)
+        return rank.sort_key >= latest_rank.sort_key or (is_predecessor and self._is_recent(latest_id))

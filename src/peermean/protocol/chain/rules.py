@@ -381,8 +381,8 @@ class SlotRules:
             return False
         if not (self._registry.is_period_checked(record) and self.amendments.may_admit(record)):
             return False
-        return self._sessions.parts.has_sources([participant]) and self._eligibility.is_history_current(
-            record, participant.history_id
+        return self._sessions.parts.has_sources([participant]) and self._eligibility.are_histories_current(
+            record, participant.history_ids
         )
 
     def _judge_closed_sessions(

@@ -1,0 +1,9 @@
+# A coordinator chose a session's concurrent histories
+
+- **Found by** a model that read 0.5.0, as a lead.
+- **Symptom.** In the simulator, a cheating coordinator omitted one of two concurrent histories, and its lanes had no band. It could also add a superseded history, with its old caps and substitute prices.
+- **Cause.** Voters checked only the first history, because their lists can differ after a lost disk.
+- **Fix.** A voter rejects a list only if its own records prove that an omitted history is no ancestor of the listed ones, or that an added one is. Nobody can prove both, so different lists cannot stall a topic.
+  *Rejected:* requiring the voter's own list. Members that learn a thirteenth concurrent history at different times would disagree for good.
+- **Cost.** None if the lists are equal. An honest coordinator that lacks a concurrent history, or the link between two, costs a view. As for the newest history, a result can be omitted for `MAX_LAG_SECONDS`.
+- **Test.** `tests/protocol/test_chosen_histories.py`. It was not shown on node processes.
