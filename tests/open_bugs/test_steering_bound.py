@@ -3,12 +3,8 @@
 import numpy as np
 import pytest
 
-from peermean.statistics.spec import Constraint
-from peermean.testing.topic import Topic
 from tests.open_bugs.test_statistics import expect_failure
-from tests.statistics.curve_markets import CurveLiar
 from tests.statistics.steering import search_shifts
-from tests.statistics.test_distant_corners import FLOOR, LANE_COUNT, create_curve_spec, create_submissions
 
 
 def find_max_ratio(*arguments):
@@ -31,11 +27,7 @@ def test_bound_holds_for_the_price_of_nearly_equal_costs():
     assert find_max_ratio("penalty price", "wide", 500, False) <= 2
 
 
-@expect_failure("an unstable linked lane is not withheld, because that can drop its constraints")
+@expect_failure("a budget passes the shift of a lane with widely spread costs on to one with close costs")
 def test_bound_holds_for_linked_prices():
-    budget = Constraint({f"L{index}": 1 for index in range(LANE_COUNT)}, max=10**6)
-    spec, submissions = create_curve_spec(constraints=(budget,)), create_submissions((FLOOR, FLOOR, 0))
-    honest, attacked = (Topic().run_session(spec, submissions, liars) for liars in ([], [CurveLiar(1e9, 1)]))
-    ranges = np.ptp([item.costs for item in honest.list_contributions()], axis=0) / spec.scale
-    shifts = np.abs(attacked.get_column("price") - honest.get_column("price"))
-    assert not np.any(shifts > 2 * ranges / honest.get_column("count"))
+    results = search_shifts("weighted price", "wide", 100, False, seed=100, claim_count=4, budget=(2, 0.9))
+    assert max(np.nanmax(item.compute_adjusted_ratios("weighted price")) for item in results) <= 4

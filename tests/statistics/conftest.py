@@ -1,10 +1,14 @@
 import numpy as np
 import pytest
 
+from peermean.statistics.price_table import cost
 from peermean.statistics.protected import opening
 
 
 @pytest.fixture
 def publish_unstable_prices(monkeypatch):
     """Also test the prices that `unstable_price` withholds. `test_steering.py` covers that rule."""
-    monkeypatch.setattr(opening, "find_unstable_lanes", lambda table: np.zeros_like(table.prices, bool))
+    monkeypatch.setattr(
+        opening, "estimate_price_shifts", lambda table: cost.PriceShifts(*np.zeros((2, 2, len(table.prices))))
+    )
+    monkeypatch.setattr(cost, "find_unstable_solutions", lambda tables, *_: np.zeros_like(tables.caps, bool))

@@ -6,11 +6,12 @@ A shift is the distance to the figure without the liars, from the same honest ve
 
 from dataclasses import dataclass, replace
 
+import msgspec
 import numpy as np
 
 from peermean.crypto.field import sum_vectors
 from peermean.statistics.protected.bands import compute_half_widths, compute_min_magnitudes
-from peermean.statistics.spec import Objective
+from peermean.statistics.spec import Constraint, Objective
 from peermean.testing.topic import Topic, open_groups
 from tests.statistics.curve_markets import CurveLiar, CurveMarket
 from tests.statistics.support import create_spec, create_submissions
@@ -102,11 +103,24 @@ def generate_liars(generator, layout, costs, present, claim_count):
         yield layout.circuit.compute_output(layout.encode_levels(levels))
 
 
-def search_shifts(kind, range_name, lane_count, has_history, seed, claim_count=16):
-    """Return the largest `Shifts` by one liar and by two. The history is that of a market that has moved."""
+def create_budgets(costs, group_size, share):
+    groups = np.arange(len(costs)).reshape(-1, group_size)
+    return tuple(
+        Constraint({f"L{lane}": 1 for lane in lanes}, max=share * costs[lanes].sum()) for lanes in groups
+    )
+
+
+def search_shifts(kind, range_name, lane_count, has_history, seed, claim_count=16, budget=None):
+    """Return the largest `Shifts` by one liar and by two. The history is that of a market that has moved.
+
+    `budget` is the size of the groups of lanes with a budget each, and its share of their median costs.
+    """
     generator, (figure, fields) = np.random.default_rng(seed), KINDS[kind]
-    spec = create_spec([RANGES[range_name]] * lane_count, mode="protected", **fields)
     present, costs = generate_costs(generator, lane_count, RANGES[range_name])
+    if budget:
+        constraints = create_budgets(np.nanmedian(np.where(present, costs, np.nan), axis=0) / 100, *budget)
+        fields = fields | {"objective": msgspec.structs.replace(fields["objective"], constraints=constraints)}
+    spec = create_spec([RANGES[range_name]] * lane_count, mode="protected", **fields)
     submissions, topic = generate_submissions(generator, kind, present, costs), Topic(seed=seed)
     if has_history:
         factors = generator.lognormal(0, generator.choice([0.02, 0.3], lane_count))
@@ -126,7 +140,8 @@ def search_shifts(kind, range_name, lane_count, has_history, seed, claim_count=1
 
     def read_figures(*vectors):
         totals, _ = open_groups(layout, sum_vectors([total, *vectors]))
-        lanes = layout.decode_statistics(totals.total, totals.opened_groups)
+        prices = layout.propose_prices(totals.total, totals.opened_groups) if budget else b""
+        lanes = layout.decode_statistics(totals.total, totals.opened_groups, prices)
         return np.where(lanes.is_published, lanes.columns[figure], np.nan) * spec.scale
 
     honest_figures = read_figures()

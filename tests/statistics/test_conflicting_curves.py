@@ -20,6 +20,7 @@ from tests.statistics.test_distant_corners import (
     find_nearest_optima,
     run_sessions,
 )
+from tests.statistics.test_linked_steering import read_protections
 
 pytestmark = pytest.mark.usefixtures("publish_unstable_prices")
 
@@ -117,17 +118,18 @@ def test_minority_of_liars_gets_no_price_withheld(member_count, liar_count):
         assert not np.isnan([session.get_column("price") for session in sessions]).any()
 
 
-def test_lane_without_a_price_enters_a_constraint_at_its_last_one():
+def test_lane_without_a_price_enters_a_constraint_with_its_own_cost():
     spec, topic = create_curve_spec(constraints=(Constraint({"L0": 1, "L1": 1}, max=3300),)), Topic()
     ordinary = create_submissions((SYMMETRIC, FLOOR, 10))
-    expected = topic.run_session(spec, ordinary).lanes[0].price
+    topic.run_session(spec, ordinary)
     submissions = create_submissions((AMBIGUOUS_CURVE, FLOOR, 5))
     for submission, source in zip(submissions, ordinary, strict=True):
         submission.costs[1], submission.slopes[1] = source.costs[1], source.slopes[1]
     for _ in range(2):
-        first, second, *_ = topic.run_session(spec, submissions).lanes
-        assert first.withheld_reason == "conflicting_curves"
-        assert second.price == pytest.approx(3300 - expected)
+        session = topic.run_session(spec, submissions)
+        first, second, *_ = session.lanes
+        assert (first.withheld_reason, first.price) == ("conflicting_curves", None)
+        assert read_protections(session).substitute_prices["L0"] + second.price <= 3300.001
 
 
 @pytest.mark.parametrize("factor", [0.24, 2.9])

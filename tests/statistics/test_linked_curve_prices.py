@@ -9,6 +9,8 @@ from tests.statistics.curve_markets import find_roots, generate_market, list_lia
 from tests.statistics.markets import compute_errors
 from tests.statistics.support import create_spec
 
+pytestmark = pytest.mark.usefixtures("publish_unstable_prices")
+
 LANE_COUNT, MIN_PRICE, MAX_PRICE = 40, 400, 6000
 
 

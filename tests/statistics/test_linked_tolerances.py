@@ -19,6 +19,8 @@ from tests.statistics.test_distant_corners import (
     list_points,
 )
 
+pytestmark = pytest.mark.usefixtures("publish_unstable_prices")
+
 MIN_PRICE, MAX_PRICE = 400, 6000
 FLAT_BOTTOM = [0.85, 1.15], [-1, 0, 1]
 CURVES = [

@@ -3,14 +3,13 @@
 import numpy as np
 import pytest
 
-from peermean.statistics.spec import Constraint
 from peermean.testing.topic import Topic
 from tests.statistics.curve_markets import CurveLiar, list_liars
 from tests.statistics.liars import Liar
 from tests.statistics.price_markets import create_market, pool_scores, score_session
 from tests.statistics.steering import RANGES, search_shifts
 from tests.statistics.support import create_spec, create_submissions
-from tests.statistics.test_distant_corners import FLOOR, SYMMETRIC, create_curve_spec
+from tests.statistics.test_distant_corners import FLOOR, create_curve_spec
 from tests.statistics.test_distant_corners import create_submissions as create_curves
 from tests.statistics.test_price_margins import create_halves, measure_steered_share
 
@@ -106,13 +105,3 @@ def test_unstable_price_keeps_its_mean_and_its_band():
     assert {lane.withheld_reason for lane in lanes} - {None} == {"unstable_price"}
     assert all(lane.mean and (lane.price is None) == bool(lane.withheld_reason) for lane in lanes)
     assert topic.create_plan(spec).layout.bands.has_band.all()
-
-
-@pytest.mark.parametrize("member_count", [7, 20])
-@pytest.mark.parametrize("curve", [SYMMETRIC, FLOOR], ids=["V-shaped", "floors"])
-def test_unstable_lane_does_not_drop_its_budget(curve, member_count):
-    budget = Constraint({f"L{index}": 1 for index in range(30)}, max=50_000)
-    spec, submissions = create_curve_spec(constraints=(budget,)), create_curves((curve, FLOOR, 10))
-    for liar in list_liars(190_000):
-        prices = Topic().run_session(spec, submissions[:member_count], [liar]).get_column("price")
-        assert prices.sum() == pytest.approx(50_000)

@@ -141,8 +141,8 @@ class Layout(ABC):
         self, total: FieldVector, opened_groups: BooleanArray, prices: bytes = b""
     ) -> PriceConstraints:
         """Return the constraints under which the agreed `prices` are optimal."""
-        multipliers = decode_solution(self._constraints, prices).farkas_multipliers if prices else None
-        return self._read_cost(total, opened_groups).get_problem(multipliers).constraints
+        solution = decode_solution(self._constraints, prices) if prices else None
+        return self._read_cost(total, opened_groups).describe_constraints(solution)
 
     def read_prices(self, total: FieldVector, opened_groups: BooleanArray, prices: bytes) -> PublishedPrices:
         return self._describe_prices(self._read_cost(total, opened_groups), prices)

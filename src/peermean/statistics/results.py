@@ -43,7 +43,7 @@ WITHHELD_DESCRIPTIONS: dict[WithheldReason, str] = {
     "outside_table": "most curves have their minimum beyond the prices at which they were sent",
     "solver_failed": "the solver found no prices for the linked lanes within its time and memory",
     "too_few_full_members": "too few full members, and its light members could be colluding",
-    "unstable_price": "one or two members could have steered its price",
+    "unstable_price": "one or two members could have steered its price, or dropped one of its constraints",
 }
 
 
@@ -137,6 +137,7 @@ class Protections(msgspec.Struct, frozen=True):
     substitute_prices: dict[str, float] | UnsetType = UNSET
     """The price at which each withheld lane entered the other ones.
 
+    From outcome format 6 on, it is the solver's if the lane's sums were opened. That has no bound.
     It is UNSET unless constraints link lanes, and in the results of outcome format 2.
     """
     binding_constraints: tuple[str, ...] | UnsetType = UNSET

@@ -22,7 +22,7 @@ from peermean.statistics.vector.randomness import derive_persistent_offsets
 from peermean.statistics.vector.threshold import MIN_LIGHT_INPUT_FACTOR
 from peermean.testing.contributions import LaneContributions, check_contributions, split_contributions
 from peermean.testing.lane_checks import Failure, find_published_lanes
-from peermean.testing.levels import estimate_levels, is_publishable
+from peermean.testing.levels import estimate_levels, is_publishable, list_located_members
 from peermean.testing.reference import SOLVER_TOLERANCE, compute_linked_prices
 
 _MARGIN_UNITS = 1e-6
@@ -159,7 +159,11 @@ def _check_linked_prices(
 ) -> Iterator[Failure]:
     spec = opened.spec
     weights, minimizers = np.zeros((2, spec.lane_count))
-    for index in np.flatnonzero(is_published & [len(item.costs) > 0 for item in contributions]).tolist():
+    has_cost = is_published & [len(item.costs) > 0 for item in contributions]
+    for index, (lane, item) in enumerate(zip(lanes, contributions, strict=True)):
+        if item.format is not None and lane["withheld_reason"] in ("outside_band", "coarse_grid"):
+            has_cost[index] = bool(list_located_members(item.format, item.levels))
+    for index in np.flatnonzero(has_cost).tolist():
         figures = contributions[index].compute_figures(spec)
         weights[index], minimizers[index] = figures["weight"], figures["weighted_mean"]
 

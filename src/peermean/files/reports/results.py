@@ -27,6 +27,8 @@ _PROTECTION_DESCRIPTIONS = {
 _VERSION_2_DESCRIPTIONS = _PROTECTION_DESCRIPTIONS | {
     "has_random_weights": "Members added secret noise, so figures and member counts are estimates.",
 }
+_SUBSTITUTES_DESCRIPTION = "Withheld lanes entered the constraints at their last, default or estimated price"
+_SUBSTITUTES_DESCRIPTION_UP_TO_0_5 = "Withheld lanes entered the constraints at their last or default price"
 _RANDOM_WEIGHTS_DESCRIPTION_OF_0_2 = (
     "Members had secret random weights, so figures and member counts are estimates."
 )
@@ -62,10 +64,13 @@ def _list_released_documents(document: ResultDocument) -> list[ResultDocument]:
 def _export_released_workbooks(document: ResultDocument) -> Iterator[bytes]:
     for item in _list_released_documents(document):
         yield export_result(item, "xlsx")
-    sentences, sentence = describe_protections(document), _VERSION_2_DESCRIPTIONS["has_random_weights"]
-    if sentence in sentences:
-        sentences[sentences.index(sentence)] = _RANDOM_WEIGHTS_DESCRIPTION_OF_0_2
-        yield export_tables(_tabulate_result(document) | {"Protections": _tabulate_notes(sentences)}, "xlsx")
+    sentences = describe_protections(document)
+    for current, released in (
+        (_VERSION_2_DESCRIPTIONS["has_random_weights"], _RANDOM_WEIGHTS_DESCRIPTION_OF_0_2),
+        (_SUBSTITUTES_DESCRIPTION, _SUBSTITUTES_DESCRIPTION_UP_TO_0_5),
+    ):
+        if (notes := [sentence.replace(current, released, 1) for sentence in sentences]) != sentences:
+            yield export_tables(_tabulate_result(document) | {"Protections": _tabulate_notes(notes)}, "xlsx")
 
 
 def describe_protections(document: ResultDocument) -> list[str]:
@@ -82,7 +87,7 @@ def describe_protections(document: ResultDocument) -> list[str]:
         sentences.append(f"The prices are at the limit of {_abbreviate_list(binding_names)}.")
     if prices := protections.get("substitute_prices"):
         lanes = _abbreviate_list([f"{lane} at {price:.8g}" for lane, price in prices.items()])
-        sentences.append(f"Withheld lanes entered the constraints at their last or default price: {lanes}.")
+        sentences.append(f"{_SUBSTITUTES_DESCRIPTION}: {lanes}.")
     return sentences
 
 

@@ -3,26 +3,44 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peermean.statistics.price_table.axis import SIGNS
 from peermean.statistics.price_table.curves import STEEPNESS_DISTANCE
 from peermean.statistics.price_table.influence import bound_prices_without_one
+from peermean.statistics.price_table.linked_stability import LinkedTables, find_unstable_solutions
 from peermean.statistics.price_table.margins import estimate_optimum, restore_slopes
 from peermean.statistics.price_table.opened import OpenedTable
+from peermean.statistics.price_table.window import apply_window
 from peermean.statistics.pricing.constraints import PriceConstraints
 from peermean.statistics.pricing.joint_problem import Solution
 from peermean.statistics.pricing.linked_bounds import LinkedBounds
 from peermean.statistics.pricing.piecewise import count_knots_below, get_rows, interpolate_values
-from peermean.statistics.pricing.prices import EstimatedCost
-from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.pricing.prices import EstimatedCost, ProtectedTotals
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.vector.columns import Columns, Interval, LiarCounts
-from peermean.statistics.vector.component import Totals
 
-# Beyond this distance from its window, a lane's slope leads back with at least this many caps. Rows can
-# still move the price out of the window, but a liar alone cannot.
-_WINDOW_RAMP_WIDTH, _MIN_OUTER_SLOPE = 0.5, 0.05
+# The slope of `apply_window` is reached at this distance from the window.
+_WINDOW_RAMP_WIDTH = 0.5
+
+
+@dataclass(frozen=True)
+class PriceShifts:
+    """How far members may have moved the prices without constraints, and how far is allowed.
+
+    Both arrays have a row for one member and a row for two.
+    """
+
+    estimates: FloatArray
+    limits: FloatArray
+
+    @property
+    def is_unstable(self) -> BooleanArray:
+        lanes: BooleanArray = np.logical_or.reduce(self.estimates > self.limits)
+        return lanes
 
 
 @dataclass(frozen=True)
@@ -36,11 +54,16 @@ class ClassTable:
     table: OpenedTable
     noise_variances: FloatArray
     magnitude_bounds: tuple[FloatArray, ...]
+    price_shifts: PriceShifts
 
 
 class TableCost(EstimatedCost):
     def __init__(
-        self, spec: SessionSpec, constraints: PriceConstraints, totals: Totals, classes: Sequence[ClassTable]
+        self,
+        spec: SessionSpec,
+        constraints: PriceConstraints,
+        totals: ProtectedTotals,
+        classes: Sequence[ClassTable],
     ) -> None:
         super().__init__(spec, constraints, totals)
         self._classes = classes
@@ -67,6 +90,31 @@ class TableCost(EstimatedCost):
 
     def estimate_minimizers(self) -> FloatArray:
         return self._merge_columns(lambda item: item.table.prices)
+
+    def _find_priced_lanes(self, solution: Solution | None) -> BooleanArray:
+        is_unstable = self._merge_columns(lambda item: item.price_shifts.is_unstable)
+        is_unstable &= ~self._constraints.is_linked
+        has_price: BooleanArray = super()._find_priced_lanes(solution) & ~is_unstable
+        return has_price
+
+    def _find_unstable_linked_lanes(self, solution: Solution) -> BooleanArray:
+        def read_linked(read: Callable[[ClassTable], NDArray[Any]]) -> NDArray[Any]:
+            return self._merge_columns(read)[..., self._linked]
+
+        knots, _ = self._solver_table
+        tables = LinkedTables(
+            knots[:, self._linked],
+            read_linked(lambda item: _extend_slopes(item.table, knots[:, item.lanes])),
+            read_linked(lambda item: item.table.window),
+            self._select_linked(self._merge_columns(lambda item: item.table.caps)),
+            read_linked(lambda item: item.table.prices),
+            read_linked(lambda item: item.price_shifts.limits),
+            read_linked(lambda item: item.price_shifts.estimates * item.price_shifts.is_unstable),
+            read_linked(lambda item: item.table.survey.growth_shares.max(axis=0)),
+        )
+        is_unstable = find_unstable_solutions(tables, self.get_problem(solution.farkas_multipliers), solution)
+        lanes: BooleanArray = is_unstable | super()._find_unstable_linked_lanes(solution)
+        return lanes
 
     def _bound_prices_without_one(self, item: ClassTable) -> FloatArray:
         has_scaling_bias = not (self._spec.needs_curves or item.table.parameters.format.has_hints)
@@ -118,7 +166,7 @@ class TableCost(EstimatedCost):
         point_count = max(len(item.table.slopes) for item in self._classes)
         return self._merge_columns(lambda item: _tabulate_for_solver(item.table, point_count))
 
-    def _merge_columns(self, read: Callable[[ClassTable], FloatArray]) -> FloatArray:
+    def _merge_columns(self, read: Callable[[ClassTable], NDArray[Any]]) -> NDArray[Any]:
         order = np.argsort(np.concatenate([item.lanes for item in self._classes]))
         return np.concatenate(list(map(read, self._classes)), axis=-1).take(order, -1)
 
@@ -129,7 +177,7 @@ def _tabulate_for_solver(table: OpenedTable, point_count: int) -> FloatArray:
     padding = np.tile(bounds[1], (point_count - len(points), 1))
     knots = np.vstack([points, padding, bounds, table.window, table.window + SIGNS * _WINDOW_RAMP_WIDTH])
     knots = np.sort(np.clip(knots, *bounds), axis=0)
-    slopes = _apply_window(table, knots, _extend_slopes(table, knots))
+    slopes = table.caps * apply_window(table.window, knots, _extend_slopes(table, knots))
     # Each segment of a positive length is a variable of the solver, so a run of equal slopes becomes one.
     knots[1:-1][slopes[:-2] == slopes[2:]] = -np.inf
     return np.stack([np.maximum.accumulate(knots), slopes])
@@ -157,10 +205,4 @@ def _bound_slopes(table: OpenedTable, knots: FloatArray, liar_counts: IntegerArr
     slopes = np.vstack([-counts, table.slopes, counts])
     lowest = get_rows(slopes, len(points) - count_knots_below(-points, -knots)) - liar_counts
     highest = get_rows(slopes, count_knots_below(points, knots) + 1) + liar_counts
-    return _apply_window(table, knots, np.stack([lowest, highest]))
-
-
-def _apply_window(table: OpenedTable, knots: FloatArray, slopes: FloatArray) -> FloatArray:
-    """Also convert `slopes` from caps to the members' unit."""
-    slopes = np.where(knots < table.window[0], np.minimum(slopes, -_MIN_OUTER_SLOPE), slopes)
-    return table.caps * np.where(knots > table.window[1], np.maximum(slopes, _MIN_OUTER_SLOPE), slopes)
+    return table.caps * apply_window(table.window, knots, np.stack([lowest, highest]))

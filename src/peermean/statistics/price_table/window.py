@@ -40,6 +40,15 @@ _FLAT_GAP_DISTANCE = 0.45
 _MAX_END_DISTANCE = 0.2
 # If the slope there rises by fewer caps per member, those curves have no minimizer in the range.
 _FLAT_END_SHARE = 0.15
+# Beyond its window, a linked lane's slope leads back with at least this many caps. Rows can still move the
+# price out of the window, but a liar alone cannot.
+_MIN_OUTER_SLOPE = 0.05
+
+
+def apply_window(window: FloatArray, prices: FloatArray, slopes: FloatArray) -> FloatArray:
+    """Return the solver's slopes at `prices`, in caps."""
+    slopes = np.where(prices < window[0], np.minimum(slopes, -_MIN_OUTER_SLOPE), slopes)
+    return np.where(prices > window[1], np.maximum(slopes, _MIN_OUTER_SLOPE), slopes)
 
 
 @dataclass(frozen=True)

@@ -3,7 +3,7 @@
 A constraint on one lane narrows that lane's bounds. The others, and the equation of each coupling, are
 the rows of a sparse system that links lanes; only linked lanes need a solver.
 
-A withheld lane has no cost, so it would absorb its rows at a price that is never published. It is therefore
+An unopened lane has no cost, so it would absorb its rows at a price that is never published. It is therefore
 fixed at a public substitute price. A row does not apply if that price is missing or makes it infeasible.
 """
 
@@ -73,7 +73,7 @@ class PriceConstraints:
         limits = np.array([_get_limits(constraint, spec.scale) for constraint in linking]).reshape(-1, 2)
         self.lower_limits: FloatArray = limits[:, 0]
         self.upper_limits: FloatArray = limits[:, 1]
-        self._is_applied: BooleanArray = np.ones(self.row_count, np.bool_)
+        self.is_applied: BooleanArray = np.ones(self.row_count, np.bool_)
         self._scale_rows(np.abs(np.clip(0, *self._get_bounds(self.lanes))) + 1)
 
     def resolve_withheld_lanes(
@@ -101,17 +101,31 @@ class PriceConstraints:
         is_feasible = ~(self._find_rows(is_substituted) & (resolved._find_infeasible_rows() | is_conflicting))
         couplings = list(compress(self._couplings, is_feasible))
         is_known = CouplingClosure(self._spec, couplings, is_published | is_substituted).is_known
-        resolved._is_applied = is_feasible & ~self._find_rows(~is_known)
-        resolved.lower_limits = np.where(resolved._is_applied, resolved.lower_limits, -np.inf)
-        resolved.upper_limits = np.where(resolved._is_applied, resolved.upper_limits, np.inf)
+        resolved.is_applied = is_feasible & ~self._find_rows(~is_known)
+        resolved.lower_limits = np.where(resolved.is_applied, resolved.lower_limits, -np.inf)
+        resolved.upper_limits = np.where(resolved.is_applied, resolved.upper_limits, np.inf)
         return resolved
 
+    def add_substitutes(self, is_selected: BooleanArray, prices: FloatArray) -> Self:
+        """Return a copy that lists the selected `prices` as substitutes. Both arguments cover `lanes`."""
+        extended = copy.copy(self)
+        extended.substitute_prices = self.substitute_prices.copy()
+        extended.substitute_prices[self.lanes[is_selected]] = prices[is_selected]
+        return extended
+
+    def find_violable_rows(self, is_known: BooleanArray, prices: FloatArray) -> BooleanArray:
+        """Return the rows that the known `prices` violate with some prices of the other `lanes`."""
+        terms = self.coefficients * np.where(is_known, prices, self._get_bounds(self.lanes))[:, self.columns]
+        lowest, highest = np.bincount(self.rows, terms.min(axis=0)), np.bincount(self.rows, terms.max(axis=0))
+        is_violable: BooleanArray = (lowest < self.lower_limits) | (highest > self.upper_limits)
+        return is_violable
+
     def list_unapplied_rows(self) -> tuple[str, ...]:
-        return tuple(self._labels[row] for row in np.flatnonzero(~self._is_applied))
+        return tuple(self._labels[row] for row in np.flatnonzero(~self.is_applied))
 
     def describe_substitutes(self) -> dict[str, float]:
         """Return the substitute prices in the applied rows, by lane name and in units of cost."""
-        lanes = np.unique(self.lanes[self.columns[self._is_applied[self.rows]]])
+        lanes = np.unique(self.lanes[self.columns[self.is_applied[self.rows]]])
         lanes = lanes[~np.isnan(self.substitute_prices[lanes])]
         return {
             self._spec.lane_names[lane]: self.substitute_prices.item(lane) / self._spec.scale
@@ -124,9 +138,9 @@ class PriceConstraints:
         They combine its rows into one that no prices within the bounds satisfy. Substituted lanes and
         unapplied rows do not connect components.
         """
-        multipliers, substitutes = multipliers * self._is_applied, self.substitute_prices[self.lanes]
+        multipliers, substitutes = multipliers * self.is_applied, self.substitute_prices[self.lanes]
         is_free = np.isnan(substitutes)
-        labels = self._label_components(is_free[self.columns] & self._is_applied[self.rows])
+        labels = self._label_components(is_free[self.columns] & self.is_applied[self.rows])
         row_labels = labels[len(self.lanes) :]
         bounds = self._get_bounds(self.lanes)
         lane_terms = (self.multiply_transposed(multipliers) * bounds).min(axis=0)

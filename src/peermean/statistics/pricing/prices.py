@@ -38,6 +38,17 @@ class PublishedPrices:
     free_prices: FloatArray
 
 
+@dataclass(frozen=True)
+class ProtectedTotals(Totals):
+    """`is_published` has the lanes whose cost enters the problem, including opened ones without `has_price`.
+
+    `is_borderline` has the other lanes whose cost would enter it with one or two further members.
+    """
+
+    has_price: BooleanArray
+    is_borderline: BooleanArray
+
+
 class WeightedAverage(Protocol):
     """The quotient `sums / weights` on each lane, and what `liar_counts` members can have added to it."""
 
@@ -78,7 +89,18 @@ class SummedCost(ABC):
             self.estimate_minimizers(), self._constraints.min_prices, self._constraints.max_prices
         )
         prices[self._linked] = np.nan if solution is None else solution.prices
-        return np.where(self._totals.is_published, prices, np.nan)
+        return np.where(self._find_priced_lanes(solution), prices, np.nan)
+
+    def describe_constraints(self, solution: Solution | None) -> PriceConstraints:
+        """Return the constraints of `solution`. Its price for a withheld lane with a cost is a substitute."""
+        constraints = self.get_problem(solution.farkas_multipliers if solution else None).constraints
+        if solution is None:
+            return constraints
+        is_withheld = self._totals.is_published & ~self._find_priced_lanes(solution)
+        return constraints.add_substitutes(is_withheld[self._linked], solution.prices)
+
+    def _find_priced_lanes(self, solution: Solution | None) -> BooleanArray:
+        return self._totals.is_published
 
     def compute_columns(self, solution: Solution | None, byzantine_bound: LiarCounts) -> Columns:
         """Return the `price` columns. All are NaN where `compute_prices` is."""
@@ -132,7 +154,33 @@ class SummedCost(ABC):
 
 
 class EstimatedCost(SummedCost):
-    """A sum of costs after noise and caps. Its margin estimates the distance to the true costs' optimum."""
+    """A sum of costs after noise and caps. Its margin estimates the distance to the true costs' optimum.
+
+    Withholding an opened lane's price leaves the problem as it is, so it moves no other price.
+    """
+
+    _totals: ProtectedTotals
+
+    def _find_priced_lanes(self, solution: Solution | None) -> BooleanArray:
+        has_price = self._totals.has_price.copy()
+        if solution is not None:
+            has_price[self._linked] &= ~self._find_unstable_linked_lanes(solution)
+        return has_price
+
+    def _find_unstable_linked_lanes(self, solution: Solution) -> BooleanArray:
+        """Return the lanes of each cluster in which one or two members can have dropped a row."""
+        totals, constraints = self._totals, self.get_problem(solution.farkas_multipliers).constraints
+        if not (is_borderline := totals.is_borderline[self._linked]).any():
+            return is_borderline
+        is_dropped = (
+            ~constraints.is_applied
+            & self._constraints.resolve_withheld_lanes(
+                totals.is_published | totals.is_borderline, self.estimate_minimizers()
+            ).is_applied
+        )
+        is_dropped &= self._constraints.find_violable_rows(totals.is_published[self._linked], solution.prices)
+        lane_clusters, row_clusters = constraints.clusters
+        return np.isin(lane_clusters, np.intersect1d(row_clusters[is_dropped], lane_clusters[is_borderline]))
 
     def _widen_to_price_bounds(self, columns: Columns) -> Columns:
         """Only the lane's price bounds certainly enclose the optimum of the honest members' true costs."""

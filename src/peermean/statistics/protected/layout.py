@@ -11,8 +11,8 @@ from peermean.crypto.field import FieldVector
 from peermean.crypto.hashing import compute_digest
 from peermean.statistics.contribution import Contribution, Limit
 from peermean.statistics.layout import BLINDING_GROUP, Layout
-from peermean.statistics.price_table.cost import ClassTable, TableCost
-from peermean.statistics.pricing.prices import SummedCost
+from peermean.statistics.price_table.cost import ClassTable, PriceShifts, TableCost
+from peermean.statistics.pricing.prices import ProtectedTotals, SummedCost
 from peermean.statistics.protected.bands import (
     MIN_MAGNITUDE,
     Bands,
@@ -37,7 +37,6 @@ from peermean.statistics.results import LaneResult
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.submission import Submission, limit_submission, list_changes
 from peermean.statistics.vector.columns import LIAR_BOUND_COUNT, Columns, LaneColumns, build_lane_results
-from peermean.statistics.vector.component import Totals
 from peermean.statistics.vector.randomness import LaneRandomness
 from peermean.statistics.vector.threshold import NO_LIGHT_MEMBERS, ContributorThreshold, LightPopulation
 
@@ -72,7 +71,7 @@ class ProtectedLayout(Layout):
         self._member_count = member_count
         self.encodings: list[ClassEncoding] = []
         self._vectors: list[ClassVector] = []
-        self._unstable_lanes: dict[bytes, list[BooleanArray | None]] = {}
+        self._price_shifts: dict[bytes, list[PriceShifts | None]] = {}
         offset = 0
         for lane_class in classify_lanes(spec, member_count, bands):
             self.encodings.append(ClassEncoding(spec, lane_class, bands, contributor_threshold))
@@ -213,12 +212,12 @@ class ProtectedLayout(Layout):
             if has_price_table(self.spec)
             else b""
         )
-        masks = self._unstable_lanes.get(key) or [None] * len(self.encodings)
+        all_shifts = self._price_shifts.get(key) or [None] * len(self.encodings)
         classes = [
-            OpenedClass(encoding, vector, self.bands, total, opened_groups, mask)
-            for encoding, vector, mask in zip(self.encodings, self._vectors, masks, strict=True)
+            OpenedClass(encoding, vector, self.bands, total, opened_groups, shifts)
+            for encoding, vector, shifts in zip(self.encodings, self._vectors, all_shifts, strict=True)
         ]
-        self._unstable_lanes = {key: [item.withheld.get("unstable_price") for item in classes]}
+        self._price_shifts = {key: [item.price_shifts for item in classes]}
         return classes
 
     def decode_lanes(
@@ -265,6 +264,8 @@ class ProtectedLayout(Layout):
         """`figures` are in fixed-point units."""
         columns |= {name: column / self.spec.scale for name, column in figures.items()}
         reasons = self._list_solver_failures(prices)
+        if "price" in figures:
+            reasons[np.isnan(figures["price"]) & (reasons != "solver_failed")] = "unstable_price"
         for item in classes:
             for reason, is_withheld in reversed(item.withheld.items()):
                 reasons[item.lanes[is_withheld]] = reason
@@ -308,8 +309,18 @@ class ProtectedLayout(Layout):
     def _build_cost(
         self, total: FieldVector, opened_groups: BooleanArray, classes: list[OpenedClass]
     ) -> SummedCost:
-        counts, has_price = (merge_columns(classes, attrgetter(name)) for name in ("counts", "has_price"))
-        totals = Totals(total, opened_groups[np.newaxis], has_price, np.where(has_price, counts, 1))
+        counts, has_cost, has_price = (
+            merge_columns(classes, attrgetter(name)) for name in ("counts", "has_cost", "has_price")
+        )
+        is_borderline = ~has_cost & (counts + LIAR_BOUND_COUNT >= self.threshold.minimum)
+        totals = ProtectedTotals(
+            total,
+            opened_groups[np.newaxis],
+            has_cost,
+            np.where(has_cost, counts, 1),
+            has_price,
+            is_borderline,
+        )
         arguments = self.spec, self._constraints, totals
         tables = [
             ClassTable(
@@ -317,9 +328,10 @@ class ProtectedLayout(Layout):
                 item.table,
                 item.encoding.compute_factor_variances(self.persistent_noise),
                 item.sums.remove_members(1, are_highest=True).magnitude_bounds,
+                item.price_shifts,
             )
             for item in classes
-            if item.table is not None
+            if item.table is not None and item.price_shifts is not None
         ]
         return (
             TableCost(*arguments, tables)

@@ -9,8 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermean.crypto.field import FieldVector
+from peermean.statistics.price_table.cost import PriceShifts
 from peermean.statistics.price_table.opened import OpenedTable
-from peermean.statistics.pricing.constraints import PriceConstraints
 from peermean.statistics.protected.bands import (
     MIN_MAGNITUDE,
     Bands,
@@ -22,7 +22,7 @@ from peermean.statistics.protected.bands import (
 from peermean.statistics.protected.encoding import ClassEncoding
 from peermean.statistics.protected.folding import remove_cancelled_members
 from peermean.statistics.protected.packing import ClassVector
-from peermean.statistics.protected.price_stability import find_unstable_lanes
+from peermean.statistics.protected.price_stability import estimate_price_shifts
 from peermean.statistics.protected.sums import MAX_OUTERMOST_SHARE, ClassSums, read_field_rows
 from peermean.statistics.results import WithheldReason
 from peermean.statistics.spec import BooleanArray, FloatArray
@@ -64,7 +64,7 @@ _ZERO_SHIFT = 1e-9
 class OpenedClass:
     """`withheld` has the lanes to which each reason applies. The first reason takes precedence.
 
-    `is_unstable` saves its computation, if an earlier opening of the same sums has found it.
+    `price_shifts` saves its computation, if an earlier opening of the same sums has estimated it.
     """
 
     def __init__(
@@ -74,7 +74,7 @@ class OpenedClass:
         bands: Bands,
         total: FieldVector,
         opened_groups: BooleanArray,
-        is_unstable: BooleanArray | None = None,
+        price_shifts: PriceShifts | None = None,
     ) -> None:
         self.encoding, lane_class = encoding, encoding.lane_class
         self.lanes, lane_format = lane_class.lanes, lane_class.format
@@ -107,16 +107,15 @@ class OpenedClass:
         self.read_sums = partial(read_field_rows, fields, is_valid)
         """Returns the rows of one kind of field."""
         self.heavy_shifts = self._measure_heavy_shifts(bands)
-        self.table = self._open_table()
+        self.table, self.price_shifts = self._open_table(), price_shifts
         if self.table is not None:
             self.withheld["conflicting_curves"] = self.is_published & self.table.has_conflict
             self.withheld["outside_table"] = self.is_published & self.table.is_outside
-            if is_unstable is None:
-                # Withholding a linked lane can drop its constraints, which moves all of their prices.
-                is_linked = PriceConstraints(encoding.spec).is_linked[self.lanes]
-                is_unstable = ~is_linked if is_linked.all() else ~is_linked & find_unstable_lanes(self.table)
-            self.withheld["unstable_price"] = self.is_published & is_unstable
+            if price_shifts is None:
+                self.price_shifts = estimate_price_shifts(self.table)
         self.has_price: BooleanArray = ~np.logical_or.reduce(list(self.withheld.values()))
+        """`TableCost` also withholds the unstable ones of these prices."""
+        self.has_cost: BooleanArray = is_valid & (sums.cancelled_counts < sums.counts)
 
     def _find_lanes_with_many_cancelled(self) -> BooleanArray:
         counts, cancelled_counts = self.sums.counts, self.sums.cancelled_counts

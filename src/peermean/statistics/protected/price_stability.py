@@ -1,4 +1,4 @@
-"""Finds the prices that one or two members may have steered.
+"""Estimates how far one or two members may have steered a price.
 
 A root of summed slopes has no bound on one member's effect: between two groups, or beyond the last corner of
 very asymmetric curves, the sum is flat. So the price is computed again without the members that matter most.
@@ -10,9 +10,10 @@ from functools import reduce
 import numpy as np
 
 from peermean.statistics.price_table.axis import convert_to_prices
+from peermean.statistics.price_table.cost import PriceShifts
 from peermean.statistics.price_table.opened import OpenedTable
 from peermean.statistics.protected.bands import compute_half_widths
-from peermean.statistics.spec import BooleanArray
+from peermean.statistics.spec import FloatArray
 from peermean.statistics.vector.columns import LIAR_BOUND_COUNT
 
 _MAX_SHIFT_FACTOR = 2
@@ -23,30 +24,35 @@ _REMOVED_QUANTILES: dict[int, list[tuple[float, ...]]] = {
 }
 
 
-def find_unstable_lanes(table: OpenedTable) -> BooleanArray:
-    """Return the lanes whose price differs by over `2 * k * range / count` without `k` members, 1 or 2.
+def estimate_price_shifts(table: OpenedTable) -> PriceShifts:
+    rows = []
+    for count, removals in _REMOVED_QUANTILES.items():
+        # Members with a corner at the price make the sum steep there, which can hide that the lane is split.
+        slopes = table.slopes - count * np.sign(table.parameters.points - table.prices)
+        lower, upper = replace(table, slopes=np.maximum.accumulate(slopes)).window
+        shifts = [lower - table.prices, table.prices - upper]
+        for quantiles in removals:
+            reduced = reduce(_remove_minimizer, quantiles, table)
+            for slope in (-count, count):
+                shifts.append(np.abs(replace(reduced, slopes=table.slopes - slope).prices - table.prices))
+        rows.append(np.max(shifts, axis=0))
+    return PriceShifts(np.array(rows), _compute_max_shifts(table))
+
+
+def _compute_max_shifts(table: OpenedTable) -> FloatArray:
+    """Return `2 * k * range / count` for `k` of 1 and 2.
 
     The range is the least that the other members' minimizers can have. It counts as at least a band's
     half-width, or parabolas with nearly equal minimizers would never get a price.
     """
-    survey, is_unstable = table.survey, np.zeros(len(table.prices), np.bool_)
-    magnitudes = np.maximum(np.abs(table.prices), table.min_magnitudes)
-    min_ranges = compute_half_widths(survey.counts) * magnitudes
+    survey, rows = table.survey, []
+    min_ranges = compute_half_widths(survey.counts) * np.maximum(np.abs(table.prices), table.min_magnitudes)
     extremes = np.stack([survey.locate_extremes(count) for count in range(LIAR_BOUND_COUNT + 1)], axis=1)
     lowest, highest = convert_to_prices(extremes, table.min_magnitudes)
-    for count, removals in _REMOVED_QUANTILES.items():
+    for count in _REMOVED_QUANTILES:
         ranges = np.maximum((highest[count::-1] - lowest[: count + 1]).min(axis=0), min_ranges)
-        max_shifts = _MAX_SHIFT_FACTOR * count * ranges / np.maximum(survey.counts - count, 1)
-        for quantiles in removals:
-            reduced = reduce(_remove_minimizer, quantiles, table)
-            for slope in (-count, count):
-                prices = replace(reduced, slopes=table.slopes - slope).prices
-                is_unstable |= np.abs(prices - table.prices) > max_shifts
-        # Members with a corner at the price make the sum steep there, which can hide that the lane is split.
-        slopes = table.slopes - count * np.sign(table.parameters.points - table.prices)
-        lower, upper = replace(table, slopes=np.maximum.accumulate(slopes)).window
-        is_unstable |= np.maximum(lower - table.prices, table.prices - upper) > max_shifts
-    return is_unstable
+        rows.append(_MAX_SHIFT_FACTOR * count * ranges / np.maximum(survey.counts - count, 1))
+    return np.array(rows)
 
 
 def _remove_minimizer(table: OpenedTable, quantile: float) -> OpenedTable:

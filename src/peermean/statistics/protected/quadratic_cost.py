@@ -7,12 +7,11 @@ import numpy as np
 
 from peermean.statistics.pricing.constraints import PriceConstraints
 from peermean.statistics.pricing.joint_problem import Solution
-from peermean.statistics.pricing.prices import EstimatedCost, QuadraticCost
+from peermean.statistics.pricing.prices import EstimatedCost, ProtectedTotals, QuadraticCost
 from peermean.statistics.protected.opening import OpenedClass, merge_columns
 from peermean.statistics.protected.weighted_margins import estimate_weighted_optimum, read_volumes
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.vector.columns import Columns, Interval, LiarCounts
-from peermean.statistics.vector.component import Totals
 
 
 class WinsorizedCost(QuadraticCost, EstimatedCost):
@@ -20,7 +19,7 @@ class WinsorizedCost(QuadraticCost, EstimatedCost):
         self,
         spec: SessionSpec,
         constraints: PriceConstraints,
-        totals: Totals,
+        totals: ProtectedTotals,
         classes: Sequence[OpenedClass],
         persistent_noise: float,
     ) -> None:

@@ -1,0 +1,104 @@
+"""Finds the linked prices that one or two members may have steered.
+
+A binding row holds a lane's summed slope at a level other than 0. A member changes that slope by up to a cap.
+By moving the row's other lanes, it also changes the level.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from peermean.statistics.price_table.axis import SIGNS
+from peermean.statistics.price_table.window import apply_window
+from peermean.statistics.pricing.constraints import PriceConstraints
+from peermean.statistics.pricing.joint_problem import JointProblem, Solution
+from peermean.statistics.pricing.piecewise import find_crossings
+from peermean.statistics.spec import BooleanArray, FloatArray
+
+# A row that shifts a lane's slope by fewer caps does not bind. The solver leaves such multipliers.
+_MIN_BINDING_SLOPE = 1e-3
+# With a larger share of growing curves, the slopes that the solver extends follow the free price.
+_MAX_GROWTH_SHARE = 0.25
+
+
+@dataclass(frozen=True)
+class LinkedTables:
+    """The arrays have a column per linked lane. `caps` is 0 on a lane without a cost.
+
+    `slopes` are the sums at `knots`, in caps and without the `window`. `free_prices` are the optima without
+    constraints. `free_shifts` say how far members may have moved the unstable ones of those, and are 0 on the
+    other lanes. They and `max_shifts` have a row for one member and a row for two.
+    """
+
+    knots: FloatArray
+    slopes: FloatArray
+    window: FloatArray
+    caps: FloatArray
+    free_prices: FloatArray
+    max_shifts: FloatArray
+    free_shifts: FloatArray
+    growth_shares: FloatArray
+
+    def find_prices(self, member_count: int, levels: FloatArray, level_changes: FloatArray) -> FloatArray:
+        """Return the lowest and the highest price without `member_count` members. No level changes sign."""
+        targets = levels + SIGNS * level_changes
+        targets *= targets * levels > 0
+        ends = []
+        for row, change in enumerate((member_count, -member_count)):
+            slopes = self.caps * apply_window(self.window, self.knots, self.slopes + change)
+            ends.append(find_crossings(self.knots, slopes, targets[row])[row])
+        return np.array(ends)
+
+
+def find_unstable_solutions(tables: LinkedTables, problem: JointProblem, solution: Solution) -> BooleanArray:
+    """Return the linked lanes whose price in `solution` can differ by over `tables.max_shifts`."""
+    constraints, prices, bounds = problem.constraints, solution.prices, problem.knots[[0, -1]]
+    columns, caps = constraints.columns, np.where(tables.caps > 0, tables.caps, np.inf)
+    forces = constraints.coefficients * solution.multipliers[constraints.rows]
+    is_binding_term = np.abs(forces) > (_MIN_BINDING_SLOPE * caps / problem.cost_scales)[columns]
+    is_binding = np.bincount(columns, is_binding_term) > 0
+    is_near_free_price = np.abs(prices - np.clip(tables.free_prices, *bounds)) <= tables.max_shifts[0]
+    free_shifts = tables.free_shifts * (
+        is_near_free_price | ~is_binding | (tables.growth_shares > _MAX_GROWTH_SHARE)
+    )
+    is_unstable: BooleanArray = (free_shifts > tables.max_shifts).any(axis=0)
+    if not is_binding.any():
+        return is_unstable
+    levels = -problem.cost_scales * constraints.multiply_transposed(solution.multipliers)
+
+    def compute_shifts(member_count: int, level_changes: FloatArray) -> FloatArray:
+        ends = np.clip(tables.find_prices(member_count, levels, level_changes), *bounds)
+        shifts: FloatArray = np.abs(ends - prices).max(axis=0)
+        return shifts
+
+    is_inequality_term = (constraints.lower_limits < constraints.upper_limits)[constraints.rows]
+    for member_count, max_shifts in enumerate(tables.max_shifts, 1):
+        # The level changes by about as much as the slope, so a flat part within twice that counts.
+        shifts = np.maximum(
+            compute_shifts(member_count, 0 * levels),
+            compute_shifts(member_count, member_count * tables.caps) / 2,
+        )
+        compliances = shifts / (member_count * caps)
+        shifts = np.maximum(shifts, free_shifts[member_count - 1]) * (tables.caps > 0)
+        term_shifts = _propagate_shifts(constraints, shifts, compliances)
+        # An inequality with a small multiplier can stop binding, and then does not hold the lane.
+        can_release = is_inequality_term & (np.abs(levels) <= member_count * caps)[columns]
+        term_shifts = np.maximum(term_shifts, can_release * shifts[columns])
+        is_unstable[columns[is_binding_term & (term_shifts > max_shifts[columns])]] = True
+    return is_unstable
+
+
+def _propagate_shifts(
+    constraints: PriceConstraints, shifts: FloatArray, compliances: FloatArray
+) -> FloatArray:
+    """Return the shift of each term's lane if its row stays at its limit.
+
+    `shifts` are those at constant levels. `compliances` are the prices' changes per change of level.
+    """
+    rows, columns, coefficients = constraints.rows, constraints.columns, np.abs(constraints.coefficients)
+    row_compliances = np.maximum(np.bincount(rows, np.square(coefficients) * compliances[columns]), 1e-200)
+    responses = coefficients * compliances[columns] / row_compliances[rows]
+    # The lane offsets its share of the others' terms, and of its own.
+    terms = coefficients * shifts[columns]
+    term_shifts: FloatArray = shifts[columns] + responses * (np.bincount(rows, terms)[rows] - 2 * terms)
+    return term_shifts

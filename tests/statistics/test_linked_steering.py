@@ -1,0 +1,138 @@
+"""One or two members neither drop a constraint of a protected session nor steer its linked prices."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from peermean.statistics.spec import Constraint, Objective
+from peermean.testing.topic import Topic
+from tests.statistics.curve_markets import CurveLiar, CurveMarket, generate_market, list_liars
+from tests.statistics.liars import claim_maximum
+from tests.statistics.steering import search_shifts
+from tests.statistics.support import create_spec, create_submissions
+from tests.statistics.test_distant_corners import FLOOR, SYMMETRIC, create_curve_spec
+from tests.statistics.test_distant_corners import create_submissions as create_curves
+
+
+def create_budget(lane_count, mean_price):
+    return (Constraint({f"L{index}": 1 for index in range(lane_count)}, max=mean_price * lane_count),)
+
+
+def read_protections(session):
+    prices = session.plan.layout.propose_prices(session.totals.total, session.totals.opened_groups)
+    return session.plan.describe_protections(session.totals, prices)
+
+
+def read_entered_prices(session):
+    """Return the price at which each lane entered the constraints, or NaN."""
+    substitutes = read_protections(session).substitute_prices
+    return np.array([substitutes.get(lane.lane, lane.price) for lane in session.lanes], float)
+
+
+def list_reasons(session):
+    return [lane.withheld_reason for lane in session.lanes]
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("shape", "mean_price"), [("linear", 1600), ("linear", 1800), ("quadratic", 1600)])
+def test_member_that_causes_conflicting_curves_does_not_drop_a_budget(shape, mean_price, seed):
+    size, spec = (9, 60), create_curve_spec(60, constraints=create_budget(60, mean_price))
+    costs = np.rint(200_000 * np.random.default_rng(seed).lognormal(0, 0.06, size)).astype(np.int64)
+    costs[:3, :10] //= 2
+    costs[-1, :10] = 90_000
+    submissions = CurveMarket(np.ones(size, bool), costs, *np.ones((2, *size)), shape).create_submissions()
+    honest, attacked = (
+        Topic(seed=seed).run_session(spec, items) for items in (submissions[:-1], submissions)
+    )
+    assert "conflicting_curves" in list_reasons(attacked)
+    assert read_entered_prices(attacked).mean() == pytest.approx(mean_price)
+    assert not np.any(np.abs(attacked.get_column("price") / honest.get_column("price") - 1) > 0.1)
+
+
+@pytest.mark.parametrize("member_count", [7, 20])
+@pytest.mark.parametrize("curve", [SYMMETRIC, FLOOR], ids=["V-shaped", "floors"])
+def test_unstable_lane_does_not_drop_its_budget(curve, member_count):
+    spec, submissions = (
+        create_curve_spec(constraints=create_budget(30, 1650)),
+        create_curves((curve, FLOOR, 10)),
+    )
+    for liar in list_liars(190_000):
+        session = Topic().run_session(spec, submissions[:member_count], [liar])
+        assert read_entered_prices(session).mean() == pytest.approx(1650)
+
+
+def test_two_members_that_withhold_the_mean_of_a_folded_lane_do_not_drop_its_budget():
+    objective = Objective("quadratic", constraints=create_budget(501, 1200))
+    spec = create_spec([(500, 6000)] * 501, mode="protected", objective=objective)
+    session = Topic(contributor_threshold=3).run_session(
+        spec, create_submissions(np.full((7, 501), 135_000)), [claim_maximum] * 2
+    )
+    assert "coarse_grid" in list_reasons(session)
+    assert read_entered_prices(session).mean() == pytest.approx(1200)
+
+
+def run_with_thin_lane(carrier_count, mean_price, default_price=None):
+    """L0 to L2 share a budget, and L3 and L4 another. Only `carrier_count` members serve L0."""
+    constraints = *create_budget(3, mean_price), Constraint({"L3": 1, "L4": 1}, max=3000)
+    spec = create_spec(
+        [(400, 6000)] * 5, mode="protected", objective=Objective("quadratic", constraints=constraints)
+    )
+    lanes = [msgspec.structs.replace(spec.lanes[0], default_price=default_price), *spec.lanes[1:]]
+    present = np.ones((20, 5), bool)
+    present[carrier_count:, 0] = False
+    submissions = create_submissions(np.full((20, 5), 200_000), present=present)
+    session = Topic().run_session(msgspec.structs.replace(spec, lanes=lanes), submissions)
+    assert session.lanes[0].count == carrier_count
+    assert session.get_column("price")[3:].sum() == pytest.approx(3000)
+    return session
+
+
+@pytest.mark.parametrize("default_price", [None, 5000], ids=["no substitute", "infeasible substitute"])
+@pytest.mark.parametrize("carrier_count", [3, 4])
+def test_prices_are_withheld_if_two_absent_members_can_have_dropped_their_budget(
+    carrier_count, default_price
+):
+    session = run_with_thin_lane(carrier_count, 1600, default_price)
+    assert list_reasons(session) == ["too_few_contributors", "unstable_price", "unstable_price", None, None]
+    assert read_protections(session).unapplied_constraints == ("constraints[0]",)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_price"),
+    [((2, 1600), 2000), ((4, 4000), 2000), ((4, 1600, 1600), 1600)],
+    ids=["two members cannot open the lane", "the budget cannot bind", "a substitute applies"],
+)
+def test_prices_are_published_if_no_member_decides_whether_a_budget_binds(arguments, expected_price):
+    assert run_with_thin_lane(*arguments).get_column("price")[1:3] == pytest.approx(
+        [expected_price] * 2, rel=0.05
+    )
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_bound_holds_for_floors_under_a_budget_that_does_not_bind(seed):
+    spec, submissions = (
+        create_curve_spec(constraints=create_budget(30, 30_000)),
+        create_curves((FLOOR, FLOOR, 0)),
+    )
+    honest, attacked = (
+        Topic(seed=seed).run_session(spec, submissions, liars) for liars in ([], [CurveLiar(1e9, 1)])
+    )
+    ranges = np.ptp([item.costs for item in honest.list_contributions()], axis=0) / spec.scale
+    shifts = np.abs(attacked.get_column("price") - honest.get_column("price"))
+    assert not np.any(shifts > 2 * ranges / honest.get_column("count"))
+
+
+@pytest.mark.parametrize("kind", ["linear curves", "quadratic curves"])
+def test_members_rarely_exceed_the_bound_under_binding_budgets(kind):
+    results = search_shifts(kind, "wide", 200, False, seed=100, claim_count=5, budget=(10, 0.8))
+    ratios = np.concatenate([item.compute_adjusted_ratios(kind) for item in results])
+    assert np.mean(~np.isnan(ratios)) > 0.2
+    assert np.mean(ratios[~np.isnan(ratios)] > 2) < 0.05
+
+
+@pytest.mark.parametrize("factor", [0.7, 0.9])
+def test_most_prices_of_parabolas_are_published_under_a_budget(factor):
+    market = generate_market("quadratic", 1, lane_count=60)
+    spec = create_curve_spec(60, constraints=create_budget(60, factor * market.compute_prices().mean() / 100))
+    sessions = [Topic(seed=seed).run_session(spec, market.create_submissions()) for seed in range(4)]
+    assert np.isnan([session.get_column("price") for session in sessions]).mean() < 0.3
