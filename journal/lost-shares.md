@@ -43,17 +43,18 @@ It has not run with more than 40 members. An opening with 36 complete holders se
 
 ## When the shares are gone
 
-With fewer than 36 valid shares, nobody can tell the true polynomial from one that 16 cheaters support. Such a session must end before its manifest, because a later refusal could contradict a result.
+With fewer than 36 valid shares, nobody can tell the true polynomial from one that 16 cheaters support. Such a session should end before its manifest, because [a later refusal](failed-openings.md) needs every member and keeps the period locked.
 [Abstentions](lost-sessions.md) do that, but a holder whose disk was lost while it was off at the admission never abstained. It now does so at the close.
 Abstaining at its return was rejected: among 9 members, three such disks would stop all inputs to a session that can still finish.
 
 Moves and lost disks can still add up to 29 indexes of one sharing, while 36 indexes report. A holder could ask the others before its report whether the shares that it lacks exist.
-It does not know then which of them the manifest needs, so a superseded version could void a sound session. That was not built, and `tests/open_bugs/test_unfinished_openings.py` has the case.
+It does not know then which of them the manifest needs, so a superseded version could void a sound session. That was not built, so this case gets the later refusal.
 
 ## Checks
 
 `python -m tests.model.engine.instances share` searches 8,555 states of two sharings among 64 indexes, and 3,281 of a cheating dealer and helper over a field of 5 elements. The latter takes the fingerprints as ideal.
 Without the recovery there is no progress. Without the helper's verification, equal commitments or the full quorum, a holder gets a false share. `tests/crypto/sharing/test_blinding.py` checks the privacy by ranks.
+`tests/model/engine/stale_session_model.py` has the abstention at the close, in 6,188 states of 5 holders without cheaters. Without it, without its stored mark, or if a freeze can precede the disk check, a manifest lacks shares.
 
 ## Limits
 

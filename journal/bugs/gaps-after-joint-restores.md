@@ -15,9 +15,7 @@ The tests of the first four rows are in `tests/protocol/amendments/test_joint_re
 
 ## Open
 
-- **VC3.** If 4 of 9 disks are restored just after a manifest, fewer than 36 indexes have its shares, and the session stays `delayed` (`tests/open_bugs/test_restores.py`).
-  No fix was built. A refusal after a manifest must exclude a result that a cheater completes from shares already sent, and must keep the period locked.
 - The search for a replacement sees only what the organizer's node has fetched. If the refusal arrives first, it still announces a duplicate, which the members' locks reject. The tester's `same_period_twice` still showed that on node processes.
 - An admitted session needs one confirmation for the gap and another as lost, so a node that stops in between is awaited again.
 
-These two have expected failures in the same file. The tester also noted that a light member sees no reason for such a delay. That is by design: gateways pass on only a refusal's reason, because others can mention their own inputs.
+These two have expected failures in `tests/open_bugs/test_restores.py`. VC3 has [its own entry](shares-lost-after-manifest.md). The tester also noted that a light member sees no reason for such a delay. That is by design: gateways pass on only a refusal's reason, because others can mention their own inputs.

@@ -8,4 +8,4 @@
 - **Open.** An announcement before that node returns still forks. So did one in 0.5.0, in the chain. The restored nodes have the same state with and without the forgotten version, so only waiting for every member could avoid it.
   The returning node could give up its version instead, but would lose the results of that version, and undo its expulsions.
 - **Test.** `test_intact_member_supplies_a_version_that_the_restored_roster_directories_lack` in `tests/protocol/amendments/test_joint_restores.py`. `tests/open_bugs/test_restores.py` has the open case.
-- **Cost.** The first announcement after a joint restore waits for one more slot and the new engine's start.
+- **Cost.** The first announcement after a joint restore waits for one more slot and the new engine's start: about 6 s on 9 node processes, in three runs.
