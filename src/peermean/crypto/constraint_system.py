@@ -9,9 +9,11 @@ every constraint. Each output is constrained to be zero there, because a padding
 fingerprint coefficient of a position that belongs to another output.
 """
 
+from array import array
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from itertools import chain, pairwise
+from itertools import pairwise, repeat
+from weakref import WeakKeyDictionary
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,9 +31,11 @@ from peermean.crypto.field import (
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.modular import (
     INPUT_MATRIX,
+    INPUT_VECTOR,
     INTEGER,
     MONTGOMERY_RADIX,
     add_elements,
+    add_multiple,
     allocate_matrix,
     compile_kernel,
     compute_shoup_quotient,
@@ -43,8 +47,10 @@ from peermean.crypto.polynomials import evaluate_polynomials, interpolate_polyno
 from peermean.crypto.proof_parameters import ProofParameters
 from peermean.crypto.simd import PACK_SIZE, load_pack, store_pack
 
-# The columns of a term table: the index of the sum, the scalar, and the two row indexes.
-_Term = tuple[int, int, int, int]
+# A term table has the columns: the index of the sum, the scalar, and the two row indexes. A term of a
+# compiled expression is the scalar and two factors: a variable, `_PUBLIC` plus a public row, or `_NO_FACTOR`.
+_PUBLIC, _NO_FACTOR = 2**31, 2**32 - 1
+_TERM_WORD_COUNT = 3
 
 PADDING_SOURCE = -1
 
@@ -97,17 +103,17 @@ class ConstraintSystem:
         self.output_length = output_length
         self._chunks = _split_blocks(blocks, row_length)
         self.row_count = parameters.row_count
-        compiler = _Compiler(self.row_count, row_length)
+        compiler = _Compiler(row_length)
         for chunk in self._chunks:
             compiler.add_chunk(blocks[chunk.block_index], chunk)
-        self.constraint_count = compiler.constraint_count
+        self.constraint_count = len(compiler.constraints.sums)
         public_rows = compiler.get_public_rows()
         self.public_polynomials = interpolate_polynomials(public_rows)
         self._output_offsets = np.array(compiler.output_offsets, np.uint32)
-        self._output_terms = np.array(compiler.output_terms, np.uint32).reshape(-1, 4)
-        self._constraint_terms = np.array(compiler.constraint_terms, np.uint32).reshape(-1, 4)
+        self._output_terms = compiler.outputs.build_table(self.row_count)
+        self._constraint_terms = compiler.constraints.build_table(self.row_count)
         self._derived_rows = compiler.derived_rows
-        self._derived_terms = np.array(compiler.derived_terms, np.uint32).reshape(-1, 4)
+        self._derived_terms = compiler.derivations.build_table(self.row_count)
         tables = (public_rows, self._output_offsets, self._output_terms, self._constraint_terms)
         self.digest = compute_digest(
             "constraint-system", self.row_count, row_length, output_length, *map(encode_vector, tables)
@@ -116,13 +122,14 @@ class ConstraintSystem:
     def build_rows(self, block_values: Sequence[FieldMatrix], out: FieldMatrix | None = None) -> FieldMatrix:
         """Split the variables of each block into witness rows, and compute the derived variables."""
         rows = np.empty((self.row_count, self.row_length), np.uint32) if out is None else out
-        rows.fill(0)
+        stop = 0
         for chunk in self._chunks:
-            values = block_values[chunk.block_index][:, chunk.lanes]
-            rows[chunk.rows, : values.shape[1]] = values
-        residuals = self._evaluate_on_slots(self._derived_terms, len(self._derived_rows), rows)
-        for row, residual in zip(self._derived_rows, residuals, strict=True):
-            rows[row] = add_vectors(rows[row], residual)
+            values, stop = block_values[chunk.block_index][:, chunk.lanes], chunk.rows.stop
+            rows[chunk.rows, : values.shape[1]], rows[chunk.rows, values.shape[1] :] = values, 0
+        rows[stop:] = 0
+        if self._derived_rows:
+            residuals = self._evaluate_on_slots(self._derived_terms, len(self._derived_rows), rows)
+            rows[self._derived_rows] = add_vectors(rows[self._derived_rows], residuals)
         return rows
 
     @property
@@ -152,14 +159,7 @@ class ConstraintSystem:
         return self._evaluate_on_slots(self._constraint_terms, self.constraint_count, rows)
 
     def compute_output(self, rows: FieldMatrix) -> FieldVector:
-        segments = _evaluate_terms(
-            self._output_terms, len(self._output_offsets), rows, np.ones_like(rows[:1])
-        )
-        output = np.zeros(self.output_length + self.row_length, np.uint32)
-        for offset, segment in zip(self._output_offsets.tolist(), segments, strict=True):
-            positions = slice(offset, offset + self.row_length)
-            output[positions] = add_vectors(output[positions], segment)
-        return output[: self.output_length].copy()
+        return _add_outputs(self._output_terms, self._output_offsets, rows, self.output_length)
 
     def compute_row_weights(self, point: FieldVector) -> FieldMatrix:
         """Return the extension elements that combine the rows' fingerprints at `point` into the output's."""
@@ -182,61 +182,76 @@ def _split_blocks(blocks: Sequence[BlockDefinition], row_length: int) -> list[_C
     return chunks
 
 
+class _TermTableBuilder:
+    def __init__(self) -> None:
+        self.sums: list[bytes] = []
+        self._first_rows: list[int] = []
+        self._default_factors: list[int] = []
+
+    def add_sums(self, sums: Sequence[bytes], chunk: _Chunk, default_factor: int = _PUBLIC) -> None:
+        """Add compiled expressions of `chunk`. `default_factor` replaces `_NO_FACTOR`."""
+        self.sums += sums
+        self._first_rows += repeat(chunk.rows.start, len(sums))
+        self._default_factors += repeat(default_factor, len(sums))
+
+    def build_table(self, row_count: int) -> FieldMatrix:
+        terms = np.frombuffer(b"".join(self.sums), np.uint32).reshape(-1, _TERM_WORD_COUNT)
+        sums = np.array([list(map(len, self.sums)), self._first_rows, self._default_factors], np.uint32)
+        return _resolve_terms(terms, sums, row_count)
+
+
+_compiled_expressions: WeakKeyDictionary[Expression, bytes] = WeakKeyDictionary()
+"""Those that are equal in all chunks. Sessions with one vector format share most of their expressions."""
+
+
 class _Compiler:
     """Accumulates term tables, and public rows without duplicates."""
 
-    def __init__(self, row_count: int, row_length: int) -> None:
-        self._row_count = row_count
+    def __init__(self, row_length: int) -> None:
         self._row_length = row_length
-        self.constraint_count = 0
-        self.constraint_terms: list[_Term] = []
-        self.output_terms: list[_Term] = []
+        self.constraints, self.outputs, self.derivations = (_TermTableBuilder() for _ in range(3))
         self.output_offsets: list[int] = []
         self.derived_rows: list[int] = []
-        self.derived_terms: list[_Term] = []
         self.public_rows: dict[bytes, int] = {}
-        self._ones_row = self.add_public_row(np.ones(row_length, np.uint32))
+        self.add_public_row(np.ones(row_length, np.uint32))
 
     def get_public_rows(self) -> FieldMatrix:
         return np.frombuffer(b"".join(self.public_rows), np.uint32).reshape(-1, self._row_length)
 
     def add_chunk(self, block: BlockDefinition, chunk: _Chunk) -> None:
-        constraints = [
-            self._compile_expression(constraint, chunk, index)
-            for index, constraint in enumerate(block.constraints, self.constraint_count)
-        ]
-        self.constraint_terms += chain.from_iterable(constraints)
-        self.constraint_count += len(constraints)
-        for variable_index, constraint_index in block.derived_variables.items():
-            self.derived_terms += [
-                (len(self.derived_rows), *term[1:]) for term in constraints[constraint_index]
-            ]
-            self.derived_rows.append(chunk.rows.start + variable_index)
-        is_padding = np.arange(self._row_length) >= chunk.lanes.stop - chunk.lanes.start
-        if block.lane_sources is not None:
-            is_padding[~is_padding] = block.lane_sources[chunk.lanes] == PADDING_SOURCE
-        for offset, expression in block.outputs:
-            terms = self._compile_expression(expression, chunk, len(self.output_offsets))
-            self.output_terms += terms
-            self.output_offsets.append(offset + chunk.lanes.start)
-            if is_padding.any():
-                padding_row = self.add_public_row(is_padding)
-                self.constraint_terms += [(self.constraint_count, *term[1:3], padding_row) for term in terms]
-                self.constraint_count += 1
+        constraints = [self._compile_expression(constraint, chunk) for constraint in block.constraints]
+        self.constraints.add_sums(constraints, chunk)
+        self.derivations.add_sums([constraints[index] for index in block.derived_variables.values()], chunk)
+        self.derived_rows += [chunk.rows.start + index for index in block.derived_variables]
+        outputs = [self._compile_expression(expression, chunk) for _, expression in block.outputs]
+        self.outputs.add_sums(outputs, chunk)
+        self.output_offsets += [offset + chunk.lanes.start for offset, _ in block.outputs]
+        is_padding, lane_count = np.ones(self._row_length, np.bool_), chunk.lanes.stop - chunk.lanes.start
+        sources = block.lane_sources
+        is_padding[:lane_count] = False if sources is None else sources[chunk.lanes] == PADDING_SOURCE
+        if outputs and is_padding.any():
+            self.constraints.add_sums(outputs, chunk, self.add_public_row(is_padding))
 
-    def _compile_expression(self, expression: Expression, chunk: _Chunk, sum_index: int) -> list[_Term]:
-        terms = []
+    def _compile_expression(self, expression: Expression, chunk: _Chunk) -> bytes:
+        if compiled := _compiled_expressions.get(expression):
+            return compiled
+        terms: list[int] = []
+        depends_on_chunk = False
         for monomial, coefficient in expression.terms.items():
-            rows = [chunk.rows.start + variable_index for variable_index in monomial]
+            factors = list(monomial)
+            depends_on_chunk |= not (monomial and isinstance(coefficient, int))
             if not isinstance(coefficient, int):
                 coefficient, public_rows = self._compile_constants(coefficient[chunk.lanes])
-                rows += public_rows
+                factors += public_rows
             if not coefficient:
                 continue
-            if not rows:
-                rows.append(self.add_public_row(np.ones(chunk.lanes.stop - chunk.lanes.start, np.uint32)))
-            terms.append((sum_index, coefficient, rows[0], rows[1] if len(rows) > 1 else self._ones_row))
-        return terms
+            if not factors:
+                factors.append(self.add_public_row(np.ones(chunk.lanes.stop - chunk.lanes.start, np.uint32)))
+            terms += coefficient, factors[0], factors[1] if len(factors) > 1 else _NO_FACTOR
+        compiled = array("I", terms).tobytes()
+        if not depends_on_chunk:
+            _compiled_expressions[expression] = compiled
+        return compiled
 
     def _compile_constants(self, constants: FieldVector) -> tuple[int, list[int]]:
         """Factor `constants` into a scalar and, unless they are all equal, one public row."""
@@ -248,9 +263,24 @@ class _Compiler:
         return scalar, [self.add_public_row(constants // scalar)]
 
     def add_public_row(self, values: NDArray[np.uint32] | NDArray[np.bool_]) -> int:
-        """Return the index of the row that holds `values` followed by zeros."""
+        """Return the factor for the row that holds `values` followed by zeros."""
         row = values.astype(np.uint32, copy=False).tobytes().ljust(ELEMENT_SIZE * self._row_length, b"\0")
-        return self.public_rows.setdefault(row, self._row_count + len(self.public_rows))
+        return self.public_rows.setdefault(row, _PUBLIC + len(self.public_rows))
+
+
+@compile_kernel(INPUT_MATRIX, INPUT_MATRIX, INTEGER)
+def _resolve_terms(terms: FieldMatrix, sums: FieldMatrix, row_count: int) -> FieldMatrix:
+    """Return a term table. A column of `sums` has a sum's byte count, first row and default factor."""
+    table, stop = np.empty((len(terms), 4), np.uint32), 0
+    for sum_index in range(sums.shape[1]):
+        start, stop = stop, stop + sums[0, sum_index] // (ELEMENT_SIZE * _TERM_WORD_COUNT)
+        for index in range(start, stop):
+            table[index, 0], table[index, 1] = sum_index, terms[index, 0]
+            for column in (1, 2):
+                factor = sums[2, sum_index] if terms[index, column] == _NO_FACTOR else terms[index, column]
+                first_row = row_count - _PUBLIC if factor >= _PUBLIC else np.int64(sums[1, sum_index])
+                table[index, column + 1] = first_row + factor
+    return table
 
 
 @compile_kernel(INPUT_MATRIX, INTEGER, INPUT_MATRIX, INPUT_MATRIX)
@@ -270,6 +300,16 @@ def _evaluate_terms(
             product = multiply_shoup(product, scalar, shoup_quotient)
             store_pack(total, index, add_elements(load_pack(total, index), product))
     return sums
+
+
+@compile_kernel(INPUT_MATRIX, INPUT_VECTOR, INPUT_MATRIX, INTEGER)
+def _add_outputs(terms: FieldMatrix, offsets: FieldVector, rows: FieldMatrix, length: int) -> FieldVector:
+    """Add each of the linear `terms` to a vector, from the offset of its sum on."""
+    output = np.zeros(length, np.uint32)
+    for term in terms:
+        offset = offsets[term[0]]
+        add_multiple(output[offset:], rows[term[2], : max(length - offset, 0)], term[1])
+    return output
 
 
 @compile_kernel(INPUT_MATRIX, INPUT_MATRIX, INTEGER)
