@@ -6,6 +6,7 @@ from peermean.statistics.price_table.encoding import compute_table_levels, creat
 from peermean.statistics.price_table.statement import TableLevels
 from peermean.statistics.pricing.hidden_weights import round_weights
 from peermean.statistics.protected.bands import Bands, WeightName, compute_powers, list_weight_ranges
+from peermean.statistics.protected.geometry import compute_noise_amplitudes
 from peermean.statistics.protected.inputs import MemberInputs
 from peermean.statistics.protected.knots import LaneClass
 from peermean.statistics.protected.packing import Levels
@@ -18,8 +19,6 @@ from peermean.statistics.vector.randomness import LaneRandomness
 _LANE_VARIANCE, _MAX_MEMBER_VARIANCE = 0.0144, 0.0016
 # Each member's variance on a divided grid, whose histogram is finer than any other.
 _DIVIDED_GRID_VARIANCE = 0.0025
-# The least variance that rounding adds to noise of over one step, in squared steps.
-_MIN_ROUNDING_VARIANCE = 0.15
 
 # Omitting a cost near the center hides who serves the lane as well as any other, and barely moves the mean.
 OMISSION_WINDOW, _DISTANT_OMISSION_SHARE = 0.1, 0.125
@@ -91,22 +90,10 @@ class ClassEncoding:
         It is 0 if rounding alone gives that cost the required variance. Otherwise it suffices with the
         finest step that the noise can reach.
         """
-        lane_class, variances, magnitudes = self.lane_class, self._variances, np.maximum(np.abs(costs), 1)
-        knots, reaches = lane_class.knots, self.max_noise_amplitudes * magnitudes
-        is_reached = (
-            (knots[:-1] <= costs + reaches) & (knots[1:] >= costs - reaches) & (lane_class.widths > 0)
+        lane_class, costs = self.lane_class, np.ascontiguousarray(costs, np.float64)
+        return compute_noise_amplitudes(
+            lane_class.prices, lane_class.bounds, lane_class.steps.ravel(), costs, self._variances
         )
-        sizes = np.where(is_reached, lane_class.widths / lane_class.steps, np.inf).min(axis=0) / magnitudes
-        fractions, step_variances = lane_class.locate_costs(costs) % 1, variances / np.square(sizes)
-        # In steps, noise up to `a` at the distance `d` from a knot has a variance of at least
-        # `(a^2 + d^2) / 2a - d^2` after the rounding.
-        squared_distances = np.square(np.minimum(fractions, 1 - fractions))
-        moments = step_variances + squared_distances
-        step_counts = moments + np.sqrt(np.maximum(np.square(moments) - squared_distances, 0))
-        amplitudes = np.sqrt(3 * np.maximum(variances - _MIN_ROUNDING_VARIANCE * np.square(sizes), 0))
-        is_needed = fractions * (1 - fractions) < step_variances
-        np.multiply(step_counts, sizes, out=amplitudes, where=is_needed & (step_counts <= 1))
-        return np.where(is_needed, amplitudes, 0)
 
     def compute_levels(self, inputs: MemberInputs, randomness: LaneRandomness) -> Levels:
         lane_class, lanes = self.lane_class, self.lane_class.lanes
@@ -116,7 +103,7 @@ class ClassEncoding:
 
         costs = inputs.costs[lanes]
         shifts = costs * self.compute_noise_amplitudes(costs) * randomness.draw_offsets("cost")[lanes]
-        cost_noise = np.broadcast_to(randomness.draw_cost_noise(), self.spec.lane_count)[lanes]
+        cost_noise = noise if isinstance(noise := randomness.draw_cost_noise(), int) else noise[lanes]
         shifts += cost_noise
         is_omitted = randomness.draw_fractions("omission")[lanes] < self._compute_omission_rates(costs)
         weights = {

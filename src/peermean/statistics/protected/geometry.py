@@ -19,6 +19,8 @@ from peermean.statistics.spec import BooleanArray, FloatArray
 _RANGE_TOLERANCE = 0.08
 # The largest ratio of adjacent grid knots, at the low end of a range with too few knots.
 _COARSE_GRID_RATIO = 2.7
+# The least variance that rounding adds to noise of over one step, in squared steps.
+_MIN_ROUNDING_VARIANCE = 0.15
 
 
 @compile_inline
@@ -128,6 +130,35 @@ def compute_fractional_levels(
                 share = 0.0
             levels[lane] += share * steps[row]
     return levels
+
+
+@compile_kernel(INPUT_FLOAT_MATRIX, INPUT_FLOAT_MATRIX, INPUT_FLOATS, INPUT_FLOATS, INPUT_FLOATS)
+def compute_noise_amplitudes(
+    prices: FloatArray, bounds: FloatArray, steps: FloatArray, costs: FloatArray, variances: FloatArray
+) -> FloatArray:
+    """See `ClassEncoding.compute_noise_amplitudes`. `variances` are those of the fresh factors."""
+    levels = compute_fractional_levels(prices, bounds, steps, costs)
+    reaches, step_sizes, amplitudes = np.empty(len(costs)), np.full(len(costs), np.inf), np.empty(len(costs))
+    for lane in range(len(costs)):
+        reaches[lane] = np.sqrt(3 * variances[lane]) * max(abs(costs[lane]), 1.0)
+    for row in range(len(steps)):
+        for lane in range(len(costs)):
+            start = clip_value(prices[row, lane], bounds[0, lane], bounds[1, lane])
+            stop = clip_value(prices[row + 1, lane], bounds[0, lane], bounds[1, lane])
+            is_reached = (start <= costs[lane] + reaches[lane]) & (stop >= costs[lane] - reaches[lane])
+            size = (stop - start) / steps[row] if is_reached & (stop > start) else np.inf
+            step_sizes[lane] = min(step_sizes[lane], size)
+    for lane in range(len(costs)):
+        size, fraction = step_sizes[lane] / max(abs(costs[lane]), 1.0), levels[lane] - np.floor(levels[lane])
+        step_variance, distance = variances[lane] / (size * size), min(fraction, 1 - fraction)
+        # In steps, noise up to `a` at the distance `d` from a knot has a variance of at least
+        # `(a^2 + d^2) / 2a - d^2` after the rounding.
+        moment = step_variance + distance * distance
+        step_count = moment + np.sqrt(max(moment * moment - distance * distance, 0.0))
+        amplitude = np.sqrt(3 * max(variances[lane] - _MIN_ROUNDING_VARIANCE * (size * size), 0.0))
+        amplitude = step_count * size if step_count <= 1 else amplitude
+        amplitudes[lane] = amplitude if fraction * (1 - fraction) < step_variance else 0.0
+    return amplitudes
 
 
 @compile_kernel(INPUT_FLOAT_MATRIX, INPUT_FLOAT_MATRIX)

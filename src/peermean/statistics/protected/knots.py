@@ -63,6 +63,8 @@ _MIN_WEIGHTED_GRID_RATIO = 1.12
 _MIN_MIRRORED_GRID_RATIO = 1.001
 # The last size covers every valid range from 0.
 _GRID_SIZES = (18, 24, 36, 54, 72, 84, 108, 132, 180)
+# The largest ratio of a range's ends that each size but the last covers.
+_GRID_REACHES = np.cumprod(np.full(_GRID_SIZES[-1], _GRID_RATIO))[np.array(_GRID_SIZES[:-1]) - 3]
 # The segments of all wide lanes together, unless the minimum size gives more.
 _MAX_GRID_SEGMENTS, _MIN_LIMITED_GRID_SIZE = 1_440_000, 54
 # A catalog whose lanes would have more segments together keeps the plain grid for its provisional bands.
@@ -153,6 +155,8 @@ class LaneClass:
         return slice(self.format.core.start, self.format.core.stop)
 
     def select_lanes(self, is_selected: BooleanArray, lane_format: LaneFormat) -> "LaneClass":
+        if is_selected.all():
+            return LaneClass(lane_format, self.lanes, self.prices, self.bounds, self.min_magnitudes)
         prices, bounds, min_magnitudes = (
             item.compress(is_selected, -1) for item in (self.prices, self.bounds, self.min_magnitudes)
         )
@@ -244,7 +248,9 @@ def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands) -> list[L
         for has_history in (False, True):
             if not len(lanes := all_lanes[bands.has_band[all_lanes] == has_history]):
                 continue
-            create_grid = partial(_create_grid, spec, member_count, lanes, size)
+            create_grid = partial(
+                _create_grid, spec, member_count, lanes, bounds.take(lanes, 1), min_magnitudes[lanes], size
+            )
             # Together with the sums of weights, divided segments would reveal too much to subtraction.
             is_divided = has_history and not (list_weight_ranges(spec) or has_price_table(spec))
             grid = _divide_grid(create_grid(can_fold=False), bands.centers[lanes]) if is_divided else None
@@ -299,10 +305,11 @@ def _create_grid(
     spec: SessionSpec,
     member_count: int,
     lanes: IntegerArray,
+    bounds: FloatArray,
+    min_magnitudes: FloatArray,
     even_size: int,
     can_fold: bool,
 ) -> LaneClass:
-    bounds = spec.bounds.astype(np.float64).take(lanes, 1)
     # Ranks need the exact segments, and tables finer tiers. With both signs or on a finer grid, honest
     # members would cancel.
     has_both_signs = _find_mirrored_ranges(bounds)
@@ -324,7 +331,7 @@ def _create_grid(
     prices = _compute_grid(bounds, size, min_ratio)
     if has_both_signs.any():
         prices = np.where(has_both_signs, _compute_mirrored_grid(bounds, size, min_ratio), prices)
-    return LaneClass(lane_format, lanes, prices, bounds, compute_min_magnitudes(spec)[lanes])
+    return LaneClass(lane_format, lanes, prices, bounds, min_magnitudes)
 
 
 def _create_table_format(spec: SessionSpec, member_count: int, size: int) -> TableFormat:
@@ -419,9 +426,7 @@ def _list_grid_sizes(
     if not len(lanes):
         return
     sizes = _GRID_SIZES
-    # The largest ratio of a range's ends that each size but the last covers.
-    reaches = np.cumprod(np.full(sizes[-1], _GRID_RATIO))[np.array(sizes[:-1]) - 3]
-    indexes = np.searchsorted(reaches, _compute_mirrored_spans(bounds[:, lanes], MIN_MAGNITUDE))
+    indexes = _GRID_REACHES.searchsorted(_compute_mirrored_spans(bounds[:, lanes], MIN_MAGNITUDE))
     if (indexes == 0).any():
         yield lanes[indexes == 0], sizes[0]
     if wide_count := int(np.count_nonzero(indexes)):
