@@ -10,7 +10,7 @@ from peermean.crypto.batch_hashing import hash_strings
 from peermean.frozen.statistics.names import normalize_name as normalize_released_name
 from peermean.frozen.statistics.vector import randomness as released_randomness
 from peermean.statistics.catalog import LaneSpec
-from peermean.statistics.names import normalize_name, normalize_names
+from peermean.statistics.names import join_names, normalize_name, normalize_names
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.vector.randomness import derive_persistent_offsets
 
@@ -28,12 +28,12 @@ NAME_LISTS = st.lists(st.text(CHARACTERS, max_size=12), max_size=6) | st.lists(
 def test_joined_names_are_normalized_like_single_ones(names):
     expected = [normalize_released_name(name) for name in names]
     assert list(map(normalize_name, names)) == expected
-    assert normalize_names(names).decode().split("\0")[:-1] == expected
+    assert normalize_names(join_names(names)).decode().split("\0")[:-1] == expected
 
 
 def test_name_with_a_terminator_is_rejected():
     with pytest.raises(ValueError, match="NUL"):
-        normalize_names(["a\0b"])
+        join_names(["a\0b"])
 
 
 @pytest.mark.parametrize("key", [None, bytes(range(32))])

@@ -15,7 +15,6 @@ from numpy.typing import NDArray
 
 from peermean.crypto.modular import (
     INPUT_BYTES,
-    INPUT_INDEXES,
     INPUT_MATRIX,
     INPUT_VECTOR,
     INTEGER,
@@ -203,40 +202,44 @@ def hash_names(names: Sequence[str]) -> NDArray[np.uint64]:
 
 def hash_strings(text: bytes, word_count: int = 2, key: bytes | None = None) -> WordMatrix:
     """Return a row of `word_count` words of the BLAKE3 digest of each NUL-terminated string in `text`."""
-    data = np.frombuffer(text, np.uint8)
-    bounds = np.concatenate(([0], np.flatnonzero(data == 0) + 1))
     key_words, flags = (_INITIALIZATION_VECTOR, 0) if key is None else (decode_key(key), KEYED_HASH)
-    digests = _hash_short_strings(data, bounds, word_count, key_words, flags)
-    for index in np.flatnonzero(np.diff(bounds) > _BLOCK_SIZE + 1).tolist():
-        string = text[bounds[index] : bounds[index + 1] - 1]
-        hasher = blake3(string) if key is None else blake3(string, key=key)
+    digests, long_strings = _hash_short_strings(np.frombuffer(text, np.uint8), word_count, key_words, flags)
+    for index, start, stop in long_strings.tolist():
+        hasher = blake3(text[start:stop]) if key is None else blake3(text[start:stop], key=key)
         digests[index] = np.frombuffer(hasher.digest(4 * word_count), _WORD_TYPE)
     return digests
 
 
-@compile_kernel(INPUT_BYTES, INPUT_INDEXES, INTEGER, INPUT_VECTOR, INTEGER)
+@compile_kernel(INPUT_BYTES, INTEGER, INPUT_VECTOR, INTEGER)
 def _hash_short_strings(
-    text: NDArray[np.uint8], bounds: NDArray[np.intp], word_count: int, key: WordVector, flags: int
-) -> WordMatrix:
-    """Hash the strings that start at `bounds`. The digest of one that is longer than a block is invalid."""
-    string_count = len(bounds) - 1
+    text: NDArray[np.uint8], word_count: int, key: WordVector, flags: int
+) -> tuple[WordMatrix, NDArray[np.intp]]:
+    """Also return the index, start and stop of each string that is longer than a block, and not hashed."""
+    string_count = long_count = start = 0
+    for offset in range(len(text)):
+        string_count += text[offset] == 0
     state, digests = create_state(), np.empty((string_count, word_count), np.uint32)
-    lengths = np.zeros(PACK_SIZE, np.uint32)
+    lengths, long_strings = np.zeros(PACK_SIZE, np.uint32), np.empty((len(text) // _BLOCK_SIZE, 3), np.intp)
     for first in range(0, string_count, PACK_SIZE):
         for word in range(BLOCK_WORD_COUNT):
             store_pack(state, (word, 0), key[word % KEY_WORD_COUNT])
             store_pack(state, (BLOCK_WORD_COUNT + word, 0), 0)
         for column in range(min(PACK_SIZE, string_count - first)):
-            start = bounds[first + column]
-            lengths[column] = min(bounds[first + column + 1] - start - 1, _BLOCK_SIZE)
-            for index in range(lengths[column]):
-                byte = text[np.uint64(start + index)]
-                state[BLOCK_WORD_COUNT + (index >> 2), column] |= np.uint32(byte << 8 * (index & 3))
+            length = 0
+            while text[np.uint64(start + length)]:
+                byte = text[np.uint64(start + length)]
+                row = np.uint64(BLOCK_WORD_COUNT + length % _BLOCK_SIZE // 4)
+                state[row, column] |= np.uint32(byte << 8 * (length & 3))
+                length += 1
+            if length > _BLOCK_SIZE:
+                long_strings[long_count] = first + column, start, start + length
+                long_count += 1
+            lengths[column], start = length, start + length + 1
         compress_blocks(state, 0, load_pack(lengths, 0), CHUNK_START | CHUNK_END | ROOT | flags)
         for column in range(min(PACK_SIZE, string_count - first)):
             for word in range(word_count):
                 digests[first + column, word] = state[word, column]
-    return digests
+    return digests, long_strings[:long_count]
 
 
 @compile_inline

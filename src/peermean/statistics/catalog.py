@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 
 from peermean.decoding import check_value_count
 from peermean.errors import LimitExceededError
-from peermean.statistics.names import normalize_names
 
 MAX_ATTRIBUTE_COUNT = 8
 MAX_ATTRIBUTE_BYTES = 4 * 2**20
@@ -49,23 +48,16 @@ class LaneSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
 class LaneNames:
     """A decoded list of names. Catalogs with equal names share one, so it must not be modified."""
 
-    def __init__(self, encoded_names: bytes) -> None:
+    def __init__(self, encoded_names: bytes, lane_count: int) -> None:
         check_value_count(encoded_names)
         self.names = _names_decoder.decode(encoded_names)
-
-    @cached_property
-    def canonical_encoding(self) -> bytes:
-        return msgspec.msgpack.encode(self.names)
+        if len(self.names) != lane_count:
+            raise ValueError(f"the catalog has {len(self.names)} names for {lane_count} ranges")
 
     @cached_property
     def indexes(self) -> dict[str, int]:
         """It has fewer entries than `names` if a name is repeated."""
         return dict(zip(self.names, range(len(self.names)), strict=True))
-
-    @cached_property
-    def normalized_text(self) -> bytes:
-        """See `normalize_names`."""
-        return normalize_names(self.names)
 
     @cached_property
     def max_length(self) -> int:
@@ -78,7 +70,7 @@ class LaneNames:
 
 
 _decode_lane_names = lru_cache(maxsize=2)(LaneNames)
-"""A session is decoded at its announcement, submission and start, and topics often have the same lanes."""
+"""A session is decoded for each file and result, and topics often have the same lanes."""
 
 
 class Catalog(Sequence[LaneSpec]):
@@ -98,7 +90,7 @@ class Catalog(Sequence[LaneSpec]):
         encoded_attributes: bytes | memoryview = b"",
         default_prices: NDArray[np.float64] | None = None,
     ) -> None:
-        self._encoded_names = encoded_names
+        self.encoded_names = encoded_names
         self._scaled_bounds = scaled_bounds
         self._scale = scale
         self.is_legacy = is_legacy
@@ -137,10 +129,7 @@ class Catalog(Sequence[LaneSpec]):
 
     @cached_property
     def shared_names(self) -> LaneNames:
-        shared = _decode_lane_names(bytes(self._encoded_names))
-        if len(shared.names) != len(self):
-            raise ValueError(f"the catalog has {len(shared.names)} names for {len(self)} ranges")
-        return shared
+        return _decode_lane_names(bytes(self.encoded_names), len(self))
 
     @property
     def names(self) -> list[str]:

@@ -14,7 +14,8 @@ _ASCII_FORMS = bytes(
 _LEADING_ZEROS = re.compile(r"(?<![^ ])0+(?=[0-9]+(?![^ ]))")
 _JOINED_REPLACEMENTS = (
     (re.compile(rb"  +"), b" "),
-    (re.compile(rb"\0[' ]+"), b"\0"),
+    (re.compile(rb"\0 "), b"\0"),
+    (re.compile(rb"\0'[' ]*"), b"\0"),
     (re.compile(rb" \0"), b"\0"),
     (re.compile(rb"0(?<=[ \0]0)0*(?=[0-9]+[ \0])"), b""),
 )
@@ -29,14 +30,20 @@ def normalize_name(name: str) -> str:
     return _LEADING_ZEROS.sub("", _SEPARATORS.sub(" ", text).lstrip("' ").rstrip())
 
 
-def normalize_names(names: Sequence[str]) -> bytes:
-    """Return `normalize_name` of each name, in UTF-8 and followed by NUL. No name may contain NUL."""
-    text = "\0".join(["", *names, ""])
-    if text.count("\0") != len(names) + 1:
-        raise ValueError("one of names contains NUL")
+def join_names(names: Sequence[str]) -> bytes:
+    """Return each name in UTF-8, followed by NUL."""
+    text = "\0".join([*names, ""]).encode()
+    if text.count(0) != len(names):
+        raise ValueError("a name contains NUL")
+    return text
+
+
+def normalize_names(text: bytes) -> bytes:
+    """Apply `normalize_name` to each name in `text`, which is a result of `join_names`."""
     if not text.isascii():
-        text = _SEPARATORS.sub(" ", _INVISIBLE.sub("", unicodedata.normalize("NFKC", text).casefold()))
-    data = text.encode().translate(_ASCII_FORMS)
+        folded = unicodedata.normalize("NFKC", text.decode()).casefold()
+        text = _SEPARATORS.sub(" ", _INVISIBLE.sub("", folded)).encode()
+    data = b"\0" + text.translate(_ASCII_FORMS)
     for pattern, replacement in _JOINED_REPLACEMENTS:
         data = pattern.sub(replacement, data)
     return data[1:]

@@ -261,7 +261,7 @@ def encode_spec(spec: SessionSpec) -> bytes:
     # msgspec sizes a map's header for all fields of a Struct, so a new field would change every encoding.
     encoded_parameters = msgspec.msgpack.encode(msgspec.msgpack.decode(_encoder.encode(parameters)))
     bound_type: Literal["<i4", "<i8"] = "<i4" if (np.abs(spec.bounds) < 2**31).all() else "<i8"
-    encoded_names = memoryview(spec.catalog.shared_names.canonical_encoding)
+    encoded_names = memoryview(spec.catalog.encoded_names)
     bounds = memoryview(spec.bounds.astype(bound_type).tobytes())
     # The fields of `_EncodedSpec`. Empty ones at the end are absent, as in the releases before them.
     columns = [

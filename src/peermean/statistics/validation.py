@@ -3,6 +3,7 @@
 import math
 import re
 from collections import Counter
+from contextlib import suppress
 
 import msgspec
 import numpy as np
@@ -13,6 +14,7 @@ from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.membership.policy import MAX_GRACE_SECONDS
 from peermean.statistics.catalog import is_printable
 from peermean.statistics.exact.ranks import list_edge_elements
+from peermean.statistics.lane_text import get_lane_text
 from peermean.statistics.markets import MAX_LOCATION_COUNT
 from peermean.statistics.names import normalize_location, normalize_name
 from peermean.statistics.pricing.constraints import PriceConstraints
@@ -85,7 +87,7 @@ def verify_encoded_spec(data: bytes, member_count: int) -> SessionSpec:
         validate_spec(spec, member_count)
     except (msgspec.DecodeError, RecursionError) as error:
         raise ValueError(f"malformed session encoding: {error}") from error
-    if encode_spec(spec) != data:
+    if encode_spec(spec) != data or not get_lane_text(spec.catalog).is_canonical:
         raise ValueError(f"the session encoding is not canonical for version {spec.encoding_version}")
     return spec
 
@@ -129,6 +131,10 @@ def _check_lane_names(spec: SessionSpec) -> None:
         raise InvalidInputError("lanes must list at least one lane")
     if spec.lane_count > MAX_LANE_COUNT:
         raise LimitExceededError(f"{spec.lane_count} lanes exceed the limit of {MAX_LANE_COUNT}")
+    with suppress(ValueError):  # The checks below name the fault.
+        text = get_lane_text(spec.catalog)
+        if text.is_plain and text.max_plain_length <= MAX_NAME_LENGTH and text.has_distinct_keys():
+            return
     shared = spec.catalog.shared_names
     if not shared.are_printable or shared.max_length > MAX_NAME_LENGTH:
         for name in shared.names:

@@ -9,9 +9,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from peermean.crypto.batch_hashing import hash_names, hash_rows, hash_strings
+from peermean.crypto.batch_hashing import hash_rows, hash_strings
 from peermean.crypto.hashing import compute_digest
-from peermean.statistics.catalog import LaneNames
+from peermean.statistics.lane_text import LaneText, get_lane_text
 from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
 from peermean.statistics.submission import replace_ranges
 
@@ -58,19 +58,18 @@ def build_limits(spec: SessionSpec) -> FloatArray:
         limits[[MIN_ROW, MAX_ROW]] = spec.catalog.bounds
     if spec.needs_volumes and spec.mode == "exact":
         limits[VOLUME_ROW] = spec.max_volume
-    limits[NAMES_ROW] = _compute_names_digest(spec.catalog.shared_names, bool(spec.markets))
+    limits[NAMES_ROW] = _compute_names_digest(get_lane_text(spec.catalog), bool(spec.markets))
     return limits
 
 
-@lru_cache(maxsize=4)
-def sort_lanes(names: LaneNames) -> SortedLanes:
+@lru_cache(maxsize=2)
+def sort_lanes(names: LaneText) -> SortedLanes:
     """Identify a lane by its normalized name, or as the readers do by its exact one if lanes share that."""
     ids = hash_strings(names.normalized_text).view("<u8")[:, 0]
     order = np.argsort(ids)
     if len(positions := np.flatnonzero(np.diff(ids[order]) == 0)):
         indexes = np.union1d(order[positions], order[positions + 1])
-        # No normalized name has a slash.
-        ids[indexes] = hash_names([f"/{names.names[index]}" for index in indexes.tolist()])
+        ids[indexes] = ~names.keys[indexes]  # Complemented, because an exact name can be a normalized one.
         order = np.argsort(ids)
     return SortedLanes(ids[order], order)
 
@@ -110,12 +109,12 @@ def list_coarse_specs(spec: SessionSpec, changes: LimitChanges) -> list[SessionS
     return specs
 
 
-@lru_cache(maxsize=4)
-def _compute_names_digest(names: LaneNames, has_markets: bool) -> int:
+@lru_cache(maxsize=2)
+def _compute_names_digest(names: LaneText, has_markets: bool) -> int:
     """Identify the names that a number can match. Markets can turn a number into a part of any name."""
     marked = np.frombuffer(_NUMBER_IN_NAME.sub("\1", names.normalized_text.decode()).encode(), np.uint8)
     has_number = marked[marked <= 1] == 1  # One terminator per name.
-    selected = np.sort(hash_names(names.names)[has_number | has_markets])
+    selected = np.sort(names.keys[has_number | has_markets])
     return int.from_bytes(compute_digest("numeric names", selected.tobytes())[:6])
 
 

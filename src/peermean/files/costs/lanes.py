@@ -9,6 +9,7 @@ from peermean.files.readers.cells import Cell
 from peermean.files.readers.grids import DELIMITERS
 from peermean.files.readers.numbers import is_number
 from peermean.files.reports.export import TEXT_PREFIX
+from peermean.statistics.lane_text import get_lane_text
 from peermean.statistics.names import normalize_name
 from peermean.statistics.spec import SessionSpec
 
@@ -119,6 +120,7 @@ class LaneMatcher:
     def _normalized_indexes(self) -> dict[str, int | None]:
         """None marks a normalized name that several catalog lanes share; those must match exactly."""
         indexes: dict[str, int | None] = {}
-        for index, name in enumerate(map(normalize_name, self._spec.lane_names)):
+        names = get_lane_text(self._spec.catalog).normalized_text.decode().split("\0")[:-1]
+        for index, name in enumerate(names):
             indexes[name] = None if name in indexes else index
         return indexes

@@ -17,6 +17,7 @@ from peermean.crypto.hashing import compute_digest
 from peermean.crypto.modular import INPUT_VECTOR, compile_kernel
 from peermean.files.costs.file_records import RecordStore
 from peermean.files.costs.lane_limits import SortedLanes, find_lane_indexes, sort_lanes
+from peermean.statistics.lane_text import get_lane_text
 from peermean.statistics.names import normalize_name
 from peermean.statistics.spec import FloatArray, SessionSpec
 from peermean.statistics.submission import Submission
@@ -43,7 +44,7 @@ class Reading(NamedTuple):
 
 def create_reading(spec: SessionSpec, data: bytes, submission: Submission | None) -> Reading:
     """`submission` is None if the file `data` is unreadable."""
-    lanes, levels = sort_lanes(spec.catalog.shared_names), np.empty(0, np.float32)
+    lanes, levels = sort_lanes(get_lane_text(spec.catalog)), np.empty(0, np.float32)
     indexes = np.empty(0, np.intp)
     if submission is not None:
         indexes = np.flatnonzero(submission.present[lanes.order])
@@ -65,7 +66,7 @@ class ReadingStore:
         digest = _compute_limits_digest(spec, limits)
         if self._store.read(_LIMITS_PREFIX + digest) is None:
             self._store.write(
-                _LIMITS_PREFIX + digest, _encode_limits(sort_lanes(spec.catalog.shared_names), limits)
+                _LIMITS_PREFIX + digest, _encode_limits(sort_lanes(get_lane_text(spec.catalog)), limits)
             )
         # An unreadable file has its own key, so that the costs of its correction are recorded too.
         key = _get_reading_key(spec, digest) + (
@@ -80,7 +81,7 @@ class ReadingStore:
         self, spec: SessionSpec, reading: Reading, is_partial: bool
     ) -> Iterator[FloatArray]:
         """Yield the limits that the same file or similar costs have met, on the lanes of `spec`."""
-        lanes = sort_lanes(spec.catalog.shared_names)
+        lanes = sort_lanes(get_lane_text(spec.catalog))
         for key in self._store.list_keys(_READING_PREFIX):
             if (earlier := self._cached_readings.get(key) or self._load_reading(key)) is None:
                 continue
@@ -156,7 +157,7 @@ def _find_similar_lanes(
 
 
 def _compute_limits_digest(spec: SessionSpec, limits: FloatArray) -> str:
-    names = spec.catalog.shared_names.canonical_encoding
+    names = spec.catalog.encoded_names
     return compute_digest("lane limits", names, limits.data)[:_DIGEST_SIZE].hex()
 
 

@@ -11,6 +11,7 @@ import numpy as np
 
 from peermean.errors import InvalidInputError
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
+from peermean.statistics.lane_text import get_lane_text
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, validate_submission
 
@@ -37,9 +38,7 @@ def read_plain_submission(
     header, _, body = data.decode("ascii").partition("\n")
     width = header.count(",") + 1
     cells = body[:-1].replace("\n", ",").split(",")
-    try:
-        indexes = np.fromiter(map(spec.lane_indexes.__getitem__, cells[0::width]), np.intp)
-    except KeyError:
+    if (indexes := get_lane_text(spec.catalog).find_indexes(cells[0::width])) is None:
         return None
     # The pattern admits 11 significant digits, which float64 carries exactly through this rounding.
     hundredths = np.rint(np.array(cells[1::width], np.float64) * 100).astype(np.int64)

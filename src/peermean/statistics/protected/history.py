@@ -13,11 +13,16 @@ import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
-from peermean.crypto.batch_hashing import hash_names
+from peermean.statistics.lane_text import get_lane_text
 from peermean.statistics.protected.bands import Bands, CapName
-from peermean.statistics.protected.price_origins import decode_origins, encode_origins, find_price_indexes
+from peermean.statistics.protected.price_origins import (
+    Origins,
+    decode_origins,
+    encode_origins,
+    find_price_indexes,
+)
 from peermean.statistics.protected.substitutes import SubstituteRule
-from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 
 # An entry that this many sessions have not confirmed is forgotten, except for its lane's last price.
 MAX_AGE = 12
@@ -61,7 +66,7 @@ class History:
     def __init__(self, spec: SessionSpec, encoded: bytes) -> None:
         self._spec = spec
         stored = _decoder.decode(encoded) if encoded else EncodedHistory(_VERSION, b"", b"", {})
-        self._name_keys = hash_names(spec.lane_names)
+        self._name_keys = get_lane_text(spec.catalog).keys.copy()
         self._keys = _hash_ranges(spec) ^ self._name_keys
         if stored.version != _VERSION:
             raise ValueError("a history of outcome format 2 needs frozen.histories.convert_version2_summary")
@@ -78,10 +83,8 @@ class History:
             order = candidates[np.argsort(stored_keys[candidates], kind="stable")]
             indexes = order.take(np.searchsorted(stored_keys[order], self._keys[moved]), mode="clip")
             self._indexes[moved] = np.where(stored_keys[indexes] == self._keys[moved], indexes, -1)
-        self._origins = decode_origins(
-            stored.price_origins, stored.price_conditions, self._prices, added_age=1
-        )
-        self._price_indexes = find_price_indexes(self._name_keys, self._prices, self._origins, self._indexes)
+        self._encoded_origins = stored.price_origins, stored.price_conditions
+        self._has_prices = bool(stored.prices)
 
     def read_bands(self) -> Bands:
         spec, entries = self._spec, self._entries.take(self._indexes)
@@ -124,11 +127,19 @@ class History:
         return EncodedHistory(_VERSION, b"", encoded_entries, caps, *prices).to_bytes()
 
     @cached_property
+    def _origins(self) -> Origins:
+        return decode_origins(*self._encoded_origins, self._prices, added_age=1)
+
+    @cached_property
+    def _price_indexes(self) -> IntegerArray:
+        return find_price_indexes(self._name_keys, self._prices, self._origins, self._indexes)
+
+    @cached_property
     def _substitute_rule(self) -> SubstituteRule:
         return SubstituteRule(self._spec, self._keys)
 
     def _read_substitutes(self) -> FloatArray:
-        prices = self._prices[self._price_indexes]
+        prices = self._prices[self._price_indexes if self._has_prices else self._indexes]
         if np.isnan(prices).all():
             return prices
         return self._substitute_rule.compute_substitutes(prices, self._origins[self._price_indexes])

@@ -87,16 +87,18 @@ class CostSetIndex:
         self.sizes = np.zeros(row_count, np.int64)
         self._use_counts = np.zeros(row_count, np.int64)
         self._buffer = bytearray()
+        self._row_end = 0
+        """The rows from this one on have never had records."""
 
     def set_records(self, row: int, encoded_records: bytes, use_count: int) -> None:
-        self._use_counts[row] = use_count
+        self._use_counts[row], self._row_end = use_count, max(self._row_end, row + 1)
         start = int(self.sizes[:row].sum()) * RECORD_TYPE.itemsize
         self._buffer[start : start + self.sizes.item(row) * RECORD_TYPE.itemsize] = encoded_records
         self.sizes[row] = len(encoded_records) // RECORD_TYPE.itemsize
 
     def compare_submission(self, submitted: Records) -> Comparison:
-        records = np.frombuffer(self._buffer, RECORD_TYPE)
-        pairs, shared_counts, close_counts = _join_lanes(submitted, records, self.sizes)
+        records, sizes = np.frombuffer(self._buffer, RECORD_TYPE), self.sizes[: self._row_end]
+        pairs, shared_counts, close_counts = _join_lanes(submitted, records, sizes)
         rows, indexes, lanes, is_close = pairs.T
         is_match = (2 * close_counts > shared_counts) & (
             (close_counts >= MIN_CLOSE_LANE_COUNT) | (2 * close_counts > len(submitted))
@@ -111,8 +113,8 @@ class CostSetIndex:
         may_be_renamed = ~is_match & (2 * close_counts >= shared_counts)
         repeats: list[np.ndarray] = [
             pairs[is_repeat, :3],
-            *_join_costs(submitted, records, self.sizes),
-            *_join_sorted_costs(submitted, records, self.sizes, may_be_renamed),
+            *_join_costs(submitted, records, sizes),
+            *_join_sorted_costs(submitted, records, sizes, may_be_renamed),
         ]
         rows, indexes, lanes = np.concatenate(repeats, dtype=np.int32).T
         return Comparison(
@@ -127,10 +129,11 @@ def _join_costs(
     submitted: Records, records: Records, sizes: NDArray[np.int64]
 ) -> Iterator[NDArray[np.int64]]:
     """For each set that `submitted` repeats under any names, yield rows and indexes like `_join_lanes`."""
-    costs, stops = submitted["cost"], np.cumsum(sizes)
-    for row in _list_candidate_rows(submitted, records, sizes, len(np.unique(costs))).tolist():
-        start = stops[row] - sizes[row]
-        indexes, lanes = _pair_equal_costs(records["cost"][start : stops[row]], costs)
+    costs, sorted_costs = submitted["cost"], np.sort(submitted["cost"])
+    distinct_count = len(costs) - np.count_nonzero(sorted_costs[1:] == sorted_costs[:-1])
+    for row in _list_candidate_rows(submitted, records, sizes, distinct_count).tolist():
+        start = sizes[:row].sum()
+        indexes, lanes = _pair_equal_costs(records["cost"][start : start + sizes[row]], costs)
         yield np.column_stack([np.full(len(lanes), row), start + indexes, lanes])
 
 
@@ -161,9 +164,10 @@ def _join_sorted_costs(
     submitted: Records, records: Records, sizes: NDArray[np.int64], is_candidate: NDArray[np.bool_]
 ) -> Iterator[NDArray[np.int64]]:
     """Like `_join_costs`, for the sets whose sorted costs are close to those of `submitted`."""
-    lanes, rows = submitted["cost"].argsort(), np.flatnonzero(is_candidate & (sizes == len(submitted)))
-    if len(lanes) < 2:
+    rows = np.flatnonzero(is_candidate & (sizes == len(submitted)))
+    if len(submitted) < 2 or not len(rows):
         return
+    lanes = submitted["cost"].argsort()
     indexes = (np.cumsum(sizes) - sizes)[rows, np.newaxis] + np.arange(len(lanes))
     costs, earlier = submitted["cost"][lanes], np.sort(records["cost"][indexes])
     for position in np.flatnonzero((np.abs(earlier - costs) <= TOLERANCE * np.abs(earlier)).all(axis=1)):

@@ -15,8 +15,7 @@ from hashlib import blake2s
 import numpy as np
 from numpy.typing import NDArray
 
-from peermean.statistics.catalog import LaneNames
-from peermean.statistics.names import normalize_name
+from peermean.statistics.lane_text import get_lane_text
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 from peermean.statistics.validation import MAX_DECIMALS
@@ -31,11 +30,11 @@ _RECORD_TYPE = np.dtype([("lane_key", "<u8"), ("cost", "<f8")])
 def summarize_submission(spec: SessionSpec, submission: Submission) -> bytes:
     """Return a record of 16 bytes for each served lane, sorted by the hash of the lane's name."""
     indexes = np.flatnonzero(submission.present)
-    keys = _get_key_cache(spec.catalog.shared_names)
-    uncached_indexes = indexes[keys[indexes] == 0]
-    names = map(spec.lane_names.__getitem__, uncached_indexes.tolist())
-    keys[uncached_indexes] = np.frombuffer(b"".join(map(_compute_lane_key, names)), "<u8")
-    lane_keys, first_indexes = np.unique(keys[indexes], return_index=True)
+    text = get_lane_text(spec.catalog).normalized_text.replace(b" ", b"-")
+    ends = np.flatnonzero(np.frombuffer(b"\0" + text, np.uint8) == 0)
+    names = map(text.__getitem__, map(slice, ends[indexes].tolist(), (ends[indexes + 1] - 1).tolist()))
+    keys = np.frombuffer(b"".join(map(_compute_lane_key, names)), "<u8")
+    lane_keys, first_indexes = np.unique(keys, return_index=True)
     records = np.empty(len(lane_keys), _RECORD_TYPE)
     records["lane_key"] = lane_keys
     costs = submission.costs / spec.scale
@@ -51,15 +50,9 @@ def decode_summary(summary: bytes) -> tuple[NDArray[np.uint64], NDArray[np.float
     return records["lane_key"], records["cost"]
 
 
-@lru_cache(maxsize=1)
-def _get_key_cache(lane_names: LaneNames) -> NDArray[np.uint64]:
-    """Return a catalog's lane keys, with 0 for those that have not been computed."""
-    return np.zeros(len(lane_names.names), np.uint64)
-
-
-@lru_cache(maxsize=2**16)
-def _compute_lane_key(name: str) -> bytes:
-    return blake2s(normalize_name(name).replace(" ", "-").encode()).digest()[:8]
+@lru_cache(maxsize=2**14)
+def _compute_lane_key(normalized_name: bytes) -> bytes:
+    return blake2s(normalized_name).digest()[:8]
 
 
 def is_repeat(summary: bytes, earlier_summary: bytes) -> bool:

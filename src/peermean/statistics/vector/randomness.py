@@ -5,6 +5,7 @@ from blake3 import blake3
 
 from peermean.crypto.batch_hashing import hash_strings
 from peermean.crypto.hashing import compute_digest
+from peermean.statistics.lane_text import get_lane_text
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 
 _PERSISTENT_ROW_COUNT = 3
@@ -54,8 +55,9 @@ def derive_persistent_offsets(
     The first array depends only on the member, and the columns of the second also on the lanes' names.
     """
     key = compute_digest("persistent factor", member_secret)
-    words = hash_strings(spec.catalog.shared_names.normalized_text, _PERSISTENT_ROW_COUNT, key)
-    offsets = np.where(present, 2 * (np.ascontiguousarray(words.T) / 2**32) - 1, 0)
+    words = hash_strings(get_lane_text(spec.catalog).normalized_text, _PERSISTENT_ROW_COUNT, key)
+    offsets = np.zeros((_PERSISTENT_ROW_COUNT, spec.lane_count))
+    offsets[:, present] = words[present].T / 2**31 - 1
     common = _decode_fractions(compute_digest("common factor", member_secret))[:_PERSISTENT_ROW_COUNT]
     return 2 * common[:, np.newaxis] - 1, offsets
 
