@@ -220,7 +220,8 @@ _decoder = msgspec.msgpack.Decoder(_EncodedSpec)
 def load_spec_document(json_bytes: bytes | str) -> dict[str, Any]:
     try:
         text = json_bytes if isinstance(json_bytes, str) else json_bytes.decode("utf-8-sig")
-        if next(islice(_JSON_TOKEN.finditer(text), MAX_JSON_TOKEN_COUNT, None), None):
+        tokens = _JSON_TOKEN.finditer(text if len(text) > MAX_JSON_TOKEN_COUNT else "")
+        if next(islice(tokens, MAX_JSON_TOKEN_COUNT, None), None):
             raise InvalidInputError(
                 f"the session has over {MAX_JSON_TOKEN_COUNT:,} JSON strings, containers and commas, "
                 "which is more than the limits on lanes and constraint terms allow"

@@ -4,7 +4,9 @@ from dataclasses import dataclass, replace
 from typing import Literal
 
 import numpy as np
+from numpy.typing import NDArray
 
+from peermean.crypto.modular import INPUT_FLOATS, INPUT_INDEXES, compile_kernel
 from peermean.statistics.pricing.prices import PublishedPrices
 from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
 
@@ -89,11 +91,18 @@ def compute_target_fills(counts: FloatArray) -> FloatArray:
 
 def compute_powers(bases: FloatArray, exponents: FloatArray | float) -> FloatArray:
     """Approximate powers with `exponents` from 0 to 1 from below. `np.power` differs between machines."""
-    powers = np.ones_like(bases)
-    bits = np.minimum(np.multiply(exponents, 2**_EXPONENT_BIT_COUNT), 2**_EXPONENT_BIT_COUNT - 1).astype(int)
-    for is_set in np.bitwise_and.outer(1 << np.arange(_EXPONENT_BIT_COUNT)[::-1], bits) > 0:
-        bases = np.sqrt(bases)
-        np.multiply(powers, bases, out=powers, where=is_set)
+    bits = np.minimum(np.multiply(exponents, 2**_EXPONENT_BIT_COUNT), 2**_EXPONENT_BIT_COUNT - 1)
+    return _multiply_roots(bases.flatten(), np.full(bases.shape, bits, np.intp).ravel()).reshape(bases.shape)
+
+
+@compile_kernel(INPUT_FLOATS.copy(readonly=False), INPUT_INDEXES)
+def _multiply_roots(roots: FloatArray, exponent_bits: NDArray[np.intp]) -> FloatArray:
+    """Multiply the repeated square roots of `roots` that `exponent_bits` select. It overwrites `roots`."""
+    powers = np.ones(len(roots))
+    for bit in range(_EXPONENT_BIT_COUNT - 1, -1, -1):
+        for index in range(len(roots)):
+            roots[index] = np.sqrt(roots[index])
+            powers[index] *= roots[index] if exponent_bits[index] >> bit & 1 else 1.0
     return powers
 
 
