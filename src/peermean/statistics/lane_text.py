@@ -86,7 +86,7 @@ def _join_plain_names(data: NDArray[np.uint8], name_count: int) -> tuple[NDArray
         if offset + 2 > len(data):
             return text[:0], 0
         is_short = data[offset] != _STR_8
-        length = np.int64(data[offset]) - _FIXSTR if is_short else np.int64(data[offset + 1])
+        length = int(np.int64(data[offset]) - _FIXSTR if is_short else np.int64(data[offset + 1]))
         offset += 2 - is_short
         if length < 1 or is_short != (length < _FIXSTR_LIMIT) or offset + length > len(data):
             return text[:0], 0

@@ -130,7 +130,7 @@ def _join_costs(
 ) -> Iterator[NDArray[np.int64]]:
     """For each set that `submitted` repeats under any names, yield rows and indexes like `_join_lanes`."""
     costs, sorted_costs = submitted["cost"], np.sort(submitted["cost"])
-    distinct_count = len(costs) - np.count_nonzero(sorted_costs[1:] == sorted_costs[:-1])
+    distinct_count = len(costs) - int(np.count_nonzero(sorted_costs[1:] == sorted_costs[:-1]))
     for row in _list_candidate_rows(submitted, records, sizes, distinct_count).tolist():
         start = sizes[:row].sum()
         indexes, lanes = _pair_equal_costs(records["cost"][start : start + sizes[row]], costs)

@@ -9,7 +9,6 @@ and removing lanes does not hide a repeat. Nor does respelling a lane or narrowi
 normalized as the file reader does, and a curve's minimizer that the range has clipped matches any cost.
 """
 
-from functools import lru_cache
 from hashlib import blake2s
 
 import numpy as np
@@ -30,10 +29,8 @@ _RECORD_TYPE = np.dtype([("lane_key", "<u8"), ("cost", "<f8")])
 def summarize_submission(spec: SessionSpec, submission: Submission) -> bytes:
     """Return a record of 16 bytes for each served lane, sorted by the hash of the lane's name."""
     indexes = np.flatnonzero(submission.present)
-    text = get_lane_text(spec.catalog).normalized_text.replace(b" ", b"-")
-    ends = np.flatnonzero(np.frombuffer(b"\0" + text, np.uint8) == 0)
-    names = map(text.__getitem__, map(slice, ends[indexes].tolist(), (ends[indexes + 1] - 1).tolist()))
-    keys = np.frombuffer(b"".join(map(_compute_lane_key, names)), "<u8")
+    names = get_lane_text(spec.catalog).normalized_text.replace(b" ", b"-").split(b"\0")
+    keys = np.frombuffer(b"".join([blake2s(names[index]).digest()[:8] for index in indexes.tolist()]), "<u8")
     lane_keys, first_indexes = np.unique(keys, return_index=True)
     records = np.empty(len(lane_keys), _RECORD_TYPE)
     records["lane_key"] = lane_keys
@@ -48,11 +45,6 @@ def decode_summary(summary: bytes) -> tuple[NDArray[np.uint64], NDArray[np.float
     """Return the lane keys and the costs."""
     records = np.frombuffer(summary, _RECORD_TYPE)
     return records["lane_key"], records["cost"]
-
-
-@lru_cache(maxsize=2**14)
-def _compute_lane_key(normalized_name: bytes) -> bytes:
-    return blake2s(normalized_name).digest()[:8]
 
 
 def is_repeat(summary: bytes, earlier_summary: bytes) -> bool:
