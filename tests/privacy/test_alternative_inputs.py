@@ -34,9 +34,7 @@ def compute_fingerprints(dealing, rows):
     binding = compute_binding_fingerprints(
         rows, derive_binding_points(dealer.commitment.compute_point_seed(dealing.context))
     )
-    joint = dealer._statement.compute_joint_fingerprints(
-        dealer._batch.join_parts([rows], ROW_COUNT), ROW_COUNT
-    )
+    joint = dealer._statement.compute_joint_fingerprints(dealing.context, dealer._batch, rows)
     return np.hstack([binding, joint])
 
 

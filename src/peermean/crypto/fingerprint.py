@@ -83,16 +83,6 @@ class Challenge:
         return _evaluate_rows(np.ascontiguousarray(matrix), self._powers)
 
 
-def precompute_powers(point: FieldVector, typical_length: int) -> FieldMatrix:
-    """Return the `powers` of `point` for `compute_point_fingerprints`. They serve rows of any length."""
-    return compute_extension_powers(point, choose_row_length(typical_length) + 1)
-
-
-def compute_point_fingerprints(matrix: FieldMatrix, powers: FieldMatrix) -> FieldMatrix:
-    """Return the fingerprint of each row of `matrix`, as a row of 4 coordinates."""
-    return _evaluate_rows(np.ascontiguousarray(matrix), powers)
-
-
 def compute_segment_fingerprints(
     matrix: FieldMatrix, bounds: NDArray[np.intp], seeds: Sequence[bytes]
 ) -> NDArray[np.uint32]:

@@ -25,7 +25,6 @@ class TwoPolynomialDealer(Dealer):
 
     def _compute_offsets(self, key, joint_vector):
         doubled = super()._compute_offsets(key, add_vectors(joint_vector, joint_vector))
-        self._bases.clear()
         return super()._compute_offsets(key, joint_vector) | {
             index: doubled[index] for index in range(28, 64)
         }

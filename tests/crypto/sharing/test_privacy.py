@@ -68,10 +68,7 @@ class LinearSharing(DealtSharing):
         return np.kron(self.encoder[indexes], self.identity[columns])
 
     def observe_joint_fingerprints(self, statement):
-        row_count = self.context.row_count
-        weights = statement.compute_joint_fingerprints(
-            self.batch.join_parts(self.parts, row_count), row_count
-        )
+        weights = statement.compute_joint_fingerprints(self.context, self.batch, self.identity)
         return np.kron(self.row_identity, weights.T)
 
     def observe_entry(self):

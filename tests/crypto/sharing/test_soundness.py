@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.crypto.field import add_vectors, reduce_integers, subtract_vectors
+from peermean.crypto.fingerprint import Challenge
 from peermean.crypto.sharing.commitment import Role
 from peermean.crypto.sharing.dealer import Dealer
 from peermean.crypto.sharing.entry import InputDealer, expand_mask, verify_input
@@ -61,8 +62,13 @@ def test_errors_would_cancel_if_padding_shared_a_position():
     statement, unaligned = Statement(b"header", (SEED, SEED)), np.zeros((1, 17), np.uint32)
     unaligned[:, :8] = errors[0][:, :8]
     unaligned[:, 5:] = add_vectors(unaligned[:, 5:], errors[1])
-    assert not statement.compute_joint_fingerprints(unaligned, 1).any()
-    assert statement.compute_joint_fingerprints(batch.join_parts(errors, 1), 1).any()
+    assert not Challenge(statement.challenge_seed, 17).compute_fingerprints(unaligned).any()
+    context = Shard().create_context(batch, Role.UNPACKED_LANE_MASK)
+    parts = [
+        np.pad(error, ((0, 0), (0, count - error.size)))
+        for error, count in zip(errors, context.column_counts, strict=True)
+    ]
+    assert statement.compute_joint_fingerprints(context, batch, np.hstack(parts)).any()
 
 
 def test_invalid_witness_fails_the_joint_proof():

@@ -11,7 +11,6 @@ from peermean.crypto.field import (
     encode_vector,
     expand_seed,
     expand_seeds,
-    subtract_vectors,
 )
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.sharing.commitment import Commitment, SharingContext
@@ -23,6 +22,7 @@ from peermean.crypto.sharing.fingerprints import (
 from peermean.crypto.sharing.key_exchange import KEY_SIZE, OneTimeKey
 from peermean.crypto.sharing.layout import BatchCircuit
 from peermean.crypto.sharing.offsets import commit_offsets
+from peermean.crypto.sharing.opening import accumulate_share
 from peermean.crypto.sharing.shamir import interpolate_rows, list_secret_points
 from peermean.decoding import ProtocolViolationError
 
@@ -48,7 +48,10 @@ class Dealer:
         if context.aligned_lengths != batch.aligned_lengths or len(joint_vector) != batch.output_length:
             raise ValueError("context and joint_vector must have the lengths of batch")
         self._statement: Statement | None = None
-        self._bases: list[FieldMatrix] = []
+        self._basis = np.empty((context.basis_size, context.part_bounds[-1]), np.uint32)
+        """The secret rows and the stream-only shares, with the parts of all sessions."""
+        self._bases = np.hsplit(self._basis, context.part_bounds[1:-1])
+        """A view of each session's columns."""
         self._seed = compute_digest("sharing/dealer", random_seed, context.digest)
         key = OneTimeKey(compute_digest("sharing/one-time key", self._seed))
         self._prekeys = {index: prekey.public_key for index, prekey in context.prekeys.items()}
@@ -57,7 +60,7 @@ class Dealer:
         commitment = Commitment(key.public_key, self._stream_indexes, root)
         point_seed = commitment.compute_point_seed(context)
         fingerprints = compute_binding_fingerprints(
-            np.hstack(self._bases), derive_binding_points(point_seed), context.part_bounds
+            self._basis, derive_binding_points(point_seed), context.part_bounds
         )
         commitment = replace(commitment, binding_fingerprints=encode_vector(fingerprints))
         self.digest = commitment.compute_digest(point_seed)
@@ -68,11 +71,10 @@ class Dealer:
         if self.digest not in statement.sharing_digests or self._statement not in (None, statement):
             raise ProtocolViolationError("the statement omits the sharing, or is the second one for it")
         self._statement = statement
-        columns = self._batch.join_parts(self._bases, self.context.row_count)
-        return encode_vector(statement.compute_joint_fingerprints(columns, self.context.row_count))
+        return encode_vector(statement.compute_joint_fingerprints(self.context, self._batch, self._basis))
 
     def _compute_offsets(self, key: OneTimeKey, joint_vector: FieldVector) -> dict[int, list[bytes]]:
-        """Fill `_bases`, and return the encoded parts of each index that needs an offset."""
+        """Fill `_basis`, and return the encoded parts of each index that needs an offset."""
         context = self.context
         holder_keys = {
             index: context.get_stream_key(index, self._prekeys.get(index, b""))
@@ -84,16 +86,15 @@ class Dealer:
         }
         basis_points = [*list_secret_points(context.row_count), *self._stream_indexes]
         parts: dict[int, list[bytes]] = {index: [] for index in holder_keys if index not in basis_points}
+        session_seeds = zip(*map(seeds.__getitem__, (*self._stream_indexes, *parts)), strict=True)
         for session_index, vector in enumerate(self._batch.split_vector(joint_vector)):
-            rows = self._build_secret_rows(session_index, vector)
-            streams = expand_seeds(
-                [seeds[index][session_index] for index in (*self._stream_indexes, *parts)], rows.shape[1]
-            )
-            self._bases.append(np.concatenate((rows, streams[: -len(parts)])))
-            shares = interpolate_rows(basis_points, self._bases[-1], list(parts))
-            for values, offset in zip(
-                parts.values(), subtract_vectors(shares, streams[-len(parts) :]), strict=True
-            ):
+            basis = self._bases[session_index]
+            streams = expand_seeds(next(session_seeds), basis.shape[1])
+            basis[: context.row_count] = self._build_secret_rows(session_index, vector)
+            basis[context.row_count :] = streams[: -len(parts)]
+            offsets = interpolate_rows(basis_points, basis, list(parts))
+            accumulate_share(offsets.ravel(), streams[-len(parts) :].ravel(), -1)
+            for values, offset in zip(parts.values(), offsets, strict=True):
                 values.append(encode_vector(offset))
         return parts
 

@@ -25,7 +25,7 @@ def deal_mask(
 def expand_mask(mask_seed: bytes, batch: BatchCircuit) -> FieldVector:
     """Return a joint vector that is uniform at the shared positions, and zero at the others."""
     vector = expand_seed(compute_digest("sharing/mask", mask_seed), batch.output_length)
-    return batch.join_parts([part.reshape(1, -1) for part in batch.split_vector(vector)], 1).ravel()
+    return batch.clear_gaps(vector)
 
 
 class InputDealer(Dealer):
@@ -41,20 +41,26 @@ class InputDealer(Dealer):
         random_seed: bytes,
     ) -> None:
         witness = batch.merged_circuit.merge_witnesses(witnesses)
-        self._prover = Prover(
-            batch.circuit, witness, compute_digest("sharing/prover", random_seed, context.digest)
-        )
+        prover = Prover(batch.circuit, witness, compute_digest("sharing/prover", random_seed, context.digest))
+        self._prover: Prover | None = prover
+        """It has megabytes of polynomials, which are freed after the proof."""
+        self._proof_commitment = prover.commitment
+        self._proofs: dict[bytes, bytes] = {}
+        """The one proof, by its challenge seed."""
         self._mask = expand_mask(mask_seed, batch)
-        super().__init__(
-            context, batch, add_vectors(self._prover.output, self._mask), stream_indexes, random_seed
-        )
+        super().__init__(context, batch, add_vectors(prover.output, self._mask), stream_indexes, random_seed)
 
     def create_statement(self, header_digest: bytes, mask_digest: bytes) -> Statement:
-        return Statement(header_digest, (self.digest, mask_digest), self._prover.commitment)
+        return Statement(header_digest, (self.digest, mask_digest), self._proof_commitment)
 
     def prove_ranges(self, statement: Statement) -> bytes:
         """Return the range proof. Only verifiers need it, so it can be computed while receipts arrive."""
-        return self._prover.prove(statement.challenge_seed)
+        if self._prover is not None:
+            self._proofs[statement.challenge_seed] = self._prover.prove(statement.challenge_seed)
+            self._prover = None
+        if statement.challenge_seed not in self._proofs:
+            raise ValueError("a proof for a second statement would reveal the witness")
+        return self._proofs[statement.challenge_seed]
 
 
 def verify_input(

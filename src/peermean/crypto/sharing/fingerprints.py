@@ -25,13 +25,11 @@ from peermean.crypto.field import FieldMatrix, FieldVector, compute_bounds
 from peermean.crypto.fingerprint import (
     FINGERPRINT_LENGTH,
     choose_row_length,
-    compute_point_fingerprints,
     compute_segment_fingerprints,
     derive_point,
     evaluate_segments,
     evaluate_vector,
     hash_seed,
-    precompute_powers,
 )
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.crypto.modular import BYTES, INPUT_INDEXES, INPUT_MATRIX, INPUT_VECTOR, INTEGER, compile_kernel
@@ -80,11 +78,16 @@ class Statement:
                 break
         return seed
 
-    def compute_joint_fingerprints(self, joint_columns: FieldMatrix, row_count: int) -> FieldMatrix:
-        """Return the fingerprint of each row of `joint_columns` at z^`row_count`."""
-        point = _raise_point(derive_point(self.challenge_seed), row_count)
-        powers = precompute_powers(point, joint_columns.shape[1])
-        return compute_point_fingerprints(joint_columns, powers)
+    def compute_joint_fingerprints(
+        self, context: SharingContext, batch: BatchCircuit, rows: FieldMatrix
+    ) -> FieldMatrix:
+        """Return the fingerprint at z^`row_count` of each of `rows`, arranged as in the joint vector."""
+        if batch.aligned_lengths != context.aligned_lengths or rows.shape[1] != context.part_bounds[-1]:
+            raise ValueError("batch and rows must have the lengths of context")
+        point = derive_point(self.challenge_seed)
+        return _evaluate_joint_rows(
+            rows, context.part_bounds, batch.range_table, batch.output_length, point, context.row_count
+        )
 
     def combine_row_fingerprints(self, fingerprints: FieldMatrix) -> FieldVector:
         """Return the fingerprint of a joint vector at z, given those of its rows."""
@@ -123,23 +126,6 @@ class Sharing:
             np.array(session_indexes, np.intp),
             b"".join(map(hash_seed, derive_binding_points(self._point_seed))),
             self._fingerprints,
-            self.commitment.stream_indexes,
-            share_index,
-        )
-
-    def is_joint_vector_valid(
-        self, share_index: int, elements: FieldVector, batch: BatchCircuit, seed: bytes, basis: FieldMatrix
-    ) -> bool:
-        """Return whether `elements`, the parts of all sessions, match the joint fingerprints of `basis`."""
-        if batch.aligned_lengths != self.context.aligned_lengths:
-            raise ValueError("batch must have the aligned_lengths of the context")
-        return _match_joint_fingerprints(
-            elements,
-            self.context.part_bounds,
-            batch.range_table,
-            batch.output_length,
-            derive_point(seed),
-            basis,
             self.commitment.stream_indexes,
             share_index,
         )
@@ -198,33 +184,21 @@ def _match_binding_fingerprints(
     return True
 
 
-@compile_kernel(
-    INPUT_VECTOR,
-    INPUT_INDEXES,
-    INPUT_INDEXES.copy(ndim=2),
-    INTEGER,
-    INPUT_VECTOR,
-    INPUT_MATRIX,
-    BYTES,
-    INTEGER,
-)
-def _match_joint_fingerprints(
-    elements: FieldVector,
+@compile_kernel(INPUT_MATRIX, INPUT_INDEXES, INPUT_INDEXES.copy(ndim=2), INTEGER, INPUT_VECTOR, INTEGER)
+def _evaluate_joint_rows(
+    rows: FieldMatrix,
     bounds: NDArray[np.intp],
     range_table: NDArray[np.intp],
     joint_length: int,
     point: FieldVector,
-    basis: FieldMatrix,
-    stream_indexes: bytes,
-    share_index: int,
-) -> bool:
-    if len(elements) != bounds[-1]:
-        raise ValueError("elements must have the length of the sessions' parts")
-    row_count = len(basis) - len(stream_indexes)
-    columns = np.zeros((1, joint_length // row_count), np.uint32)
-    copy_ranges(columns, elements.reshape(1, -1), bounds, range_table, row_count)
-    power_count = choose_row_length(columns.size) + 1
-    actual = evaluate_vector(
-        columns[0], compute_extension_powers(_raise_point(point, row_count), power_count)
-    )
-    return np.array_equal(actual, interpolate_share(basis, stream_indexes, share_index))
+    row_count: int,
+) -> FieldMatrix:
+    columns = np.zeros(joint_length // row_count, np.uint32)
+    powers = compute_extension_powers(_raise_point(point, row_count), choose_row_length(len(columns)) + 1)
+    fingerprints = np.empty((len(rows), FINGERPRINT_LENGTH), np.uint32)
+    for row in range(len(rows)):
+        copy_ranges(columns, rows[row], bounds, range_table, row_count)
+        fingerprint = evaluate_vector(columns, powers)
+        for coordinate in range(FINGERPRINT_LENGTH):
+            fingerprints[row, coordinate] = fingerprint[coordinate]
+    return fingerprints

@@ -8,12 +8,15 @@ A holder stores the commitment, its seeds and its offset, since `fraud.disclose_
 
 from collections.abc import Sequence
 
+import numpy as np
+
 from peermean.crypto.field import FieldVector, expand_segments
 from peermean.crypto.sharing.fingerprints import Sharing, Statement
 from peermean.crypto.sharing.key_exchange import ExchangeKey
 from peermean.crypto.sharing.layout import BatchCircuit, count_blinding_columns
 from peermean.crypto.sharing.offsets import Offset, decode_offset
 from peermean.crypto.sharing.opening import accumulate_share
+from peermean.crypto.sharing.shamir import interpolate_share
 from peermean.decoding import ProtocolViolationError
 
 Share = dict[int, FieldVector]
@@ -35,8 +38,9 @@ def accept_share(
     """Return the share after all checks that a receipt attests: the path and the three fingerprints."""
     basis_fingerprints = sharing.decode_joint_fingerprints(statement, joint_fingerprints)
     elements = _derive_valid_elements(sharing, share_index, seeds, offset, sharing.session_indexes)
-    seed = statement.challenge_seed
-    if not sharing.is_joint_vector_valid(share_index, elements, batch, seed, basis_fingerprints):
+    actual = statement.compute_joint_fingerprints(sharing.context, batch, elements[np.newaxis])
+    expected = interpolate_share(basis_fingerprints, sharing.commitment.stream_indexes, share_index)
+    if actual.tobytes() != expected.tobytes():
         raise ProtocolViolationError(f"share {share_index} does not match joint_fingerprints")
     return split_share(sharing, sharing.session_indexes, elements)
 

@@ -17,9 +17,9 @@ from numpy.typing import NDArray
 
 from peermean.crypto.circuit import BLINDING_LENGTH, Circuit
 from peermean.crypto.circuit_merging import MergedCircuit
-from peermean.crypto.field import FieldMatrix, FieldVector, compute_bounds, decode_vector
+from peermean.crypto.field import FieldVector, decode_vector
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
-from peermean.crypto.modular import INPUT_INDEXES, INPUT_MATRIX, INTEGER, MATRIX, compile_kernel
+from peermean.crypto.modular import INPUT_INDEXES, INPUT_VECTOR, INTEGER, VECTOR, compile_kernel
 from peermean.crypto.sharing.parameters import ROW_COUNT
 from peermean.decoding import ProtocolViolationError
 
@@ -88,20 +88,17 @@ class BatchCircuit:
             ranges[session_index].append(joint_vector[start:stop])
         return list(map(np.concatenate, ranges))
 
-    def join_parts(self, parts: Sequence[FieldMatrix], row_count: int) -> FieldMatrix:
-        """Arrange the columns of every session's part as those of the joint vector."""
-        if len(parts) != len(self.aligned_lengths):
-            raise ValueError(f"got {len(parts)} parts, expected {len(self.aligned_lengths)}")
-        joint = np.zeros((len(parts[0]), self.output_length // row_count), np.uint32)
-        bounds = compute_bounds(part.shape[1] for part in parts)
-        columns = np.ascontiguousarray(np.concatenate(parts, axis=1))
-        copy_ranges(joint, columns, bounds, self.range_table, row_count)
-        return joint
+    def clear_gaps(self, joint_vector: FieldVector) -> FieldVector:
+        """Return `joint_vector` with zeros at the positions that belong to no session's part."""
+        vector = np.zeros_like(joint_vector)
+        for _, start, stop in self.range_table.tolist():
+            vector[start:stop] = joint_vector[start:stop]
+        return vector
 
 
-@compile_kernel(MATRIX, INPUT_MATRIX, INPUT_INDEXES, INPUT_INDEXES.copy(ndim=2), INTEGER)
+@compile_kernel(VECTOR, INPUT_VECTOR, INPUT_INDEXES, INPUT_INDEXES.copy(ndim=2), INTEGER)
 def copy_ranges(
-    joint: FieldMatrix, parts: FieldMatrix, bounds: NDArray[np.intp], table: NDArray[np.intp], row_count: int
+    joint: FieldVector, parts: FieldVector, bounds: NDArray[np.intp], table: NDArray[np.intp], row_count: int
 ) -> None:
     """Fill each range of `table` from the next columns of its session, which `bounds` locates in `parts`."""
     next_columns = bounds.copy()
@@ -110,7 +107,6 @@ def copy_ranges(
         if column + length > bounds[session_index + 1]:
             raise ValueError("a part is shorter than the aligned vector of its session")
         next_columns[session_index] += length
-        for row in range(len(joint)):
-            source, target = parts[row, column:], joint[row, start // row_count :]
-            for index in range(length):
-                target[index] = source[index]
+        source, target = parts[column:], joint[start // row_count :]
+        for index in range(length):
+            target[index] = source[index]

@@ -100,7 +100,6 @@ class ShareHolder:
 
     def handle_offset_reply(self, verifier: int, frame: OffsetReply) -> None:
         header, commitment = frame.header, frame.commitment
-        sharing, _ = self._verify_frame(frame)
         session_indexes = [
             index
             for index in self._list_missing_sessions(header, frame.role)
@@ -108,6 +107,7 @@ class ShareHolder:
         ]
         if not session_indexes:
             return
+        sharing, _ = self._verify_frame(frame)
         if SharingId(header.digest, frame.role) not in self._certified_ids:
             self._context.verify_terms(header.scope)
             self._check_budget(header, frame.role)

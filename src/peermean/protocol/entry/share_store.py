@@ -1,7 +1,8 @@
 """A holder's shares, as the summation and the repair read them.
 
 A share is stored ready for addition. Its offset, which only a fraud proof or a disclosure needs, is
-recomputed from the share, the stream and the offset's blinding columns.
+recomputed from the share, the stream and the offset's blinding columns. A share without an offset is
+its stream, so only the seed is stored.
 """
 
 from collections.abc import Mapping, Sequence, Set
@@ -35,11 +36,17 @@ class SharePart(msgspec.Struct, array_like=True, gc=False):
     """One share index's data for one session."""
 
     values: bytes
-    """The share without its blinding columns. Empty if the dealer committed to a false one."""
+    """The share without its blinding columns. Empty if it is false, or if `stream_length` replaces it."""
     stream_seed: bytes
     offset_suffix: bytes
     """The offset's columns after those of `values`."""
     recovered_values: bytes = b""
+    stream_length: int = 0
+    """If it is positive, the share is valid, and consists of this many elements of the stream."""
+
+    @property
+    def is_false(self) -> bool:
+        return not (self.values or self.recovered_values or self.stream_length)
 
 
 class DerivedShare(NamedTuple):
@@ -115,7 +122,7 @@ class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
             for index, part in parts.items()
         }
         seeds = {index: part.stream_seed for index, part in parts.items()}
-        false_indexes = [index for index, part in parts.items() if not (part.values or part.recovered_values)]
+        false_indexes = [index for index, part in parts.items() if part.is_false]
         return ShareSource(record.header, sharing, session_index, seeds, offsets, false_indexes)
 
     def write_shares(
@@ -130,15 +137,19 @@ class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
         parts: dict[bytes, dict[int, SharePart]] = {all_session_ids[index]: {} for index in session_indexes}
         valid_shares: dict[bytes, Shares] = {session_id: {} for session_id in parts}
         for share_index, (seeds, offset, values) in shares.items():
-            offset_parts = offset.parts or [b""] * len(all_session_ids)
             for index in session_indexes:
-                session_id, data = all_session_ids[index], b""
-                if index in values:
-                    valid_shares[session_id][share_index] = values[index]
-                    data = encode_vector(values[index])
-                parts[session_id][share_index] = SharePart(
-                    data, seeds[index], offset_parts[index][len(data) :]
-                )
+                session_id = all_session_ids[index]
+                if (vector := values.get(index)) is None:
+                    part = SharePart(b"", seeds[index], offset.parts[index] if offset.parts else b"")
+                else:
+                    valid_shares[session_id][share_index] = vector
+                    if offset.parts:
+                        part = SharePart(
+                            encode_vector(vector), seeds[index], offset.parts[index][vector.nbytes :]
+                        )
+                    else:
+                        part = SharePart(b"", seeds[index], b"", b"", len(vector))
+                parts[session_id][share_index] = part
         digests = {index: share.offset.select_sessions(()) for index, share in shares.items()}
         record, role = ShareRecord(header, sharing.commitment, digests), sharing.context.role
         self.write_sharing(role, record, parts)
@@ -212,9 +223,12 @@ class ShareStore(SharingStore[ShareRecord, dict[int, SharePart]]):
 def _decode_shares(parts: Mapping[int, SharePart]) -> dict[int, FieldVector] | None:
     shares = {}
     for index, part in parts.items():
-        if not (data := part.values or part.recovered_values):
+        if part.is_false:
             return None
-        shares[index] = np.frombuffer(data, _ELEMENT_TYPE)
+        if part.stream_length:
+            shares[index] = expand_seed(part.stream_seed, part.stream_length)
+        else:
+            shares[index] = np.frombuffer(part.values or part.recovered_values, _ELEMENT_TYPE)
     return shares or None
 
 
